@@ -1,0 +1,181 @@
+//! Versioned, checksummed files that are written atomically.
+//!
+//! A binary file is an 8-byte magic value, a little-endian `u32` format version, the Borsh encoding
+//! of its content, and the SHA-256 of all the preceding bytes.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
+
+const CHECKSUM_LENGTH: usize = 32;
+const MAX_TOML_LENGTH: u64 = 64 << 20;
+
+/// Who may read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Mode 0644.
+    Public,
+    /// Mode 0600.
+    OwnerOnly,
+}
+
+/// What to do if the destination exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfExists {
+    /// Return [`FileErrorKind::AlreadyExists`].
+    Fail,
+    /// Replace it atomically.
+    Replace,
+}
+
+/// A failed file operation.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {kind}", path.display())]
+pub struct FileError {
+    /// The file that was read or written.
+    pub path: PathBuf,
+    /// The cause.
+    pub kind: FileErrorKind,
+}
+
+/// The cause of a [`FileError`].
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum FileErrorKind {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the file already exists; move it or choose another path")]
+    AlreadyExists,
+    #[error("the file exceeds the limit of {max_length} bytes")]
+    TooLarge { max_length: u64 },
+    #[error("not a zkpot {expected} file")]
+    WrongFormat { expected: &'static str },
+    #[error("format version {actual} is not supported; this release reads version {supported}")]
+    UnsupportedVersion { actual: u32, supported: u32 },
+    #[error("checksum mismatch: the file is truncated or corrupted")]
+    ChecksumMismatch,
+    #[error(transparent)]
+    Toml(Box<toml::de::Error>),
+}
+
+/// A type that is stored as a binary file.
+pub trait FileFormat: BorshSerialize + BorshDeserialize {
+    /// The name of the format in error messages.
+    const NAME: &'static str;
+    /// The first bytes of the file.
+    const MAGIC: [u8; 8];
+    /// The format version.
+    const VERSION: u32 = 1;
+    /// The largest file that is read, in bytes.
+    const MAX_LENGTH: u64;
+    /// The permissions of a written file.
+    const ACCESS: Access = Access::Public;
+
+    /// Returns the bytes of the file.
+    fn encode_file(&self) -> Vec<u8> {
+        let mut bytes = borsh::to_vec(&(Self::MAGIC, Self::VERSION, self))
+            .expect("stored types have a total Borsh encoding");
+        let checksum = Sha256::digest(&bytes);
+        bytes.extend_from_slice(&checksum);
+        bytes
+    }
+
+    /// Parses the bytes of a file.
+    fn decode_file(bytes: &[u8]) -> Result<Self, FileErrorKind> {
+        let (version, remainder) = bytes
+            .strip_prefix(&Self::MAGIC)
+            .and_then(<[u8]>::split_first_chunk)
+            .ok_or(FileErrorKind::WrongFormat { expected: Self::NAME })?;
+        let actual = u32::from_le_bytes(*version);
+        if actual != Self::VERSION {
+            return Err(FileErrorKind::UnsupportedVersion { actual, supported: Self::VERSION });
+        }
+        match remainder.split_last_chunk::<CHECKSUM_LENGTH>() {
+            Some((content, checksum))
+                if Sha256::digest(&bytes[..bytes.len() - CHECKSUM_LENGTH])[..] == checksum[..] =>
+            {
+                Ok(borsh::from_slice(content)?)
+            }
+            _ => Err(FileErrorKind::ChecksumMismatch),
+        }
+    }
+
+    /// Reads and parses the file at `path`.
+    fn read_file(path: &Path) -> Result<Self, FileError> {
+        attach_path(path, || Self::decode_file(&read_bounded(path, Self::MAX_LENGTH)?))
+    }
+
+    /// Writes the file with [`write_atomically`].
+    fn write_file(&self, path: &Path, if_exists: IfExists) -> Result<(), FileError> {
+        write_atomically(path, &self.encode_file(), Self::ACCESS, if_exists)
+    }
+}
+
+/// Reads and parses a TOML file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    attach_path(path, || {
+        toml::from_slice(&read_bounded(path, MAX_TOML_LENGTH)?)
+            .map_err(|error| FileErrorKind::Toml(Box::new(error)))
+    })
+}
+
+/// Writes `bytes` to `path`. After a crash the file is either complete or as it was before, and
+/// after a successful return it is durable.
+pub fn write_atomically(
+    path: &Path,
+    bytes: &[u8],
+    access: Access,
+    if_exists: IfExists,
+) -> Result<(), FileError> {
+    attach_path(path, || {
+        let directory =
+            path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let mode = match access {
+            Access::Public => 0o644,
+            Access::OwnerOnly => 0o600,
+        };
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(directory)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        let persisted = match if_exists {
+            IfExists::Fail => file.persist_noclobber(path),
+            IfExists::Replace => file.persist(path),
+        };
+        persisted.map_err(|failure| match failure.error.kind() {
+            io::ErrorKind::AlreadyExists => FileErrorKind::AlreadyExists,
+            _ => failure.error.into(),
+        })?;
+        Ok(File::open(directory)?.sync_all()?)
+    })
+}
+
+/// Fails if `path` exists, so that a command can refuse its output path before any long work.
+pub fn check_absent(path: &Path) -> Result<(), FileError> {
+    attach_path(path, || if fs::exists(path)? { Err(FileErrorKind::AlreadyExists) } else { Ok(()) })
+}
+
+fn read_bounded(path: &Path, max_length: u64) -> Result<Vec<u8>, FileErrorKind> {
+    let file = File::open(path)?;
+    let mut bytes = Vec::new();
+    // A pipe reports no length, so the read is bounded as well.
+    if file.metadata()?.len() > max_length
+        || file.take(max_length + 1).read_to_end(&mut bytes)? as u64 > max_length
+    {
+        return Err(FileErrorKind::TooLarge { max_length });
+    }
+    Ok(bytes)
+}
+
+fn attach_path<T>(
+    path: &Path,
+    operation: impl FnOnce() -> Result<T, FileErrorKind>,
+) -> Result<T, FileError> {
+    operation().map_err(|kind| FileError { path: path.to_owned(), kind })
+}

@@ -1,0 +1,31 @@
+//! The `zkpot` command line.
+
+mod commands;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::output::Output;
+
+/// A Zero-Knowledge Proof of Training ledger.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Print results and errors as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let output = Output::new(arguments.json);
+    arguments.command.run(output).unwrap_or_else(|error| {
+        output.print_error(&error);
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,34 @@
+//! Results go to standard output, as text or JSON. Progress and errors go to standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use serde::Serialize;
+
+/// The output format that the user selected.
+#[derive(Clone, Copy, Debug)]
+pub struct Output {
+    is_json: bool,
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { is_json }
+    }
+
+    /// Prints one result. As JSON it takes exactly one line.
+    pub fn print_report(self, report: &(impl Serialize + Display)) -> anyhow::Result<()> {
+        let text = if self.is_json { serde_json::to_string(report)? } else { report.to_string() };
+        Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
+    }
+
+    /// Prints the error that ended the command, with its causes.
+    pub fn print_error(self, error: &anyhow::Error) {
+        let message = format!("{error:#}");
+        eprintln!("error: {message}");
+        if self.is_json {
+            // The error itself may be a closed standard output.
+            let _ = writeln!(io::stdout(), "{}", serde_json::json!({ "error": message }));
+        }
+    }
+}
