@@ -1,0 +1,41 @@
+//! The data that a proof is about: a [`Benchmark`] of quantized rows and an [`IntegerModel`].
+//!
+//! Every type validates its invariants on construction and on decoding.
+//! [`IntegerModel::compute_logit`] is the reference inference that defines a model's score.
+
+mod architecture;
+mod benchmark;
+mod model;
+mod schema;
+mod score;
+
+pub use architecture::{Architecture, ArchitectureError, LayerShape};
+pub use benchmark::{Benchmark, BenchmarkError};
+pub use model::{IntegerLayer, IntegerModel, ModelError, PrivateModel};
+pub use schema::{FeatureColumn, FeatureSchema, SchemaError};
+pub use score::ConfusionMatrix;
+
+/// The largest number of rows in a benchmark.
+pub const MAX_ROW_COUNT: usize = 1 << 20;
+/// The largest number of features.
+pub const MAX_FEATURE_COUNT: usize = 128;
+/// The largest number of hidden layers.
+pub const MAX_HIDDEN_LAYER_COUNT: usize = 3;
+/// The largest number of units in one hidden layer.
+pub const MAX_LAYER_WIDTH: usize = 128;
+/// The signed width of a quantized feature.
+pub const FEATURE_BITS: u32 = 14;
+/// The largest magnitude of a quantized feature.
+pub const MAX_FEATURE_MAGNITUDE: i16 = (1 << (FEATURE_BITS - 1)) - 1;
+
+/// Returns the SHA-256 of `domain` followed by the Borsh encoding of `value`.
+fn compute_digest(domain: &[u8], value: &impl borsh::BorshSerialize) -> [u8; 32] {
+    use sha2::Digest;
+    let encoding = borsh::to_vec(value).expect("validated values have a Borsh encoding");
+    sha2::Sha256::new_with_prefix(domain).chain_update(encoding).finalize().into()
+}
+
+/// Reports a violated invariant as a decoding error.
+fn to_decoding_error(error: impl std::error::Error + Send + Sync + 'static) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, error)
+}
