@@ -1,0 +1,128 @@
+//! Signed claims, and the one place that counts them into certificates.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Committee, ConfigurationHash, Domain, Round, Signature, ValidatorIndex, Verified,
+};
+
+/// Something that a validator signs about one round.
+pub trait Claim: BorshSerialize + Clone + Ord {
+    /// Separates signatures on this type from all others.
+    const DOMAIN: Domain;
+}
+
+/// One validator's signature on a claim.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Signed<C> {
+    /// The round that the claim is about.
+    pub round: Round,
+    /// The claim.
+    pub claim: C,
+    /// The signer's index in the round's committee.
+    pub signer: ValidatorIndex,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// One signature of a [`Certificate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorSignature {
+    /// The signer's index in the round's committee.
+    pub signer: ValidatorIndex,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// The signatures of a quorum of distinct validators on one claim.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Certificate<C> {
+    /// The round that the claim is about.
+    pub round: Round,
+    /// The configuration of that round.
+    pub configuration_hash: ConfigurationHash,
+    /// The claim.
+    pub claim: C,
+    /// The signatures, in strictly ascending order of signer.
+    pub signatures: Vec<ValidatorSignature>,
+}
+
+impl<C: Claim> Verified<Certificate<C>> {
+    /// Returns the signed claim of `signer`, if the certificate contains it.
+    pub fn extract_signed(&self, signer: ValidatorIndex) -> Option<Verified<Signed<C>>> {
+        let signature = self.signatures.iter().find(|entry| entry.signer == signer)?.signature;
+        Some(Verified(Signed { round: self.round, claim: self.claim.clone(), signer, signature }))
+    }
+}
+
+/// Collects the answers to one question, such as one view's `Notarize`, until a quorum agrees.
+///
+/// It keeps the first claim of each signer, so equivocation cannot make it grow.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QuorumCollector<C> {
+    claims: BTreeMap<ValidatorIndex, Verified<Signed<C>>>,
+}
+
+impl<C> Default for QuorumCollector<C> {
+    fn default() -> Self {
+        Self { claims: BTreeMap::new() }
+    }
+}
+
+impl<C: Claim> QuorumCollector<C> {
+    /// Adds a claim, and returns the certificate if this claim completes it.
+    ///
+    /// # Panics
+    ///
+    /// If `signed` was verified for another round than that of `committee`.
+    pub fn add_claim(
+        &mut self,
+        committee: &Committee,
+        signed: Verified<Signed<C>>,
+    ) -> Option<Verified<Certificate<C>>> {
+        assert_eq!(signed.round, committee.get_round(), "a collector serves one round");
+        if self.claims.contains_key(&signed.signer) {
+            return None;
+        }
+        let claim = signed.claim.clone();
+        self.claims.insert(signed.signer, signed);
+        if self.claims.len() < committee.get_quorum_size() {
+            return None;
+        }
+        let signatures: Vec<_> = self
+            .iter()
+            .filter(|other| other.claim == claim)
+            .map(|other| ValidatorSignature { signer: other.signer, signature: other.signature })
+            .collect();
+        (signatures.len() == committee.get_quorum_size()).then(|| {
+            Verified(Certificate {
+                round: committee.get_round(),
+                configuration_hash: committee.get_configuration_hash(),
+                claim,
+                signatures,
+            })
+        })
+    }
+
+    /// Returns the claim of `signer`.
+    pub fn get_claim(&self, signer: ValidatorIndex) -> Option<&Verified<Signed<C>>> {
+        self.claims.get(&signer)
+    }
+
+    /// Returns the number of validators that have signed any claim.
+    pub fn get_signer_count(&self) -> usize {
+        self.claims.len()
+    }
+
+    /// Iterates over the claims in ascending order of signer.
+    pub fn iter(&self) -> impl Iterator<Item = &Verified<Signed<C>>> {
+        self.claims.values()
+    }
+}

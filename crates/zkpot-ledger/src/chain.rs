@@ -1,0 +1,171 @@
+//! Verification for a client that trusts one configuration and replays nothing.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_files::FileFormat;
+
+use crate::claims::{Ack, Finalize};
+use crate::record::compute_entries_root;
+use crate::{
+    Certificate, CertificateError, Committee, Configuration, FinalHeader, FinalRecord, Header,
+    InclusionProof, MAX_HEADER_LENGTH, RecordHeader, Round, Settings, SignatureScheme, Verified,
+    merkle,
+};
+
+/// A quorum's promise that a transaction is in its round's record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// The transaction's header.
+    pub header: Header,
+    /// The acknowledgements of its id.
+    pub certificate: Certificate<Ack>,
+}
+
+impl FileFormat for Receipt {
+    const NAME: &'static str = "receipt";
+    const MAGIC: [u8; 8] = *b"ZKPOTRCP";
+    const MAX_LENGTH: u64 = 2 * MAX_HEADER_LENGTH as u64;
+}
+
+/// The proof that one configuration follows another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ConfigurationTransition {
+    /// The record that scheduled the configuration, finalized under its parent.
+    pub final_header: FinalHeader,
+    /// The new configuration.
+    #[schema(value_type = Settings)]
+    pub configuration: Arc<Configuration>,
+}
+
+/// Why something that a validator served is not authentic.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ChainError {
+    #[error("round {round} is before round {first_round}, where the trusted checkpoint starts")]
+    BeforeCheckpoint { round: Round, first_round: Round },
+    /// [`CertificateError::WrongConfiguration`] may mean that this chain lacks a transition.
+    #[error(transparent)]
+    InvalidCertificate(#[from] CertificateError),
+    #[error("the {part} of round {round} does not have the certified hash")]
+    HashMismatch { part: &'static str, round: Round },
+}
+
+/// The configurations from the genesis, or from a trusted checkpoint, to the newest known one.
+#[derive(Clone, Debug)]
+pub struct ConfigurationChain {
+    /// Never empty; in ascending order of activation round.
+    configurations: Vec<Arc<Configuration>>,
+    scheme: &'static dyn SignatureScheme,
+}
+
+impl ConfigurationChain {
+    /// Starts a chain at a configuration that the caller trusts.
+    pub fn new(trusted: Arc<Configuration>, scheme: &'static dyn SignatureScheme) -> Self {
+        Self { configurations: vec![trusted], scheme }
+    }
+
+    /// Returns the known configurations, oldest first.
+    pub fn get_configurations(&self) -> &[Arc<Configuration>] {
+        &self.configurations
+    }
+
+    /// Returns the newest known configuration, which may not be active yet.
+    pub fn get_newest(&self) -> &Arc<Configuration> {
+        self.configurations.last().expect("a chain starts with the trusted configuration")
+    }
+
+    /// Returns the committee of `round`, as far as this chain knows.
+    pub fn get_committee(&self, round: Round) -> Result<Committee, ChainError> {
+        let first_round = self.configurations[0].activation_round;
+        let configuration = self.configurations.iter().rfind(|c| c.activation_round <= round);
+        let configuration = configuration.ok_or(ChainError::BeforeCheckpoint { round, first_round })?;
+        Ok(Committee::new(round, Arc::clone(configuration), self.scheme))
+    }
+
+    /// Appends the successor of the newest configuration. A known configuration changes nothing.
+    pub fn extend(&mut self, transition: &ConfigurationTransition) -> Result<(), ChainError> {
+        let ConfigurationTransition { final_header, configuration } = transition;
+        if self.configurations.iter().any(|known| known.get_hash() == configuration.get_hash()) {
+            return Ok(());
+        }
+        let FinalHeader { header, certificate } = final_header;
+        self.check_finality(header, certificate)?;
+        let is_successor = configuration.parent_hash == Some(self.get_newest().get_hash())
+            && header.configuration_hash == self.get_newest().get_hash()
+            && header.scheduled_configuration_hash == Some(configuration.get_hash());
+        check_hash(is_successor, "scheduled configuration", header.round)?;
+        self.configurations.push(Arc::clone(configuration));
+        Ok(())
+    }
+
+    /// Checks that a quorum acknowledged the receipt's header.
+    pub fn verify_receipt(&self, receipt: Receipt) -> Result<Verified<Receipt>, ChainError> {
+        let Receipt { header, certificate } = &receipt;
+        self.get_committee(header.round)?.verify_certificate(certificate.clone())?;
+        let is_match = certificate.claim.transaction_id == header.compute_id();
+        check_hash(is_match, "transaction", header.round)?;
+        Ok(Verified(receipt))
+    }
+
+    /// Checks that a record's header is final.
+    pub fn verify_header(&self, header: FinalHeader) -> Result<Verified<FinalHeader>, ChainError> {
+        self.check_finality(&header.header, &header.certificate)?;
+        Ok(Verified(header))
+    }
+
+    /// Checks that a record is final and complete.
+    pub fn verify_record(&self, record: FinalRecord) -> Result<Verified<FinalRecord>, ChainError> {
+        self.get_committee(record.record.header.round)?.verify_record(record)
+    }
+
+    /// Checks that an entry is in a final record.
+    pub fn verify_inclusion(
+        &self,
+        proof: InclusionProof,
+    ) -> Result<Verified<InclusionProof>, ChainError> {
+        let FinalHeader { header, certificate } = &proof.final_header;
+        self.check_finality(header, certificate)?;
+        let leaf = proof.entry.compute_leaf();
+        let root =
+            merkle::compute_root_from_path(leaf, proof.entry_index, header.entry_count, &proof.path);
+        check_hash(root == Some(header.entries_root), "entry", header.round)?;
+        Ok(Verified(proof))
+    }
+
+    fn check_finality(
+        &self,
+        header: &RecordHeader,
+        certificate: &Certificate<Finalize>,
+    ) -> Result<(), ChainError> {
+        self.get_committee(header.round)?.check_finality(header, certificate)
+    }
+}
+
+impl Committee {
+    /// Checks that this committee finalized the record, and that the record is complete.
+    pub fn verify_record(&self, record: FinalRecord) -> Result<Verified<FinalRecord>, ChainError> {
+        let header = &record.record.header;
+        self.check_finality(header, &record.certificate)?;
+        let is_match = compute_entries_root(&record.record.entries) == header.entries_root;
+        check_hash(is_match, "entry list", header.round)?;
+        Ok(Verified(record))
+    }
+
+    fn check_finality(
+        &self,
+        header: &RecordHeader,
+        certificate: &Certificate<Finalize>,
+    ) -> Result<(), ChainError> {
+        self.verify_certificate(certificate.clone())?;
+        check_hash(certificate.claim.record_hash == header.compute_hash(), "record", header.round)
+    }
+}
+
+fn check_hash(is_match: bool, part: &'static str, round: Round) -> Result<(), ChainError> {
+    is_match.then_some(()).ok_or(ChainError::HashMismatch { part, round })
+}

@@ -1,0 +1,245 @@
+//! Configuration changes: a list of edits that a quorum of operators approves.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_files::FileFormat;
+
+use crate::{
+    Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain, MAX_HEADER_LENGTH,
+    Participant, PublicKey, RewardRule, Round, ScheduledBenchmark, Settings, Signature,
+    SignatureScheme, Signer, Validator, compute_hash, get_quorum_size,
+};
+
+/// One step of a [`Change`]. Banks, validators and auditors are referred to by name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "the fields are those of `Bank` and `Validator`")]
+pub enum Edit {
+    /// Adds a bank under the next unused id.
+    AddBank { name: String, public_key: PublicKey, delegate: Option<String> },
+    /// Ends a bank's membership. It keeps its id and balance.
+    RemoveBank { name: String },
+    /// Replaces a bank's key, or readmits a former member. It keeps its id and balance.
+    RotateBankKey { name: String, public_key: PublicKey },
+    /// Changes a bank's delegate.
+    SetDelegate { name: String, delegate: Option<String> },
+    /// Adds a validator.
+    AddValidator(Validator),
+    /// Replaces the keys and addresses of the validator with the same name.
+    ReplaceValidator(Validator),
+    /// Removes a validator. Its banks are left without a delegate.
+    RemoveValidator { name: String },
+    /// Adds an auditor.
+    AddAuditor(Participant),
+    /// Removes an auditor.
+    RemoveAuditor { name: String },
+    /// Schedules a benchmark, in place of any other with the same first round.
+    ScheduleBenchmark(ScheduledBenchmark),
+    /// Removes a future benchmark from the schedule.
+    UnscheduleBenchmark { first_round: u64 },
+    /// Replaces the metric, the pool and the rank weights.
+    SetRewardRule(RewardRule),
+    /// Replaces the limit on a model's size.
+    SetMaxHiddenUnits(u32),
+}
+
+/// Edits of one specific configuration. Naming the parent makes a replay ineffective.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    /// The configuration to edit.
+    pub parent_hash: ConfigurationHash,
+    /// The edits, applied in order, all or none.
+    pub edits: Vec<Edit>,
+}
+
+/// One operator's signature on a [`Change`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Approval {
+    /// The operator's key in the parent configuration.
+    pub operator_key: PublicKey,
+    /// The signature on the change's hash.
+    pub signature: Signature,
+}
+
+/// A change with the approvals collected so far.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct SignedChange {
+    /// The change.
+    pub change: Change,
+    /// The approvals, in any order.
+    pub approvals: Vec<Approval>,
+}
+
+/// Why a change cannot be applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ChangeError {
+    #[error("the change edits configuration {actual}, but the current one is {expected}")]
+    StaleParent { expected: ConfigurationHash, actual: ConfigurationHash },
+    #[error("{actual} operators approved the change, expected at least {expected}")]
+    TooFewApprovals { expected: usize, actual: usize },
+    #[error("the approval of {0} is repeated, invalid or not an operator's")]
+    InvalidApproval(PublicKey),
+    #[error("there is no {role} named {name:?}")]
+    UnknownName { role: &'static str, name: String },
+    #[error("no benchmark is scheduled with first round {0}")]
+    UnknownBenchmark(Round),
+    #[error("round {round} is before round {activation_round}, when the change takes effect")]
+    PastRound { round: Round, activation_round: Round },
+    #[error(transparent)]
+    InvalidResult(#[from] ConfigurationError),
+}
+
+impl Change {
+    /// Returns the digest that operators sign.
+    pub fn compute_hash(&self) -> Digest {
+        compute_hash(Domain::Change, self)
+    }
+
+    /// Returns the approval of `operator`.
+    pub fn create_approval(&self, operator: &dyn Signer) -> Approval {
+        Approval {
+            operator_key: operator.get_public_key(),
+            signature: operator.sign_digest(&self.compute_hash()),
+        }
+    }
+
+    /// Returns the configuration that replaces `parent` from `activation_round` on.
+    pub fn apply_to(
+        &self,
+        parent: &Configuration,
+        activation_round: Round,
+    ) -> Result<Configuration, ChangeError> {
+        self.check_parent(parent)?;
+        let mut settings = Settings {
+            parent_hash: Some(self.parent_hash),
+            activation_round,
+            ..Settings::clone(parent)
+        };
+        for edit in &self.edits {
+            apply_edit(&mut settings, edit.clone())?;
+        }
+        Ok(Configuration::validate(settings, Some(parent))?)
+    }
+
+    fn check_parent(&self, parent: &Configuration) -> Result<(), ChangeError> {
+        let (expected, actual) = (parent.get_hash(), self.parent_hash);
+        if actual != expected {
+            return Err(ChangeError::StaleParent { expected, actual });
+        }
+        Ok(())
+    }
+}
+
+impl SignedChange {
+    /// Checks that a quorum of the operators of `parent` approved the change.
+    pub fn verify_approvals(
+        &self,
+        parent: &Configuration,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<(), ChangeError> {
+        self.change.check_parent(parent)?;
+        let digest = self.change.compute_hash();
+        let mut operator_keys = BTreeSet::new();
+        for Approval { operator_key, signature } in &self.approvals {
+            if !(parent.is_operator(operator_key)
+                && operator_keys.insert(operator_key)
+                && scheme.is_valid(&digest, operator_key, signature))
+            {
+                return Err(ChangeError::InvalidApproval(*operator_key));
+            }
+        }
+        let (expected, actual) = (get_quorum_size(parent.validators.len()), operator_keys.len());
+        if actual < expected {
+            return Err(ChangeError::TooFewApprovals { expected, actual });
+        }
+        Ok(())
+    }
+}
+
+impl FileFormat for SignedChange {
+    const NAME: &'static str = "configuration change";
+    const MAGIC: [u8; 8] = *b"ZKPOTCHG";
+    const MAX_LENGTH: u64 = MAX_HEADER_LENGTH as u64;
+}
+
+fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
+    let Settings { banks, validators, auditors, schedule, activation_round, .. } = settings;
+    let check_future = |round| {
+        let activation_round = *activation_round;
+        if round < activation_round {
+            return Err(ChangeError::PastRound { round, activation_round });
+        }
+        Ok(())
+    };
+    match edit {
+        Edit::AddBank { name, public_key, delegate } => {
+            banks.push(Bank { name, public_key: Some(public_key), delegate });
+        }
+        Edit::RemoveBank { name } => find_bank(banks, &name)?.public_key = None,
+        Edit::RotateBankKey { name, public_key } => {
+            find_bank(banks, &name)?.public_key = Some(public_key);
+        }
+        Edit::SetDelegate { name, delegate } => find_bank(banks, &name)?.delegate = delegate,
+        Edit::AddValidator(validator) => validators.push(validator),
+        Edit::ReplaceValidator(validator) => {
+            let index = find_name("validator", validators.iter().map(|v| &v.name), &validator.name)?;
+            validators[index] = validator;
+        }
+        Edit::RemoveValidator { name } => {
+            validators.remove(find_name("validator", validators.iter().map(|v| &v.name), &name)?);
+            for bank in banks {
+                bank.delegate.take_if(|delegate| *delegate == name);
+            }
+        }
+        Edit::AddAuditor(auditor) => auditors.push(auditor),
+        Edit::RemoveAuditor { name } => {
+            auditors.remove(find_name("auditor", auditors.iter().map(|a| &a.name), &name)?);
+        }
+        Edit::ScheduleBenchmark(benchmark) => {
+            check_future(benchmark.first_round)?;
+            // The registrations as of a past cut-off round are no longer known.
+            benchmark.get_cutoff_round().map_or(Ok(()), check_future)?;
+            // Rows may be released from the cut-off round on, so that round can never move.
+            if schedule.iter().any(|other| {
+                other.digest == benchmark.digest && other.evaluation != benchmark.evaluation
+            }) {
+                return Err(ConfigurationError::ConflictingEvaluations(benchmark.digest).into());
+            }
+            match schedule.binary_search_by_key(&benchmark.first_round, |entry| entry.first_round) {
+                Ok(index) => schedule[index] = benchmark,
+                Err(index) => schedule.insert(index, benchmark),
+            }
+        }
+        Edit::UnscheduleBenchmark { first_round } => {
+            check_future(first_round)?;
+            let index = schedule.binary_search_by_key(&first_round, |entry| entry.first_round);
+            schedule.remove(index.map_err(|_| ChangeError::UnknownBenchmark(first_round))?);
+        }
+        Edit::SetRewardRule(rule) => settings.reward_rule = rule,
+        Edit::SetMaxHiddenUnits(limit) => settings.max_hidden_units = limit,
+    }
+    Ok(())
+}
+
+fn find_bank<'a>(banks: &'a mut [Bank], name: &str) -> Result<&'a mut Bank, ChangeError> {
+    let index = find_name("bank", banks.iter().map(|bank| &bank.name), name)?;
+    Ok(&mut banks[index])
+}
+
+fn find_name<'a>(
+    role: &'static str,
+    mut names: impl Iterator<Item = &'a String>,
+    name: &str,
+) -> Result<usize, ChangeError> {
+    names
+        .position(|other| other == name)
+        .ok_or_else(|| ChangeError::UnknownName { role, name: name.to_owned() })
+}

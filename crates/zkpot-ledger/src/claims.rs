@@ -1,0 +1,81 @@
+//! What validators sign. Each signature also covers the round and its configuration hash.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{AttemptId, Claim, Digest, Domain, RecordHash, TransactionId};
+
+/// The number of a view within one round's agreement, from 0.
+pub type View = u32;
+
+/// The signer saw the attempt on time, verified the transaction and stored it durably.
+/// A quorum is an admission certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Vote {
+    /// The transaction.
+    pub transaction_id: TransactionId,
+    /// The attempt that carried it.
+    pub attempt_id: AttemptId,
+}
+
+/// The signer's manifest lists the transaction, or will. A quorum is a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Ack {
+    /// The transaction.
+    pub transaction_id: TransactionId,
+}
+
+/// The round's deadline has passed, and the attempts that the signer knows of have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Closed;
+
+/// The signer has sealed the round with exactly this set of admitted transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Manifest {
+    /// The hash of the ids in ascending order, in [`Domain::ManifestContent`].
+    pub content_hash: Digest,
+}
+
+/// The signer recomputed the record that was proposed in the view. A quorum is a notarization.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Notarize {
+    /// The view.
+    pub view: View,
+    /// The proposed record.
+    pub record_hash: RecordHash,
+}
+
+/// The signer will never sign [`Finalize`] in the view. A quorum is a nullification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Nullify {
+    /// The view.
+    pub view: View,
+}
+
+/// The signer holds the view's notarization and will never sign [`Nullify`] in it.
+/// A quorum is a finality certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Finalize {
+    /// The view.
+    pub view: View,
+    /// The notarized record.
+    pub record_hash: RecordHash,
+}
+
+macro_rules! implement_claim {
+    ($($name:ident),+) => {$(
+        impl Claim for $name {
+            const DOMAIN: Domain = Domain::$name;
+        }
+    )+};
+}
+
+implement_claim!(Vote, Ack, Closed, Manifest, Notarize, Nullify, Finalize);

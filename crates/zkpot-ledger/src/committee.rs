@@ -1,0 +1,173 @@
+//! The validators of one round: who may sign, and how many make a quorum.
+
+use std::sync::Arc;
+
+use crate::{
+    Certificate, Claim, Configuration, ConfigurationHash, Digest, PublicKey, Round,
+    SignatureScheme, Signed, Signer, Verified, compute_hash,
+};
+
+/// A validator's index in one configuration.
+pub type ValidatorIndex = u16;
+
+/// Returns f, the number of faulty validators that `validator_count` validators tolerate.
+pub const fn get_fault_limit(validator_count: usize) -> usize {
+    validator_count.saturating_sub(1) / 3
+}
+
+/// Returns q = n - f. Any two quorums share at least one correct validator.
+pub const fn get_quorum_size(validator_count: usize) -> usize {
+    validator_count - get_fault_limit(validator_count)
+}
+
+/// Why a signed claim or a certificate is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CertificateError {
+    #[error("signed for round {actual}, expected round {expected}")]
+    WrongRound { expected: Round, actual: Round },
+    #[error("signed under configuration {actual}, expected {expected}")]
+    WrongConfiguration { expected: ConfigurationHash, actual: ConfigurationHash },
+    #[error("signer index {signer} is out of range for {validator_count} validators")]
+    UnknownSigner { signer: ValidatorIndex, validator_count: usize },
+    #[error("signers are repeated or not in ascending order")]
+    UnorderedSigners,
+    #[error("{actual} signatures, expected at least {expected}")]
+    TooFewSignatures { expected: usize, actual: usize },
+    #[error("a validator signature is invalid")]
+    InvalidSignature,
+}
+
+/// The validators of one round.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    round: Round,
+    configuration: Arc<Configuration>,
+    scheme: &'static dyn SignatureScheme,
+}
+
+impl Committee {
+    /// Creates the committee of `round`, which `configuration` must govern.
+    pub fn new(
+        round: Round,
+        configuration: Arc<Configuration>,
+        scheme: &'static dyn SignatureScheme,
+    ) -> Self {
+        Self { round, configuration, scheme }
+    }
+
+    /// Returns the round.
+    pub fn get_round(&self) -> Round {
+        self.round
+    }
+
+    /// Returns the round's configuration.
+    pub fn get_configuration(&self) -> &Arc<Configuration> {
+        &self.configuration
+    }
+
+    /// Returns the hash of the round's configuration.
+    pub fn get_configuration_hash(&self) -> ConfigurationHash {
+        self.configuration.get_hash()
+    }
+
+    /// Returns the scheme that verifies signatures.
+    pub fn get_scheme(&self) -> &'static dyn SignatureScheme {
+        self.scheme
+    }
+
+    /// Returns n.
+    pub fn get_validator_count(&self) -> usize {
+        self.configuration.validators.len()
+    }
+
+    /// Returns f.
+    pub fn get_fault_limit(&self) -> usize {
+        get_fault_limit(self.get_validator_count())
+    }
+
+    /// Returns q.
+    pub fn get_quorum_size(&self) -> usize {
+        get_quorum_size(self.get_validator_count())
+    }
+
+    /// Returns the index of the validator that holds `key`.
+    pub fn find_index(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        self.configuration.find_validator_index(key)
+    }
+
+    /// Returns the key of the validator at index `signer`.
+    pub fn get_key(&self, signer: ValidatorIndex) -> Result<PublicKey, CertificateError> {
+        let validator = self.configuration.validators.get(usize::from(signer));
+        validator.map(|validator| validator.public_key).ok_or(CertificateError::UnknownSigner {
+            signer,
+            validator_count: self.get_validator_count(),
+        })
+    }
+
+    /// Signs `claim`, or returns `None` if `signer` is not a member.
+    pub fn sign_claim<C: Claim>(
+        &self,
+        signer: &dyn Signer,
+        claim: C,
+    ) -> Option<Verified<Signed<C>>> {
+        Some(Verified(Signed {
+            round: self.round,
+            signer: self.find_index(&signer.get_public_key())?,
+            signature: signer.sign_digest(&self.compute_digest(&claim)),
+            claim,
+        }))
+    }
+
+    /// Checks one member's signature.
+    pub fn verify_signed<C: Claim>(
+        &self,
+        signed: Signed<C>,
+    ) -> Result<Verified<Signed<C>>, CertificateError> {
+        self.check_round(signed.round)?;
+        let key = self.get_key(signed.signer)?;
+        if !self.scheme.is_valid(&self.compute_digest(&signed.claim), &key, &signed.signature) {
+            return Err(CertificateError::InvalidSignature);
+        }
+        Ok(Verified(signed))
+    }
+
+    /// Checks that a quorum of distinct members signed the certificate's claim.
+    pub fn verify_certificate<C: Claim>(
+        &self,
+        certificate: Certificate<C>,
+    ) -> Result<Verified<Certificate<C>>, CertificateError> {
+        self.check_round(certificate.round)?;
+        let (expected, actual) = (self.get_configuration_hash(), certificate.configuration_hash);
+        if actual != expected {
+            return Err(CertificateError::WrongConfiguration { expected, actual });
+        }
+        let (expected, actual) = (self.get_quorum_size(), certificate.signatures.len());
+        if actual < expected {
+            return Err(CertificateError::TooFewSignatures { expected, actual });
+        }
+        if !certificate.signatures.is_sorted_by(|left, right| left.signer < right.signer) {
+            return Err(CertificateError::UnorderedSigners);
+        }
+        let signatures = certificate
+            .signatures
+            .iter()
+            .map(|entry| Ok((self.get_key(entry.signer)?, entry.signature)))
+            .collect::<Result<Vec<_>, _>>()?;
+        if !self.scheme.are_all_valid(&self.compute_digest(&certificate.claim), &signatures) {
+            return Err(CertificateError::InvalidSignature);
+        }
+        Ok(Verified(certificate))
+    }
+
+    fn check_round(&self, actual: Round) -> Result<(), CertificateError> {
+        if actual != self.round {
+            return Err(CertificateError::WrongRound { expected: self.round, actual });
+        }
+        Ok(())
+    }
+
+    fn compute_digest<C: Claim>(&self, claim: &C) -> Digest {
+        compute_hash(C::DOMAIN, &(self.get_configuration_hash(), self.round, claim))
+    }
+}

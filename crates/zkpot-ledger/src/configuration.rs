@@ -1,0 +1,338 @@
+//! The members and rules of the consortium. The first configuration is the genesis.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::{Deref, RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_files::FileFormat;
+
+use crate::schedule::ACTIVATION_DELAY;
+use crate::{
+    BenchmarkDigest, ChainId, ConfigurationHash, Digest, Domain, PublicKey, RewardRule, Round,
+    ScheduledBenchmark, Timing, ValidatorIndex, compute_hash,
+};
+
+/// The largest number of validators.
+pub const MAX_VALIDATOR_COUNT: usize = 256;
+/// The largest number of banks, former members included.
+pub const MAX_BANK_COUNT: usize = 65_536;
+/// The default of [`Settings::max_hidden_units`].
+pub const DEFAULT_MAX_HIDDEN_UNITS: u32 = 128;
+
+const MAX_TEXT_LENGTH: usize = 255;
+const ROUND_DURATION_MS: RangeInclusive<u64> = 1_000..=86_400_000;
+
+/// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
+pub type BankId = u32;
+
+/// A validator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// A unique name, which survives the replacement of the keys and addresses.
+    pub name: String,
+    /// The key that the validator process signs with.
+    pub public_key: PublicKey,
+    /// The key that approves configuration changes. It can stay offline.
+    pub operator_key: PublicKey,
+    /// The `host:port` that other validators connect to.
+    pub peer_address: String,
+    /// The base URL of the HTTP API.
+    pub api_url: String,
+}
+
+/// A bank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Bank {
+    /// A unique name.
+    pub name: String,
+    /// The key that signs its transactions, or `None` once it has left. Its balance remains.
+    pub public_key: Option<PublicKey>,
+    /// The name of the validator whose turn to propose follows this bank's score.
+    pub delegate: Option<String>,
+}
+
+/// An auditor, which may read the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Participant {
+    /// A unique name.
+    pub name: String,
+    /// The key that authenticates its connections.
+    pub public_key: PublicKey,
+}
+
+/// The content of a [`Configuration`], not yet validated.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The ledger's identity, which every proof is bound to.
+    pub chain_id: ChainId,
+    /// The configuration that this one replaces; `None` in the genesis.
+    pub parent_hash: Option<ConfigurationHash>,
+    /// The first round under this configuration; 1 in the genesis.
+    pub activation_round: Round,
+    /// The deadlines, which no change can move.
+    pub timing: Timing,
+    /// The validators.
+    pub validators: Vec<Validator>,
+    /// All present and former banks, indexed by [`BankId`].
+    pub banks: Vec<Bank>,
+    /// The auditors.
+    pub auditors: Vec<Participant>,
+    /// The digest of the feature schema that all benchmarks share.
+    pub schema_digest: Digest,
+    /// The benchmarks, in ascending order of first round. Earlier rounds admit no submission.
+    pub schedule: Vec<ScheduledBenchmark>,
+    /// How scores become rewards.
+    pub reward_rule: RewardRule,
+    /// The most hidden units of a model, which bounds proof size and verification time.
+    pub max_hidden_units: u32,
+}
+
+/// Why [`Settings`] are not a valid configuration.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ConfigurationError {
+    #[error("{field} is {actual}, expected {min} to {max}")]
+    OutOfRange { field: &'static str, actual: u64, min: u64, max: u64 },
+    #[error("{field} {value:?} must have 1 to {MAX_TEXT_LENGTH} bytes and no control character")]
+    InvalidText { field: &'static str, value: String },
+    #[error("{field} {value:?} occurs twice")]
+    Duplicate { field: &'static str, value: String },
+    #[error("{0} is not a valid Ed25519 public key of prime order")]
+    MalformedKey(PublicKey),
+    #[error("the delegate {delegate:?} of bank {bank:?} is not a validator")]
+    UnknownDelegate { bank: String, delegate: String },
+    #[error("the benchmarks' first rounds are not distinct, positive and in ascending order")]
+    UnorderedSchedule,
+    #[error(
+        "the cut-off round {cutoff_round} must be positive and at least {ACTIVATION_DELAY} rounds \
+         before the benchmark's first round, {first_round}"
+    )]
+    InvalidCutoff { cutoff_round: Round, first_round: Round },
+    #[error("benchmark {0} is scheduled twice with different evaluations or cut-off rounds")]
+    ConflictingEvaluations(BenchmarkDigest),
+}
+
+/// Valid [`Settings`] with their hash. It is encoded as the settings alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(try_from = "Settings", into = "Settings")]
+pub struct Configuration {
+    settings: Settings,
+    #[borsh(skip)]
+    hash: ConfigurationHash,
+    #[borsh(skip)]
+    bank_ids: BTreeMap<PublicKey, BankId>,
+}
+
+impl Configuration {
+    /// Returns the hash that signatures and records name.
+    pub fn get_hash(&self) -> ConfigurationHash {
+        self.hash
+    }
+
+    /// Returns the id of the member that holds `key`.
+    pub fn find_bank_id(&self, key: &PublicKey) -> Option<BankId> {
+        self.bank_ids.get(key).copied()
+    }
+
+    /// Returns the number of banks that are members.
+    pub fn get_member_count(&self) -> usize {
+        self.bank_ids.len()
+    }
+
+    /// Returns the index of the validator that signs with `key`.
+    pub fn find_validator_index(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        (0..).zip(&self.validators).find(|(_, v)| v.public_key == *key).map(|(index, _)| index)
+    }
+
+    /// Returns whether `key` approves configuration changes.
+    pub fn is_operator(&self, key: &PublicKey) -> bool {
+        self.validators.iter().any(|validator| validator.operator_key == *key)
+    }
+
+    /// Returns whether `key` belongs to a bank, validator, operator, auditor or curator.
+    pub fn is_participant(&self, key: &PublicKey) -> bool {
+        self.bank_ids.contains_key(key) || self.iterate_non_bank_keys().any(|other| other == *key)
+    }
+
+    /// Returns the benchmark that this configuration schedules for `round`.
+    pub fn get_benchmark(&self, round: Round) -> Option<ScheduledBenchmark> {
+        let started_count = self.schedule.partition_point(|entry| entry.first_round <= round);
+        self.schedule[..started_count].last().copied()
+    }
+
+    /// Returns the benchmarks of `round` and all later rounds.
+    pub fn get_benchmarks_from(&self, round: Round) -> &[ScheduledBenchmark] {
+        let started_count = self.schedule.partition_point(|entry| entry.first_round <= round);
+        &self.schedule[started_count.saturating_sub(1)..]
+    }
+
+    /// Validates `settings`. The costly check of a key is skipped if `parent` has passed it.
+    pub(crate) fn validate(
+        settings: Settings,
+        parent: Option<&Self>,
+    ) -> Result<Self, ConfigurationError> {
+        settings.check_ranges()?;
+        settings.check_members()?;
+        settings.check_schedule()?;
+        let bank_ids: BTreeMap<_, _> =
+            (0..).zip(&settings.banks).filter_map(|(id, bank)| Some((bank.public_key?, id))).collect();
+        let is_checked = |key: &PublicKey| parent.is_some_and(|p| p.bank_ids.contains_key(key));
+        let keys: BTreeSet<_> =
+            bank_ids.keys().copied().chain(settings.iterate_non_bank_keys()).collect();
+        if let Some(key) = keys.into_iter().find(|key| !is_checked(key) && !key.is_well_formed()) {
+            return Err(ConfigurationError::MalformedKey(key));
+        }
+        Ok(Self { hash: compute_hash(Domain::Configuration, &settings), settings, bank_ids })
+    }
+}
+
+impl Settings {
+    fn iterate_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let validators = self.validators.iter().flat_map(|v| [v.public_key, v.operator_key]);
+        let auditors = self.auditors.iter().map(|auditor| auditor.public_key);
+        let curators = self.schedule.iter().filter_map(|entry| match entry.evaluation {
+            crate::Evaluation::Public => None,
+            crate::Evaluation::Holdout { curator, .. } => Some(curator),
+        });
+        validators.chain(auditors).chain(curators)
+    }
+
+    fn check_ranges(&self) -> Result<(), ConfigurationError> {
+        let validator_count = self.validators.len() as u64;
+        check_range("the validator count", validator_count, 1..=MAX_VALIDATOR_COUNT as u64)?;
+        check_range("the bank count", self.banks.len() as u64, 0..=MAX_BANK_COUNT as u64)?;
+        check_range("round_duration_ms", self.timing.round_duration_ms, ROUND_DURATION_MS)?;
+        let last_activation_round = if self.parent_hash.is_some() { Round::MAX } else { 1 };
+        check_range("activation_round", self.activation_round, 1..=last_activation_round)?;
+        if let Some(weights) = &self.reward_rule.rank_weights {
+            check_range("the rank weight count", weights.len() as u64, 1..=MAX_BANK_COUNT as u64)?;
+            // A higher rank never earns less, so no bank gains by understating its model.
+            weights.iter().try_fold(u32::MAX, |previous, &weight| {
+                check_range("a rank weight", weight.into(), 1..=previous.into()).map(|()| weight)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn check_members(&self) -> Result<(), ConfigurationError> {
+        let (validators, banks) = (self.validators.iter(), self.banks.iter());
+        let validator_names = check_texts("validator name", validators.clone().map(|v| &v.name))?;
+        check_texts("peer_address", validators.clone().map(|v| &v.peer_address))?;
+        check_texts("api_url", validators.clone().map(|v| &v.api_url))?;
+        check_texts("bank name", banks.clone().map(|bank| &bank.name))?;
+        check_texts("auditor name", self.auditors.iter().map(|auditor| &auditor.name))?;
+        check_distinct("validator key", validators.clone().map(|v| v.public_key))?;
+        check_distinct("operator key", validators.map(|v| v.operator_key))?;
+        check_distinct("bank key", banks.clone().filter_map(|bank| bank.public_key))?;
+        for Bank { name, delegate, .. } in banks {
+            if let Some(delegate) = delegate.as_ref().filter(|d| !validator_names.contains(d)) {
+                let (bank, delegate) = (name.clone(), delegate.clone());
+                return Err(ConfigurationError::UnknownDelegate { bank, delegate });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_schedule(&self) -> Result<(), ConfigurationError> {
+        let mut previous_first_round = 0;
+        let mut evaluations = BTreeMap::new();
+        for entry in &self.schedule {
+            let first_round = entry.first_round;
+            if first_round <= std::mem::replace(&mut previous_first_round, first_round) {
+                return Err(ConfigurationError::UnorderedSchedule);
+            }
+            if let Some(cutoff_round) = entry.get_cutoff_round()
+                && !(1..=first_round.saturating_sub(ACTIVATION_DELAY)).contains(&cutoff_round)
+            {
+                return Err(ConfigurationError::InvalidCutoff { cutoff_round, first_round });
+            }
+            if *evaluations.entry(entry.digest).or_insert(entry.evaluation) != entry.evaluation {
+                return Err(ConfigurationError::ConflictingEvaluations(entry.digest));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_range(
+    field: &'static str,
+    actual: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), ConfigurationError> {
+    if !range.contains(&actual) {
+        let (min, max) = range.into_inner();
+        return Err(ConfigurationError::OutOfRange { field, actual, min, max });
+    }
+    Ok(())
+}
+
+fn check_texts<'a>(
+    field: &'static str,
+    values: impl Iterator<Item = &'a String> + Clone,
+) -> Result<BTreeSet<&'a String>, ConfigurationError> {
+    let is_invalid = |value: &&String| {
+        !(1..=MAX_TEXT_LENGTH).contains(&value.len()) || value.contains(char::is_control)
+    };
+    match values.clone().find(is_invalid) {
+        Some(value) => Err(ConfigurationError::InvalidText { field, value: value.clone() }),
+        None => check_distinct(field, values),
+    }
+}
+
+fn check_distinct<T: Copy + Ord + ToString>(
+    field: &'static str,
+    mut values: impl Iterator<Item = T>,
+) -> Result<BTreeSet<T>, ConfigurationError> {
+    let mut distinct_values = BTreeSet::new();
+    match values.find(|value| !distinct_values.insert(*value)) {
+        Some(value) => Err(ConfigurationError::Duplicate { field, value: value.to_string() }),
+        None => Ok(distinct_values),
+    }
+}
+
+impl TryFrom<Settings> for Configuration {
+    type Error = ConfigurationError;
+
+    fn try_from(settings: Settings) -> Result<Self, Self::Error> {
+        Self::validate(settings, None)
+    }
+}
+
+impl From<Configuration> for Settings {
+    fn from(configuration: Configuration) -> Self {
+        configuration.settings
+    }
+}
+
+impl Deref for Configuration {
+    type Target = Settings;
+
+    fn deref(&self) -> &Settings {
+        &self.settings
+    }
+}
+
+impl BorshDeserialize for Configuration {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::try_from(Settings::deserialize_reader(reader)?)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}
+
+/// The genesis file, or a later configuration that a client trusts as a checkpoint.
+impl FileFormat for Configuration {
+    const NAME: &'static str = "genesis or checkpoint";
+    const MAGIC: [u8; 8] = *b"ZKPOTCFG";
+    const MAX_LENGTH: u64 = 64 << 20;
+}

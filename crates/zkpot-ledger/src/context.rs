@@ -1,0 +1,200 @@
+//! The rules of admission for one round.
+
+use std::sync::Arc;
+
+use zkpot_proof::{MAX_PROOF_LENGTH, ProofContext, Statement};
+
+use crate::schedule::ACTIVATION_DELAY;
+use crate::state::Registrations;
+use crate::{
+    BankId, BenchmarkDigest, Body, ChainId, ChangeError, Commitment, Committee, Configuration,
+    Digest, Header, MAX_HEADER_LENGTH, PublicKey, Round, ScheduledBenchmark, SignedHeader,
+    Submission, Transaction, Verified,
+};
+
+/// Why a round does not admit a transaction, whatever its proof.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum HeaderError {
+    #[error("the transaction is for chain {actual}, expected {expected}")]
+    WrongChain { expected: ChainId, actual: ChainId },
+    #[error("the transaction is for round {actual}, expected round {expected}")]
+    WrongRound { expected: Round, actual: Round },
+    #[error("the {part} has {length} bytes, over the limit of {max_length}")]
+    TooLarge { part: &'static str, length: usize, max_length: usize },
+    #[error("key {0} is not a member bank's in this round")]
+    UnknownBank(PublicKey),
+    #[error("key {0} is not an operator's in this round")]
+    UnknownOperator(PublicKey),
+    #[error("the sender's signature is invalid")]
+    InvalidSignature,
+    #[error("the proof does not have the hash that the header names")]
+    ProofHashMismatch,
+    #[error("no benchmark is scheduled for round {0}")]
+    NoBenchmark(Round),
+    #[error("the proof is on benchmark {actual}, but the round uses {expected}")]
+    WrongBenchmark { expected: BenchmarkDigest, actual: BenchmarkDigest },
+    #[error("the model has {actual} hidden units, over the limit of {max}")]
+    ModelTooLarge { actual: usize, max: u32 },
+    #[error("the bank had not registered commitment {commitment} by cut-off round {cutoff_round}")]
+    UnregisteredCommitment { commitment: Commitment, cutoff_round: Round },
+    #[error(transparent)]
+    InvalidChange(#[from] ChangeError),
+}
+
+/// Everything that decides admission to round r. It is a function of the records up to r - 2, so
+/// all correct validators agree on it while round r - 1 is still open.
+#[derive(Clone, Debug)]
+pub struct RoundContext {
+    committee: Committee,
+    cutoff_registrations: Arc<Registrations>,
+}
+
+impl RoundContext {
+    pub(crate) fn new(committee: Committee, cutoff_registrations: Arc<Registrations>) -> Self {
+        Self { committee, cutoff_registrations }
+    }
+
+    /// Returns the round.
+    pub fn get_round(&self) -> Round {
+        self.committee.get_round()
+    }
+
+    /// Returns the round's validators.
+    pub fn get_committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// Returns the round's configuration.
+    pub fn get_configuration(&self) -> &Arc<Configuration> {
+        self.committee.get_configuration()
+    }
+
+    /// Returns the round's deadline, in Unix milliseconds.
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.get_configuration().timing.get_deadline_ms(self.get_round())
+    }
+
+    /// Returns the round's benchmark.
+    pub fn get_benchmark(&self) -> Option<ScheduledBenchmark> {
+        self.get_configuration().get_benchmark(self.get_round())
+    }
+
+    /// Checks everything about a transaction except that its proof proves its statement.
+    pub fn verify_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Verified<Transaction>, HeaderError> {
+        check_length("proof", transaction.proof.len(), MAX_PROOF_LENGTH)?;
+        self.check_signed_header(&transaction.signed_header)?;
+        if !transaction.get_header().matches_proof(&transaction.proof) {
+            return Err(HeaderError::ProofHashMismatch);
+        }
+        Ok(Verified(transaction))
+    }
+
+    /// Checks a header that arrives without its proof.
+    pub fn verify_header(
+        &self,
+        signed_header: SignedHeader,
+    ) -> Result<Verified<SignedHeader>, HeaderError> {
+        self.check_signed_header(&signed_header)?;
+        Ok(Verified(signed_header))
+    }
+
+    fn check_signed_header(&self, signed_header: &SignedHeader) -> Result<(), HeaderError> {
+        let SignedHeader { header, signature } = signed_header;
+        let (configuration, scheme) = (self.get_configuration(), self.committee.get_scheme());
+        let (expected, actual) = (configuration.chain_id, header.chain_id);
+        if actual != expected {
+            return Err(HeaderError::WrongChain { expected, actual });
+        }
+        let (expected, actual) = (self.get_round(), header.round);
+        if actual != expected {
+            return Err(HeaderError::WrongRound { expected, actual });
+        }
+        let header_length = borsh::object_length(header).unwrap_or(usize::MAX);
+        check_length("header", header_length, MAX_HEADER_LENGTH)?;
+        let check_signature = || {
+            let digest = Digest(header.compute_id().0);
+            let is_valid = scheme.is_valid(&digest, &header.sender, signature);
+            is_valid.then_some(()).ok_or(HeaderError::InvalidSignature)
+        };
+        match &header.body {
+            Body::Submission(submission) => {
+                let bank_id = configuration.get_sender_id(header)?;
+                check_signature()?;
+                self.check_submission(bank_id, submission)
+            }
+            Body::Registration(_) => configuration.get_sender_id(header).and_then(|_| check_signature()),
+            Body::Change(signed_change) => {
+                if !configuration.is_operator(&header.sender) {
+                    return Err(HeaderError::UnknownOperator(header.sender));
+                }
+                check_signature()?;
+                signed_change.verify_approvals(configuration, scheme)?;
+                signed_change.change.apply_to(configuration, header.round + ACTIVATION_DELAY)?;
+                Ok(())
+            }
+        }
+    }
+
+    fn check_submission(&self, bank_id: BankId, submission: &Submission) -> Result<(), HeaderError> {
+        let benchmark = self.get_benchmark().ok_or(HeaderError::NoBenchmark(self.get_round()))?;
+        let (expected, actual) = (benchmark.digest, submission.benchmark_digest);
+        if actual != expected {
+            return Err(HeaderError::WrongBenchmark { expected, actual });
+        }
+        let actual = submission.architecture.get_hidden_unit_count();
+        let max = self.get_configuration().max_hidden_units;
+        if actual > max as usize {
+            return Err(HeaderError::ModelTooLarge { actual, max });
+        }
+        let commitment = submission.commitment;
+        if let Some(cutoff_round) = benchmark.get_cutoff_round()
+            && self.cutoff_registrations.get(&bank_id).map(|(_, entry)| entry.commitment)
+                != Some(commitment)
+        {
+            return Err(HeaderError::UnregisteredCommitment { commitment, cutoff_round });
+        }
+        Ok(())
+    }
+}
+
+impl Configuration {
+    /// Returns the statement that the proof of `header` must prove, or `None` if the header is not
+    /// a member's submission. Every public input comes from the signed header.
+    pub fn build_statement(&self, header: &Header) -> Option<Statement> {
+        let submission = header.get_submission()?;
+        Some(Statement {
+            context: self.build_proof_context(header.round, &header.sender)?,
+            architecture: submission.architecture.clone(),
+            commitment: submission.commitment.0,
+            score: submission.score,
+        })
+    }
+
+    /// Returns what a proof by the member `bank_key` in `round` is bound to.
+    pub fn build_proof_context(&self, round: Round, bank_key: &PublicKey) -> Option<ProofContext> {
+        let bank_id = self.find_bank_id(bank_key)?;
+        Some(ProofContext { chain_id: self.chain_id.0, round, bank_id, bank_key: bank_key.0 })
+    }
+
+    pub(crate) fn get_sender_id(&self, header: &Header) -> Result<BankId, HeaderError> {
+        self.find_bank_id(&header.sender).ok_or(HeaderError::UnknownBank(header.sender))
+    }
+}
+
+impl Verified<Transaction> {
+    /// Returns the header, which was verified with the transaction.
+    pub fn extract_header(&self) -> Verified<SignedHeader> {
+        Verified(self.signed_header.clone())
+    }
+}
+
+fn check_length(part: &'static str, length: usize, max_length: usize) -> Result<(), HeaderError> {
+    if length > max_length {
+        return Err(HeaderError::TooLarge { part, length, max_length });
+    }
+    Ok(())
+}

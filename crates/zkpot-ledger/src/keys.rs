@@ -1,0 +1,126 @@
+//! Ed25519 keys and signatures under the ZIP 215 rules, where single and batch verification agree.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand::RngExt;
+use zkpot_files::{Access, FileFormat};
+
+use crate::Digest;
+use crate::byte_array::define_byte_array;
+
+define_byte_array! {
+    /// An Ed25519 public key.
+    PublicKey[32];
+    /// An Ed25519 signature.
+    Signature[64];
+}
+
+impl PublicKey {
+    /// Returns whether this is a point of prime order.
+    ///
+    /// Anyone can sign for a small-order key, and the holder of a key can sign for its sum with a
+    /// small-order point, so a configuration accepts neither.
+    pub fn is_well_formed(&self) -> bool {
+        CompressedEdwardsY(self.0)
+            .decompress()
+            .is_some_and(|point| !point.is_small_order() && point.is_torsion_free())
+    }
+}
+
+/// Signs domain-separated digests.
+pub trait Signer: Send + Sync {
+    /// Returns the key that verifies the signatures.
+    fn get_public_key(&self) -> PublicKey;
+    /// Signs an output of [`compute_hash`](crate::compute_hash).
+    fn sign_digest(&self, digest: &Digest) -> Signature;
+}
+
+/// Verifies what a [`Signer`] signs. The product uses [`Ed25519`]; a simulation uses a cheaper one.
+pub trait SignatureScheme: fmt::Debug + Send + Sync {
+    /// Returns whether `signature` is the signature of `key` on `digest`.
+    fn is_valid(&self, digest: &Digest, key: &PublicKey, signature: &Signature) -> bool;
+
+    /// Returns whether all `signatures` on `digest` are valid.
+    fn are_all_valid(&self, digest: &Digest, signatures: &[(PublicKey, Signature)]) -> bool {
+        signatures.iter().all(|(key, signature)| self.is_valid(digest, key, signature))
+    }
+}
+
+/// The signature scheme of [`SecretKey`].
+#[derive(Clone, Copy, Debug)]
+pub struct Ed25519;
+
+impl SignatureScheme for Ed25519 {
+    fn is_valid(&self, digest: &Digest, key: &PublicKey, signature: &Signature) -> bool {
+        VerificationKey::try_from(key.0)
+            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
+            .is_ok()
+    }
+
+    fn are_all_valid(&self, digest: &Digest, signatures: &[(PublicKey, Signature)]) -> bool {
+        let mut verifier = batch::Verifier::new();
+        for (key, signature) in signatures {
+            verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &digest.0));
+        }
+        verifier.verify(rand::rng()).is_ok()
+    }
+}
+
+/// An Ed25519 secret key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// Draws a key from a generator that the operating system seeds.
+    pub fn generate() -> Self {
+        Self::from_seed(rand::rng().random())
+    }
+
+    /// Derives the key from its RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    /// Returns the RFC 8032 seed, for the TLS library.
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        self.0.as_bytes()
+    }
+}
+
+impl Signer for SecretKey {
+    fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    fn sign_digest(&self, digest: &Digest) -> Signature {
+        Signature(self.0.sign(&digest.0).into())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("SecretKey").field(&self.get_public_key()).finish()
+    }
+}
+
+impl BorshSerialize for SecretKey {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.expose_seed())
+    }
+}
+
+impl BorshDeserialize for SecretKey {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        BorshDeserialize::deserialize_reader(reader).map(Self::from_seed)
+    }
+}
+
+impl FileFormat for SecretKey {
+    const NAME: &'static str = "secret key";
+    const MAGIC: [u8; 8] = *b"ZKPOTKEY";
+    const MAX_LENGTH: u64 = 1024;
+    const ACCESS: Access = Access::OwnerOnly;
+}

@@ -1,0 +1,54 @@
+//! A binary Merkle tree over a record's entries. A node without a sibling moves up unchanged, which
+//! gives the shape of RFC 6962.
+
+use crate::{Digest, Domain, compute_hash};
+
+/// Returns the root over `leaves`, which are hashes in [`Domain::MerkleLeaf`].
+pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
+    while leaves.len() > 1 {
+        leaves = compute_parents(&leaves);
+    }
+    leaves.pop().unwrap_or_else(|| compute_hash(Domain::MerkleNode, &()))
+}
+
+/// Returns the siblings of the leaf at `index` and of its ancestors, lowest first.
+pub(crate) fn compute_path(mut level: Vec<Digest>, mut index: usize) -> Vec<Digest> {
+    let mut path = Vec::new();
+    while level.len() > 1 {
+        path.extend(level.get(index ^ 1));
+        level = compute_parents(&level);
+        index /= 2;
+    }
+    path
+}
+
+/// Returns the root that `path` leads to, or `None` if it has the wrong length for `index`.
+pub(crate) fn compute_root_from_path(
+    leaf: Digest,
+    mut index: u32,
+    mut node_count: u32,
+    path: &[Digest],
+) -> Option<Digest> {
+    if index >= node_count {
+        return None;
+    }
+    let (mut node, mut siblings) = (leaf, path.iter());
+    while node_count > 1 {
+        if index % 2 == 1 {
+            node = hash_pair(siblings.next()?, &node);
+        } else if index + 1 < node_count {
+            node = hash_pair(&node, siblings.next()?);
+        }
+        (index, node_count) = (index / 2, node_count.div_ceil(2));
+    }
+    siblings.next().is_none().then_some(node)
+}
+
+fn compute_parents(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks();
+    pairs.iter().map(|[left, right]| hash_pair(left, right)).chain(unpaired.to_vec()).collect()
+}
+
+fn hash_pair(left: &Digest, right: &Digest) -> Digest {
+    compute_hash(Domain::MerkleNode, &(left, right))
+}

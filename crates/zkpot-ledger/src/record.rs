@@ -1,0 +1,191 @@
+//! The result of one round. A record contains no validator signature, so every validator stores the
+//! same bytes even if their finality certificates have different signers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::claims::Finalize;
+use crate::{
+    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, Metric, RecordHash,
+    Round, ScheduledBenchmark, TransactionId, ValidatorIndex, compute_hash, merkle,
+};
+
+/// What became of a configuration change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeResult {
+    /// It takes effect two rounds later.
+    Applied,
+    /// Another change of the same configuration won: one in the previous round, or one with a lower
+    /// change hash in this round.
+    Superseded,
+}
+
+/// What a record decided about one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// A submission.
+    Scored {
+        /// The bank.
+        bank: BankId,
+        /// The rank, from 1. Only the bank's best submission has one.
+        rank: Option<u32>,
+        /// The amount credited, in minor currency units.
+        reward: u64,
+    },
+    /// A registration.
+    Registered {
+        /// The bank.
+        bank: BankId,
+        /// Whether this is the bank's registration at the end of the round.
+        is_current: bool,
+    },
+    /// A configuration change.
+    Change(ChangeResult),
+}
+
+/// One admitted transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Entry {
+    /// The transaction's header.
+    pub header: Header,
+    /// Its outcome.
+    pub outcome: Outcome,
+}
+
+impl Entry {
+    pub(crate) fn compute_leaf(&self) -> Digest {
+        compute_hash(Domain::MerkleLeaf, self)
+    }
+}
+
+/// The cumulative rewards in minor currency units, indexed by [`BankId`].
+#[derive(Default)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Balances(pub Vec<u128>);
+
+impl Balances {
+    /// Returns the hash that a record commits to.
+    pub fn compute_hash(&self) -> Digest {
+        compute_hash(Domain::Balances, self)
+    }
+}
+
+/// The summary of a record, which commits to all of it and to all earlier records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct RecordHeader {
+    /// The ledger.
+    pub chain_id: ChainId,
+    /// The round.
+    pub round: Round,
+    /// The previous record, or in round 1 the genesis configuration.
+    pub previous_hash: RecordHash,
+    /// The round's configuration.
+    pub configuration_hash: ConfigurationHash,
+    /// The configuration that a change in this record activates two rounds later.
+    pub scheduled_configuration_hash: Option<ConfigurationHash>,
+    /// The round's benchmark, and whether it was public or a holdout.
+    pub benchmark: Option<ScheduledBenchmark>,
+    /// The metric that ranked the scores.
+    pub metric: Metric,
+    /// The number of entries.
+    pub entry_count: u32,
+    /// The Merkle root of the entries.
+    pub entries_root: Digest,
+    /// The round's pool, which equals the rewards plus `unallocated`.
+    pub reward_pool: u64,
+    /// The part of the pool that was not paid.
+    pub unallocated: u64,
+    /// The hash of the [`Balances`] after this round.
+    pub balances_hash: Digest,
+    /// The next round's validators, in the order in which they propose.
+    pub proposer_order: Vec<ValidatorIndex>,
+}
+
+impl RecordHeader {
+    /// Returns the hash that validators finalize.
+    pub fn compute_hash(&self) -> RecordHash {
+        compute_hash(Domain::RecordHeader, self)
+    }
+}
+
+/// The result of one round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    /// The summary.
+    pub header: RecordHeader,
+    /// The admitted transactions, in ascending order of id.
+    pub entries: Vec<Entry>,
+}
+
+impl Record {
+    /// Returns the index of the entry of `transaction_id`.
+    pub fn find_entry_index(&self, transaction_id: TransactionId) -> Option<usize> {
+        self.entries.binary_search_by_key(&transaction_id, |entry| entry.header.compute_id()).ok()
+    }
+}
+
+pub(crate) fn compute_entries_root(entries: &[Entry]) -> Digest {
+    merkle::compute_root(entries.iter().map(Entry::compute_leaf).collect())
+}
+
+/// A record's header with its finality certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct FinalHeader {
+    /// The header.
+    pub header: RecordHeader,
+    /// A quorum's signatures on its hash.
+    pub certificate: Certificate<Finalize>,
+}
+
+/// A record with its finality certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct FinalRecord {
+    /// The record.
+    pub record: Record,
+    /// A quorum's signatures on its hash.
+    pub certificate: Certificate<Finalize>,
+}
+
+impl FinalRecord {
+    /// Returns the record without its entries.
+    pub fn to_final_header(&self) -> FinalHeader {
+        FinalHeader { header: self.record.header.clone(), certificate: self.certificate.clone() }
+    }
+
+    /// Returns the proof that the record contains `transaction_id`, if it does.
+    pub fn prove_inclusion(&self, transaction_id: TransactionId) -> Option<InclusionProof> {
+        let index = self.record.find_entry_index(transaction_id)?;
+        let leaves = self.record.entries.iter().map(Entry::compute_leaf).collect();
+        Some(InclusionProof {
+            final_header: self.to_final_header(),
+            entry: self.record.entries[index].clone(),
+            entry_index: index.try_into().ok()?,
+            path: merkle::compute_path(leaves, index),
+        })
+    }
+}
+
+/// The proof that a final record contains an entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct InclusionProof {
+    /// The record's header.
+    pub final_header: FinalHeader,
+    /// The entry.
+    pub entry: Entry,
+    /// Its index in the record.
+    pub entry_index: u32,
+    /// The Merkle siblings, lowest first.
+    pub path: Vec<Digest>,
+}

@@ -1,0 +1,158 @@
+//! What members send: submissions, registrations and configuration changes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use bytes::Bytes;
+use zkpot_files::FileFormat;
+use zkpot_model::{Architecture, ConfusionMatrix};
+use zkpot_proof::{MAX_PROOF_LENGTH, Statement};
+
+use crate::{
+    BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature, SignedChange,
+    Signer, TransactionId, compute_hash,
+};
+
+/// The longest encoded [`Header`], in bytes. Only a configuration change comes near it.
+pub const MAX_HEADER_LENGTH: usize = 128 << 10;
+
+/// The claim that a committed model has this score on the round's benchmark.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Submission {
+    /// The benchmark.
+    pub benchmark_digest: BenchmarkDigest,
+    /// The model's layer widths.
+    pub architecture: Architecture,
+    /// The model.
+    pub commitment: Commitment,
+    /// The model's predictions against the labels.
+    pub score: ConfusionMatrix,
+    /// The hash of the proof, in [`Domain::Proof`].
+    pub proof_hash: Digest,
+}
+
+/// The model that a bank will use on holdout benchmarks, until it registers another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Registration {
+    /// Of a bank's registrations, the highest sequence number counts, then the lowest id.
+    pub sequence_number: u64,
+    /// The model.
+    pub commitment: Commitment,
+}
+
+/// What a transaction asks for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Body {
+    /// A bank's score, with a proof.
+    Submission(Submission),
+    /// A bank's holdout model.
+    Registration(Registration),
+    /// A configuration change, sent by any one operator.
+    Change(Box<SignedChange>),
+}
+
+/// The part of a transaction that a record contains.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Header {
+    /// The ledger.
+    pub chain_id: ChainId,
+    /// The only round that can admit it.
+    pub round: Round,
+    /// The key of the bank or operator.
+    pub sender: PublicKey,
+    /// The request.
+    pub body: Body,
+}
+
+impl Header {
+    /// Returns the transaction's id, which is also the digest that the sender signs.
+    pub fn compute_id(&self) -> TransactionId {
+        compute_hash(Domain::Header, self)
+    }
+
+    /// Returns the body if it is a submission.
+    pub fn get_submission(&self) -> Option<&Submission> {
+        match &self.body {
+            Body::Submission(submission) => Some(submission),
+            Body::Registration(_) | Body::Change(_) => None,
+        }
+    }
+
+    /// Returns whether `proof` is the one that this header names. Only a submission has a proof.
+    pub fn matches_proof(&self, proof: &[u8]) -> bool {
+        self.get_submission().map_or(proof.is_empty(), |submission| {
+            submission.proof_hash == compute_hash(Domain::Proof, proof)
+        })
+    }
+}
+
+/// A header with its sender's signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct SignedHeader {
+    /// The header.
+    pub header: Header,
+    /// The sender's signature on the id.
+    pub signature: Signature,
+}
+
+/// The unit of admission.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transaction {
+    /// The signed header.
+    pub signed_header: SignedHeader,
+    /// The proof of a submission; otherwise empty.
+    pub proof: Bytes,
+}
+
+impl Transaction {
+    /// The longest encoded transaction, in bytes.
+    pub const MAX_ENCODED_LENGTH: usize =
+        MAX_HEADER_LENGTH + size_of::<Signature>() + size_of::<u32>() + MAX_PROOF_LENGTH;
+
+    /// Signs `body` for one round of one chain.
+    pub fn sign(
+        sender: &dyn Signer,
+        chain_id: ChainId,
+        round: Round,
+        body: Body,
+        proof: Bytes,
+    ) -> Self {
+        let header = Header { chain_id, round, sender: sender.get_public_key(), body };
+        let signature = sender.sign_digest(&Digest(header.compute_id().0));
+        Self { signed_header: SignedHeader { header, signature }, proof }
+    }
+
+    /// Signs the submission of a proof, for the chain and round of its `statement`.
+    pub fn sign_submission(
+        bank: &dyn Signer,
+        benchmark_digest: BenchmarkDigest,
+        statement: &Statement,
+        proof: Bytes,
+    ) -> Self {
+        let body = Body::Submission(Submission {
+            benchmark_digest,
+            architecture: statement.architecture.clone(),
+            commitment: Commitment(statement.commitment),
+            score: statement.score,
+            proof_hash: compute_hash(Domain::Proof, &proof[..]),
+        });
+        Self::sign(bank, ChainId(statement.context.chain_id), statement.context.round, body, proof)
+    }
+
+    /// Returns the header.
+    pub fn get_header(&self) -> &Header {
+        &self.signed_header.header
+    }
+}
+
+impl FileFormat for Transaction {
+    const NAME: &'static str = "submission";
+    const MAGIC: [u8; 8] = *b"ZKPOTTXN";
+    const MAX_LENGTH: u64 = Self::MAX_ENCODED_LENGTH as u64 + 1024;
+}
