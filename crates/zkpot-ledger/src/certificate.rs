@@ -6,9 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{
-    Committee, ConfigurationHash, Domain, Round, Signature, ValidatorIndex, Verified,
-};
+use crate::{Committee, ConfigurationHash, Domain, Round, Signature, ValidatorIndex, Verified};
 
 /// Something that a validator signs about one round.
 pub trait Claim: BorshSerialize + Clone + Ord {

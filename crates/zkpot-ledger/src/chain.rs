@@ -83,7 +83,8 @@ impl ConfigurationChain {
     pub fn get_committee(&self, round: Round) -> Result<Committee, ChainError> {
         let first_round = self.configurations[0].activation_round;
         let configuration = self.configurations.iter().rfind(|c| c.activation_round <= round);
-        let configuration = configuration.ok_or(ChainError::BeforeCheckpoint { round, first_round })?;
+        let configuration =
+            configuration.ok_or(ChainError::BeforeCheckpoint { round, first_round })?;
         Ok(Committee::new(round, Arc::clone(configuration), self.scheme))
     }
 
@@ -131,8 +132,12 @@ impl ConfigurationChain {
         let FinalHeader { header, certificate } = &proof.final_header;
         self.check_finality(header, certificate)?;
         let leaf = proof.entry.compute_leaf();
-        let root =
-            merkle::compute_root_from_path(leaf, proof.entry_index, header.entry_count, &proof.path);
+        let root = merkle::compute_root_from_path(
+            leaf,
+            proof.entry_index,
+            header.entry_count,
+            &proof.path,
+        );
         check_hash(root == Some(header.entries_root), "entry", header.round)?;
         Ok(Verified(proof))
     }

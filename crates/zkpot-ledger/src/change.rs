@@ -190,7 +190,8 @@ fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
         Edit::SetDelegate { name, delegate } => find_bank(banks, &name)?.delegate = delegate,
         Edit::AddValidator(validator) => validators.push(validator),
         Edit::ReplaceValidator(validator) => {
-            let index = find_name("validator", validators.iter().map(|v| &v.name), &validator.name)?;
+            let index =
+                find_name("validator", validators.iter().map(|v| &v.name), &validator.name)?;
             validators[index] = validator;
         }
         Edit::RemoveValidator { name } => {

@@ -185,8 +185,10 @@ impl Configuration {
         settings.check_ranges()?;
         settings.check_members()?;
         settings.check_schedule()?;
-        let bank_ids: BTreeMap<_, _> =
-            (0..).zip(&settings.banks).filter_map(|(id, bank)| Some((bank.public_key?, id))).collect();
+        let bank_ids: BTreeMap<_, _> = (0..)
+            .zip(&settings.banks)
+            .filter_map(|(id, bank)| Some((bank.public_key?, id)))
+            .collect();
         let is_checked = |key: &PublicKey| parent.is_some_and(|p| p.bank_ids.contains_key(key));
         let keys: BTreeSet<_> =
             bank_ids.keys().copied().chain(settings.iterate_non_bank_keys()).collect();

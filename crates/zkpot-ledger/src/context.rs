@@ -126,7 +126,9 @@ impl RoundContext {
                 check_signature()?;
                 self.check_submission(bank_id, submission)
             }
-            Body::Registration(_) => configuration.get_sender_id(header).and_then(|_| check_signature()),
+            Body::Registration(_) => {
+                configuration.get_sender_id(header).and_then(|_| check_signature())
+            }
             Body::Change(signed_change) => {
                 if !configuration.is_operator(&header.sender) {
                     return Err(HeaderError::UnknownOperator(header.sender));
@@ -139,7 +141,11 @@ impl RoundContext {
         }
     }
 
-    fn check_submission(&self, bank_id: BankId, submission: &Submission) -> Result<(), HeaderError> {
+    fn check_submission(
+        &self,
+        bank_id: BankId,
+        submission: &Submission,
+    ) -> Result<(), HeaderError> {
         let benchmark = self.get_benchmark().ok_or(HeaderError::NoBenchmark(self.get_round()))?;
         let (expected, actual) = (benchmark.digest, submission.benchmark_digest);
         if actual != expected {

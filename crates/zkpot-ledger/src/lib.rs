@@ -34,7 +34,9 @@ pub use attempt::{Attempt, BootId, Nonce, SignedAttempt};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
 pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
-pub use committee::{CertificateError, Committee, ValidatorIndex, get_fault_limit, get_quorum_size};
+pub use committee::{
+    CertificateError, Committee, ValidatorIndex, get_fault_limit, get_quorum_size,
+};
 pub use configuration::{
     Bank, BankId, Configuration, ConfigurationError, DEFAULT_MAX_HIDDEN_UNITS, MAX_BANK_COUNT,
     MAX_VALIDATOR_COUNT, Participant, Settings, Validator,

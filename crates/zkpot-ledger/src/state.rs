@@ -169,7 +169,10 @@ impl LedgerState {
             round,
             previous_hash: self.record_hash,
             configuration_hash: configuration.get_hash(),
-            scheduled_configuration_hash: next.scheduled_configuration.as_ref().map(|c| c.get_hash()),
+            scheduled_configuration_hash: next
+                .scheduled_configuration
+                .as_ref()
+                .map(|c| c.get_hash()),
             benchmark: configuration.get_benchmark(round),
             metric,
             entry_count: entries.len().try_into().expect("a record fits in memory"),
@@ -185,7 +188,8 @@ impl LedgerState {
 
     /// Recomputes `record` from its transactions' headers, and returns the state after it.
     pub fn apply_record(&self, record: &Record) -> Result<Self, RecordError> {
-        let (expected, next) = self.build_record(record.entries.iter().map(|entry| &entry.header))?;
+        let (expected, next) =
+            self.build_record(record.entries.iter().map(|entry| &entry.header))?;
         if *record != expected {
             return Err(RecordError::Mismatch { round: next.round });
         }
@@ -230,7 +234,8 @@ impl LedgerState {
         }
 
         self.cutoff_registrations.insert(self.round, Arc::clone(&self.registrations));
-        let remaining_benchmarks = self.get_newest_configuration().get_benchmarks_from(self.round + 1);
+        let remaining_benchmarks =
+            self.get_newest_configuration().get_benchmarks_from(self.round + 1);
         self.cutoff_registrations = remaining_benchmarks
             .iter()
             .filter_map(|entry| self.cutoff_registrations.get_key_value(&entry.get_cutoff_round()?))

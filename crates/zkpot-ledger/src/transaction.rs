@@ -1,16 +1,16 @@
 //! What members send: submissions, registrations and configuration changes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use bytes::Bytes;
 use zkpot_files::FileFormat;
 use zkpot_model::{Architecture, ConfusionMatrix};
 use zkpot_proof::{MAX_PROOF_LENGTH, Statement};
 
 use crate::{
-    BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature, SignedChange,
-    Signer, TransactionId, compute_hash,
+    BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature,
+    SignedChange, Signer, TransactionId, compute_hash,
 };
 
 /// The longest encoded [`Header`], in bytes. Only a configuration change comes near it.

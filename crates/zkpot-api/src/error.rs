@@ -1,0 +1,151 @@
+//! Failures, with stable codes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_ledger::{BootId, ChangeError, HeaderError};
+
+/// The stable identifier of a failure.
+///
+/// In answer to an attempt, every code but `outcome_unknown` and `internal` is a refusal: that
+/// attempt puts nothing in the record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize, ToSchema, strum::Display, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ErrorCode {
+    /// The round's deadline has passed.
+    Late,
+    /// The round has not opened yet.
+    RoundNotOpen,
+    /// The gateway cannot reach a quorum.
+    NoQuorum,
+    /// The gateway is recovering or catching up.
+    Recovering,
+    /// The attempt names another gateway, or the gateway is not in the round's committee.
+    WrongGateway,
+    /// The attempt names an earlier boot id; the error carries the current one.
+    StaleBootId,
+    /// The proof does not prove the header's statement.
+    InvalidProof,
+    /// The sender's or curator's signature is invalid.
+    InvalidSignature,
+    /// The sender is not a member bank.
+    UnknownBank,
+    /// The sender of a configuration change is not an operator.
+    UnknownOperator,
+    /// The sender has used up its transactions or attempts for the round.
+    SubmissionLimit,
+    /// The request or the model exceeds a size limit.
+    TooLarge,
+    /// The gateway's queues are full.
+    Overloaded,
+    /// The transaction is for another ledger.
+    WrongChain,
+    /// The benchmark is not the scheduled one.
+    WrongBenchmark,
+    /// The round has no benchmark, or its rows have not been released.
+    BenchmarkUnavailable,
+    /// The round is a holdout round, and the bank had not registered this model by the cut-off.
+    UnregisteredCommitment,
+    /// The benchmark's cut-off round is not final yet.
+    ReleaseTooEarly,
+    /// The change lacks a quorum of valid approvals.
+    InsufficientApprovals,
+    /// The change edits a configuration that is not the current one.
+    StaleConfiguration,
+    /// The change does not yield a valid configuration.
+    InvalidChange,
+    /// The request cannot be decoded.
+    MalformedRequest,
+    /// The connection's key is not in the configuration.
+    Unauthorized,
+    /// The round is not final yet on this validator.
+    NotFinal,
+    /// There is no such resource.
+    NotFound,
+    /// The transaction may be in the record. Send it again, or read the record.
+    OutcomeUnknown,
+    /// The validator failed.
+    Internal,
+}
+
+impl ErrorCode {
+    /// Returns whether an attempt that got this code puts nothing in the record.
+    pub fn is_refusal(self) -> bool {
+        !matches!(self, Self::OutcomeUnknown | Self::Internal)
+    }
+
+    /// Returns the HTTP status of a response with this code.
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::MalformedRequest => 400,
+            Self::Unauthorized | Self::UnknownBank | Self::UnknownOperator => 403,
+            Self::NotFound | Self::NotFinal => 404,
+            Self::Late
+            | Self::RoundNotOpen
+            | Self::WrongGateway
+            | Self::StaleBootId
+            | Self::BenchmarkUnavailable
+            | Self::ReleaseTooEarly
+            | Self::StaleConfiguration => 409,
+            Self::TooLarge => 413,
+            Self::InvalidProof
+            | Self::InvalidSignature
+            | Self::WrongChain
+            | Self::WrongBenchmark
+            | Self::UnregisteredCommitment
+            | Self::InsufficientApprovals
+            | Self::InvalidChange => 422,
+            Self::SubmissionLimit => 429,
+            Self::Internal => 500,
+            Self::NoQuorum | Self::Recovering | Self::Overloaded => 503,
+            Self::OutcomeUnknown => 504,
+        }
+    }
+}
+
+/// The body of every failed response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ApiError {
+    /// The stable code.
+    pub code: ErrorCode,
+    /// The cause, for a person.
+    pub message: String,
+    /// With `stale_boot_id`, the gateway's current boot id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot_id: Option<BootId>,
+}
+
+impl ApiError {
+    /// Creates an error without a boot id.
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), boot_id: None }
+    }
+}
+
+impl From<HeaderError> for ApiError {
+    fn from(error: HeaderError) -> Self {
+        let code = match &error {
+            HeaderError::WrongChain { .. } => ErrorCode::WrongChain,
+            HeaderError::WrongRound { expected, actual } if actual < expected => ErrorCode::Late,
+            HeaderError::WrongRound { .. } => ErrorCode::RoundNotOpen,
+            HeaderError::TooLarge { .. } | HeaderError::ModelTooLarge { .. } => ErrorCode::TooLarge,
+            HeaderError::UnknownBank(_) => ErrorCode::UnknownBank,
+            HeaderError::UnknownOperator(_) => ErrorCode::UnknownOperator,
+            HeaderError::InvalidSignature => ErrorCode::InvalidSignature,
+            HeaderError::ProofHashMismatch => ErrorCode::InvalidProof,
+            HeaderError::NoBenchmark(_) => ErrorCode::BenchmarkUnavailable,
+            HeaderError::WrongBenchmark { .. } => ErrorCode::WrongBenchmark,
+            HeaderError::UnregisteredCommitment { .. } => ErrorCode::UnregisteredCommitment,
+            HeaderError::InvalidChange(error) => match error {
+                ChangeError::StaleParent { .. } => ErrorCode::StaleConfiguration,
+                ChangeError::TooFewApprovals { .. } | ChangeError::InvalidApproval(_) => {
+                    ErrorCode::InsufficientApprovals
+                }
+                _ => ErrorCode::InvalidChange,
+            },
+        };
+        Self::new(code, error)
+    }
+}

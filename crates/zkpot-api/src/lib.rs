@@ -1,0 +1,20 @@
+//! The types and paths of the validators' HTTP API, shared by the server and the client.
+//!
+//! A response is JSON, or Borsh if the request accepts [`BORSH_MEDIA_TYPE`]. A failure is always
+//! an [`ApiError`] in JSON.
+
+mod admission;
+mod error;
+pub mod paths;
+mod reads;
+mod status;
+
+pub use admission::{AdmissionProof, AttemptRequest, BenchmarkRelease};
+pub use error::{ApiError, ErrorCode};
+pub use reads::{
+    BalancesResponse, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery,
+};
+pub use status::{Availability, GatewayStatus, PeerStatus, Status};
+
+/// The media type of Borsh bodies.
+pub const BORSH_MEDIA_TYPE: &str = "application/octet-stream";

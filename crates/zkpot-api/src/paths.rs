@@ -1,0 +1,38 @@
+//! The routes. Each constant is a path template; `{name}` is a parameter.
+
+/// `GET` returns [`GatewayStatus`](crate::GatewayStatus).
+pub const GATEWAY: &str = "/v1/gateway";
+/// `GET` returns [`Status`](crate::Status).
+pub const STATUS: &str = "/v1/status";
+/// `POST` takes a Borsh [`AttemptRequest`](crate::AttemptRequest), and returns
+/// [`AdmissionProof`](crate::AdmissionProof) once the transaction is saved.
+pub const ATTEMPTS: &str = "/v1/attempts";
+/// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
+/// [`FinalHeader`](zkpot_ledger::FinalHeader).
+pub const RECORDS: &str = "/v1/records";
+/// `GET` with [`WaitQuery`](crate::WaitQuery) returns [`FinalRecord`](zkpot_ledger::FinalRecord).
+/// The round is a number or `latest`.
+pub const RECORD: &str = "/v1/records/{round}";
+/// `GET` with [`WaitQuery`](crate::WaitQuery) returns [`FinalHeader`](zkpot_ledger::FinalHeader).
+/// The round is a number or `latest`.
+pub const RECORD_HEADER: &str = "/v1/records/{round}/header";
+/// `GET` returns [`InclusionProof`](zkpot_ledger::InclusionProof).
+pub const INCLUSION_PROOF: &str = "/v1/records/{round}/entries/{id}";
+/// `GET` returns the Borsh [`Transaction`](zkpot_ledger::Transaction), with its proof.
+pub const TRANSACTION: &str = "/v1/records/{round}/transactions/{id}";
+/// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
+pub const BALANCES: &str = "/v1/balances";
+/// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few
+/// [`ConfigurationTransition`](zkpot_ledger::ConfigurationTransition)s, or an empty list.
+pub const CONFIGURATIONS: &str = "/v1/configurations";
+/// `GET` returns the benchmark file. `PUT` with the query
+/// [`BenchmarkRelease`](crate::BenchmarkRelease) takes it, and answers 204 once it is durable.
+pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";
+/// `GET` answers 200 while the process runs.
+pub const HEALTH: &str = "/health";
+/// `GET` answers 200 while the validator can admit transactions, and 503 otherwise.
+pub const READINESS: &str = "/ready";
+/// `GET` returns Prometheus metrics.
+pub const METRICS: &str = "/metrics";
+/// `GET` returns the OpenAPI document.
+pub const OPENAPI: &str = "/openapi.json";

@@ -1,0 +1,48 @@
+//! The queries and responses of ledger reads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+use utoipa::ToSchema;
+use zkpot_ledger::{Balances, FinalHeader, Round};
+
+/// The most record headers in one response.
+pub const MAX_PAGE_LENGTH: u32 = 256;
+/// The longest that a request waits for a round.
+pub const MAX_WAIT_MS: u64 = 60_000;
+
+/// A range of rounds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// The first round; by default 1.
+    pub first_round: Option<Round>,
+    /// The number of rounds; by default and at most 256.
+    pub limit: Option<u32>,
+}
+
+/// How long to wait for a round that is not final yet.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// Milliseconds until the answer `not_final`; by default 0, and at most 60,000.
+    pub wait_ms: Option<u64>,
+}
+
+/// Where to continue the chain of configurations.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ConfigurationQuery {
+    /// Only configurations with a later activation round are returned.
+    pub after_round: Option<Round>,
+}
+
+/// The balances after the last reported round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct BalancesResponse {
+    /// The record that commits to the balances.
+    pub final_header: FinalHeader,
+    /// The balances, indexed by bank id.
+    pub balances: Balances,
+}

@@ -1,0 +1,78 @@
+//! What a validator says about itself. None of it is signed, so it guides a client but proves
+//! nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_ledger::{BootId, ChainId, ConfigurationHash, PublicKey, Round};
+
+/// Whether a validator can act as a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Availability {
+    /// It admits transactions.
+    Ready,
+    /// It is recovering its state after a start, or catching up.
+    Recovering,
+    /// It hears from fewer than a quorum of validators.
+    NoQuorum,
+    /// It is not in the open round's committee.
+    NotMember,
+}
+
+/// What a client needs to choose a gateway and to sign an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct GatewayStatus {
+    /// The validator's key.
+    pub public_key: PublicKey,
+    /// The boot id that attempts must name.
+    pub boot_id: BootId,
+    /// Whether it admits transactions.
+    pub availability: Availability,
+    /// The round that is open by its clock, or 0 before the first one.
+    pub open_round: Round,
+    /// The last round that it reports, or 0.
+    pub reported_round: Round,
+    /// The newest configuration that it knows, so that a client notices a change.
+    pub newest_configuration_hash: ConfigurationHash,
+    /// The round trip within which a quorum answers it, in microseconds.
+    pub quorum_round_trip_us: u32,
+}
+
+/// One validator's view of another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct PeerStatus {
+    /// The peer's name.
+    pub name: String,
+    /// Whether it has been heard from recently and is not recovering.
+    pub is_reachable: bool,
+    /// The smoothed round trip, in microseconds.
+    pub round_trip_us: Option<u32>,
+    /// The last round that it has announced as final.
+    pub final_round: Round,
+}
+
+/// A validator's state, for its operator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The validator's name, if a configuration lists it.
+    pub name: Option<String>,
+    /// The version of the software.
+    pub version: String,
+    /// The ledger.
+    pub chain_id: ChainId,
+    /// Its wall clock, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The open round's deadline, in Unix milliseconds.
+    pub deadline_ms: u64,
+    /// Its state as a gateway.
+    pub gateway: GatewayStatus,
+    /// What the oldest unreported round waits for, if its deadline has passed.
+    pub stall_reason: Option<String>,
+    /// The other validators.
+    pub peers: Vec<PeerStatus>,
+}
