@@ -1,0 +1,156 @@
+//! TLS 1.3 between parties that know each other's Ed25519 keys.
+//!
+//! There is no certificate authority. Each party wraps its ledger key in a self-signed certificate,
+//! so that ordinary tools such as curl can connect. The other party ignores everything in that
+//! certificate except the public key, and checks the handshake signature against that key.
+//!
+//! Session resumption is disabled, so every connection proves possession of the key again.
+
+#[cfg(test)]
+mod tests;
+mod verifier;
+
+use std::fmt;
+use std::sync::Arc;
+
+use rcgen::{CertificateParams, KeyPair, PKCS_ED25519};
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
+use rustls::server::NoServerSessionStorage;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, CommonState, ServerConfig};
+use zeroize::Zeroizing;
+
+pub use rustls;
+
+use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
+
+/// An encoded Ed25519 public key.
+pub type PublicKeyBytes = [u8; 32];
+
+/// The subject name of every certificate. It is not checked.
+const SUBJECT_NAME: &str = "zkpot.invalid";
+
+/// The DER encoding of an Ed25519 PKCS #8 document, up to the seed (RFC 8410, section 7).
+const PKCS8_PREFIX: [u8; 16] = [
+    0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
+];
+
+/// A secret key with its self-signed certificate.
+#[derive(Clone)]
+pub struct Identity {
+    certified_key: Arc<CertifiedKey>,
+}
+
+impl Identity {
+    /// Creates the identity of the Ed25519 key with the given secret seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let (key_pair, certificate) = create_certificate(seed);
+        let private_key = PrivateKeyDer::Pkcs8(Zeroizing::new(key_pair).serialize_der().into());
+        let certified_key =
+            CertifiedKey::from_der(vec![certificate.into()], private_key, &create_provider())
+                .expect("the certificate was created from this Ed25519 key");
+        Self { certified_key: Arc::new(certified_key) }
+    }
+
+    /// Returns the public key that peers see.
+    pub fn get_public_key(&self) -> PublicKeyBytes {
+        parse_public_key(&self.certified_key.cert[0]).expect("the certificate has an Ed25519 key")
+    }
+
+    fn create_resolver(&self) -> Arc<SingleCertAndKey> {
+        Arc::new(Arc::clone(&self.certified_key).into())
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Identity({})", hex::encode(self.get_public_key()))
+    }
+}
+
+/// Returns the certificate and the secret key as one PEM document, as `curl --cert` reads it.
+pub fn encode_identity_pem(seed: &[u8; 32]) -> Zeroizing<String> {
+    let (key_pair, certificate) = create_certificate(seed);
+    Zeroizing::new(certificate.pem() + &Zeroizing::new(key_pair).serialize_pem())
+}
+
+/// Which clients complete a handshake with a server.
+#[derive(Clone)]
+pub enum ClientPolicy {
+    /// Every client. One that sends a certificate must hold its key, and the application decides
+    /// what that key may do with [`get_peer_key`].
+    Optional,
+    /// Only clients that hold a key for which the predicate returns true during the handshake.
+    Required(Arc<dyn Fn(&PublicKeyBytes) -> bool + Send + Sync>),
+}
+
+/// Creates the configuration of a client that accepts only the server with `server_key`.
+///
+/// In TLS 1.3 a client learns that the server rejected its `identity` on its first read.
+pub fn create_client_config(
+    identity: Option<&Identity>,
+    server_key: PublicKeyBytes,
+) -> ClientConfig {
+    let provider = create_provider();
+    let verifier = ServerKeyVerifier::new(server_key, &provider);
+    let builder = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])
+        .expect("the ring provider supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier));
+    let mut config = match identity {
+        Some(identity) => builder.with_client_cert_resolver(identity.create_resolver()),
+        None => builder.with_no_client_auth(),
+    };
+    config.resumption = Resumption::disabled();
+    config
+}
+
+/// Creates the configuration of a server.
+pub fn create_server_config(identity: &Identity, client_policy: ClientPolicy) -> ServerConfig {
+    let provider = create_provider();
+    let verifier = ClientKeyVerifier::new(client_policy, &provider);
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])
+        .expect("the ring provider supports TLS 1.3")
+        .with_client_cert_verifier(Arc::new(verifier))
+        .with_cert_resolver(identity.create_resolver());
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config
+}
+
+/// Returns a server name for APIs that require one. Only the key identifies a server.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from(SUBJECT_NAME).expect("SUBJECT_NAME is a valid DNS name")
+}
+
+/// Returns the key that the other party proved to hold, or `None` for an anonymous client or an
+/// incomplete handshake.
+pub fn get_peer_key(connection: &CommonState) -> Option<PublicKeyBytes> {
+    if connection.is_handshaking() {
+        return None;
+    }
+    parse_public_key(connection.peer_certificates()?.first()?).ok()
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn create_certificate(seed: &[u8; 32]) -> (KeyPair, rcgen::Certificate) {
+    let document = Zeroizing::new([&PKCS8_PREFIX[..], seed].concat());
+    let key_pair = KeyPair::from_pkcs8_der_and_sign_algo(
+        &PrivatePkcs8KeyDer::from(&document[..]),
+        &PKCS_ED25519,
+    )
+    .expect("every 32-byte seed is an Ed25519 key");
+    let certificate = CertificateParams::new([SUBJECT_NAME.to_owned()])
+        .and_then(|parameters| parameters.self_signed(&key_pair))
+        .expect("the certificate parameters are constant and valid");
+    (key_pair, certificate)
+}
