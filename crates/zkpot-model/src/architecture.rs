@@ -11,10 +11,9 @@ use crate::{
 
 /// A weight's magnitude is at most `2^7`.
 const WEIGHT_MAGNITUDE_BITS: u32 = 7;
-/// The activation width of a model with one hidden layer.
-const SHALLOW_ACTIVATION_BITS: u32 = 18;
-/// The activation width of a deeper model, in which rounding errors compound.
-const DEEP_ACTIVATION_BITS: u32 = 24;
+/// The activation width by the number of hidden layers. Each worst-case shift discards significant
+/// bits, and the loss compounds with depth.
+const ACTIVATION_BITS: [u32; MAX_HIDDEN_LAYER_COUNT + 1] = [0, 18, 24, 32];
 
 /// An invalid [`Architecture`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -110,8 +109,7 @@ impl Architecture {
     /// Returns the shapes of the hidden layers, then that of the output layer.
     pub fn get_layer_shapes(&self) -> Vec<LayerShape> {
         let hidden_layer_count = self.hidden_widths.len();
-        let activation_bits =
-            if hidden_layer_count > 1 { DEEP_ACTIVATION_BITS } else { SHALLOW_ACTIVATION_BITS };
+        let activation_bits = ACTIVATION_BITS[hidden_layer_count];
         let mut shapes = Vec::with_capacity(hidden_layer_count + 1);
         let (mut input_count, mut input_bits) = (self.get_feature_count(), FEATURE_BITS - 1);
         for output_count in self.get_hidden_widths().into_iter().chain([1]) {
