@@ -172,13 +172,6 @@ impl FileFormat for SignedChange {
 
 fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
     let Settings { banks, validators, auditors, schedule, activation_round, .. } = settings;
-    let check_future = |round| {
-        let activation_round = *activation_round;
-        if round < activation_round {
-            return Err(ChangeError::PastRound { round, activation_round });
-        }
-        Ok(())
-    };
     match edit {
         Edit::AddBank { name, public_key, delegate } => {
             banks.push(Bank { name, public_key: Some(public_key), delegate });
@@ -205,27 +198,36 @@ fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
             auditors.remove(find_name("auditor", auditors.iter().map(|a| &a.name), &name)?);
         }
         Edit::ScheduleBenchmark(benchmark) => {
-            check_future(benchmark.first_round)?;
-            // The registrations as of a past cut-off round are no longer known.
-            benchmark.get_cutoff_round().map_or(Ok(()), check_future)?;
-            // Rows may be released from the cut-off round on, so that round can never move.
-            if schedule.iter().any(|other| {
-                other.digest == benchmark.digest && other.evaluation != benchmark.evaluation
-            }) {
-                return Err(ConfigurationError::ConflictingEvaluations(benchmark.digest).into());
-            }
+            check_editable(&benchmark, *activation_round)?;
             match schedule.binary_search_by_key(&benchmark.first_round, |entry| entry.first_round) {
-                Ok(index) => schedule[index] = benchmark,
+                Ok(index) => {
+                    let replaced = std::mem::replace(&mut schedule[index], benchmark);
+                    check_editable(&replaced, *activation_round)?;
+                }
                 Err(index) => schedule.insert(index, benchmark),
             }
         }
         Edit::UnscheduleBenchmark { first_round } => {
-            check_future(first_round)?;
-            let index = schedule.binary_search_by_key(&first_round, |entry| entry.first_round);
-            schedule.remove(index.map_err(|_| ChangeError::UnknownBenchmark(first_round))?);
+            let index = schedule
+                .binary_search_by_key(&first_round, |entry| entry.first_round)
+                .map_err(|_| ChangeError::UnknownBenchmark(first_round))?;
+            check_editable(&schedule.remove(index), *activation_round)?;
         }
         Edit::SetRewardRule(rule) => settings.reward_rule = rule,
         Edit::SetMaxHiddenUnits(limit) => settings.max_hidden_units = limit,
+    }
+    Ok(())
+}
+
+/// A benchmark can be added or removed only before its cut-off round and its first round. So once
+/// holdout rows may have been released, their entry stays, and their cut-off round cannot move.
+fn check_editable(
+    benchmark: &ScheduledBenchmark,
+    activation_round: Round,
+) -> Result<(), ChangeError> {
+    let round = benchmark.get_cutoff_round().unwrap_or(benchmark.first_round);
+    if round < activation_round {
+        return Err(ChangeError::PastRound { round, activation_round });
     }
     Ok(())
 }

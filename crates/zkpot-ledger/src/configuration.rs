@@ -11,8 +11,8 @@ use zkpot_files::FileFormat;
 
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    BenchmarkDigest, ChainId, ConfigurationHash, Digest, Domain, PublicKey, RewardRule, Round,
-    ScheduledBenchmark, Timing, ValidatorIndex, compute_hash,
+    BenchmarkDigest, ChainId, ConfigurationHash, Digest, Domain, Evaluation, PublicKey, RewardRule,
+    Round, ScheduledBenchmark, Timing, ValidatorIndex, compute_hash,
 };
 
 /// The largest number of validators.
@@ -108,7 +108,7 @@ pub enum ConfigurationError {
     InvalidText { field: &'static str, value: String },
     #[error("{field} {value:?} occurs twice")]
     Duplicate { field: &'static str, value: String },
-    #[error("{0} is not a valid Ed25519 public key of prime order")]
+    #[error("{0} is not an Ed25519 public key, or has small order")]
     MalformedKey(PublicKey),
     #[error("the delegate {delegate:?} of bank {bank:?} is not a validator")]
     UnknownDelegate { bank: String, delegate: String },
@@ -152,7 +152,7 @@ impl Configuration {
 
     /// Returns the index of the validator that signs with `key`.
     pub fn find_validator_index(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        (0..).zip(&self.validators).find(|(_, v)| v.public_key == *key).map(|(index, _)| index)
+        (0..).zip(&self.validators).find_map(|(index, v)| (v.public_key == *key).then_some(index))
     }
 
     /// Returns whether `key` approves configuration changes.
@@ -204,8 +204,8 @@ impl Settings {
         let validators = self.validators.iter().flat_map(|v| [v.public_key, v.operator_key]);
         let auditors = self.auditors.iter().map(|auditor| auditor.public_key);
         let curators = self.schedule.iter().filter_map(|entry| match entry.evaluation {
-            crate::Evaluation::Public => None,
-            crate::Evaluation::Holdout { curator, .. } => Some(curator),
+            Evaluation::Public => None,
+            Evaluation::Holdout { curator, .. } => Some(curator),
         });
         validators.chain(auditors).chain(curators)
     }

@@ -19,14 +19,10 @@ define_byte_array! {
 }
 
 impl PublicKey {
-    /// Returns whether this is a point of prime order.
-    ///
-    /// Anyone can sign for a small-order key, and the holder of a key can sign for its sum with a
-    /// small-order point, so a configuration accepts neither.
+    /// Returns whether this is a curve point, and not one of small order, for which ZIP 215 lets
+    /// anyone sign.
     pub fn is_well_formed(&self) -> bool {
-        CompressedEdwardsY(self.0)
-            .decompress()
-            .is_some_and(|point| !point.is_small_order() && point.is_torsion_free())
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
     }
 }
 

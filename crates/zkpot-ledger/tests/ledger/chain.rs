@@ -1,0 +1,160 @@
+//! What a client verifies: receipts, records, inclusion proofs and configuration transitions.
+
+use zkpot_ledger::claims::Ack;
+use zkpot_ledger::testing::{derive_key, describe_validator};
+use zkpot_ledger::{
+    CertificateError, ChainError, ConfigurationChain, ConfigurationTransition, Digest, Ed25519,
+    Edit, FinalRecord, InclusionProof, Outcome, Receipt, TransactionId,
+};
+
+use crate::support::TestLedger;
+
+fn create_chain(ledger: &TestLedger) -> ConfigurationChain {
+    ConfigurationChain::new(ledger.consortium.build_genesis(), &Ed25519)
+}
+
+fn settle_entries(entry_count: usize) -> (ConfigurationChain, FinalRecord) {
+    let mut ledger = TestLedger::new(4, entry_count);
+    let transactions: Vec<_> =
+        (0..entry_count).map(|bank| ledger.sign_submission(bank, 9)).collect();
+    (create_chain(&ledger), ledger.settle_round(&transactions))
+}
+
+/// Replaces the keys of all validators from round 3 on, and settles rounds 1 and 2.
+fn replace_validators(ledger: &mut TestLedger) -> ConfigurationTransition {
+    let keys: Vec<_> = (0..4).map(|index| derive_key(2, "validator", index)).collect();
+    let validators = keys.iter().enumerate().map(|(index, key)| describe_validator(index, key));
+    let change = ledger.sign_edits(validators.map(Edit::ReplaceValidator).collect());
+    let final_header = ledger.settle_round(&[change]).to_final_header();
+    ledger.settle_round(&[]);
+    ledger.consortium.validator_keys.extend(keys);
+    ConfigurationTransition {
+        final_header,
+        configuration: ledger.state.get_configuration().clone(),
+    }
+}
+
+#[test]
+fn a_receipt_covers_its_header() {
+    let ledger = TestLedger::new(4, 1);
+    let header = ledger.sign_submission(0, 50).signed_header.header;
+    let claim = Ack { transaction_id: header.compute_id() };
+    let receipt = Receipt {
+        header,
+        certificate: ledger.consortium.certify_claim(&ledger.get_committee(), claim),
+    };
+    let chain = create_chain(&ledger);
+    assert!(chain.verify_receipt(receipt.clone()).is_ok());
+    let header = ledger.sign_submission(0, 51).signed_header.header;
+    let expected = ChainError::HashMismatch { part: "transaction", round: 1 };
+    assert_eq!(chain.verify_receipt(Receipt { header, ..receipt.clone() }), Err(expected));
+    let mut unsigned = receipt;
+    unsigned.certificate.signatures.pop();
+    assert!(chain.verify_receipt(unsigned).is_err());
+}
+
+#[test]
+fn no_changed_byte_of_a_record_verifies() {
+    let (chain, record) = settle_entries(3);
+    assert!(chain.verify_record(record.clone()).is_ok());
+    let bytes = borsh::to_vec(&record).unwrap();
+    for index in 0..bytes.len() {
+        let mut edited = bytes.clone();
+        edited[index] ^= 1;
+        if let Ok(edited) = borsh::from_slice(&edited) {
+            assert!(chain.verify_record(edited).is_err(), "byte {index}");
+        }
+    }
+}
+
+#[test]
+fn a_header_needs_its_own_certificate() {
+    let (chain, record) = settle_entries(0);
+    let mut final_header = record.to_final_header();
+    assert!(chain.verify_header(final_header.clone()).is_ok());
+    final_header.header.unallocated -= 1;
+    assert!(chain.verify_header(final_header).is_err());
+}
+
+#[test]
+fn every_entry_has_an_inclusion_proof_at_its_index_only() {
+    for entry_count in 1..=13 {
+        let (chain, record) = settle_entries(entry_count);
+        assert_eq!(record.prove_inclusion(TransactionId([0; 32])), None);
+        for entry in &record.record.entries {
+            let proof = record.prove_inclusion(entry.header.compute_id()).unwrap();
+            assert_eq!(proof.entry, *entry);
+            for entry_index in 0..=entry_count as u32 {
+                let result =
+                    chain.verify_inclusion(InclusionProof { entry_index, ..proof.clone() });
+                assert_eq!(result.is_ok(), entry_index == proof.entry_index);
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_an_edited_inclusion_proof() {
+    let (chain, record) = settle_entries(5);
+    let proof = record.prove_inclusion(record.record.entries[2].header.compute_id()).unwrap();
+    let edits: [fn(&mut InclusionProof); 4] = [
+        |proof| proof.entry.outcome = Outcome::Scored { bank: 0, rank: Some(1), reward: 1 },
+        |proof| proof.path.push(Digest([0; 32])),
+        |proof| proof.path.truncate(1),
+        |proof| proof.final_header.certificate.signatures.clear(),
+    ];
+    for edit in edits {
+        let mut edited = proof.clone();
+        edit(&mut edited);
+        assert!(chain.verify_inclusion(edited).is_err());
+    }
+}
+
+#[test]
+fn follows_a_transition_and_then_refuses_the_retired_keys() {
+    let mut ledger = TestLedger::new(4, 1);
+    let mut chain = create_chain(&ledger);
+    let retired_committee = chain.get_committee(3).unwrap();
+    let transition = replace_validators(&mut ledger);
+    let record = ledger.settle_round(&[]);
+    let is_wrong_configuration = |result| {
+        matches!(
+            result,
+            Err(ChainError::InvalidCertificate(CertificateError::WrongConfiguration { .. }))
+        )
+    };
+    assert!(is_wrong_configuration(chain.verify_record(record.clone())));
+
+    chain.extend(&transition).unwrap();
+    chain.extend(&transition).unwrap();
+    assert_eq!(chain.get_configurations().len(), 2);
+    assert!(chain.verify_header(transition.final_header).is_ok());
+    assert!(chain.verify_record(record.clone()).is_ok());
+    let forged = ledger.consortium.finalize_record(&retired_committee, record.record);
+    assert!(is_wrong_configuration(chain.verify_record(forged)));
+}
+
+#[test]
+fn rejects_a_transition_that_the_record_does_not_schedule() {
+    let mut ledger = TestLedger::new(4, 1);
+    let mut chain = create_chain(&ledger);
+    let transition = replace_validators(&mut ledger);
+    let change = TestLedger::new(4, 1).approve_edits(vec![], 0).change;
+    let configuration = change.apply_to(chain.get_newest(), 3).unwrap().into();
+    assert!(
+        chain.extend(&ConfigurationTransition { configuration, ..transition.clone() }).is_err()
+    );
+    let mut unsigned = transition;
+    unsigned.final_header.certificate.signatures.pop();
+    assert!(chain.extend(&unsigned).is_err());
+}
+
+#[test]
+fn a_checkpoint_verifies_nothing_before_it() {
+    let mut ledger = TestLedger::new(4, 1);
+    let transition = replace_validators(&mut ledger);
+    let chain = ConfigurationChain::new(transition.configuration, &Ed25519);
+    assert!(chain.verify_record(ledger.settle_round(&[])).is_ok());
+    let expected = ChainError::BeforeCheckpoint { round: 1, first_round: 3 };
+    assert_eq!(chain.verify_header(transition.final_header), Err(expected));
+}

@@ -1,0 +1,39 @@
+//! Hashes and text encodings that other programs depend on.
+
+use sha2::{Digest as _, Sha256};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{Digest, Domain, Edit, FinalRecord, SecretKey, Signer, compute_hash};
+
+use crate::support::TestLedger;
+
+#[test]
+fn a_hash_covers_the_version_the_domain_and_the_encoding() {
+    let expected = Sha256::digest(b"zkpot/1\x03\x02\x00\x00\x00hi");
+    assert_eq!(compute_hash::<Digest>(Domain::Proof, &b"hi"[..]).0[..], expected[..]);
+}
+
+#[test]
+fn byte_strings_are_hexadecimal_in_text() {
+    let digest = Digest([0xab; 32]);
+    assert_eq!(format!("{digest:.4} {digest:?}"), "abab Digest(abababab)");
+    assert_eq!(digest.to_string().to_uppercase().parse(), Ok(digest));
+    assert!("abab".parse::<Digest>().is_err());
+}
+
+#[test]
+fn a_record_survives_json() {
+    let mut ledger = TestLedger::new(4, 1);
+    let change = ledger.sign_edits(vec![Edit::RemoveBank { name: "bank-0".into() }]);
+    let record = ledger.settle_round(&[ledger.sign_submission(0, 50), change]);
+    let json = serde_json::to_string(&record).unwrap();
+    assert_eq!(serde_json::from_str::<FinalRecord>(&json).unwrap(), record);
+}
+
+#[test]
+fn a_secret_key_survives_its_file_and_stays_out_of_logs() {
+    let key = SecretKey::generate();
+    assert_ne!(key.get_public_key(), SecretKey::generate().get_public_key());
+    let decoded = SecretKey::decode_file(&key.encode_file()).unwrap();
+    assert_eq!(decoded.get_public_key(), key.get_public_key());
+    assert_eq!(format!("{key:?}"), format!("SecretKey({:?})", key.get_public_key()));
+}

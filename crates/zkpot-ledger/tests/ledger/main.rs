@@ -1,0 +1,11 @@
+//! The ledger's rules, through its public interface.
+
+mod admission;
+mod certificates;
+mod chain;
+mod changes;
+mod configuration;
+mod encoding;
+mod holdout;
+mod rewards;
+mod support;

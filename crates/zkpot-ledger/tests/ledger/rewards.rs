@@ -1,0 +1,174 @@
+//! Ranks, rewards, balances and the order of proposers.
+
+use proptest::prelude::*;
+use zkpot_ledger::{Metric, Outcome, RecordError, Transaction};
+use zkpot_model::ConfusionMatrix;
+
+use crate::support::{TestLedger, get_outcome};
+
+type Award = (Option<u32>, u64);
+
+/// Settles one round of `(bank, true positives)`; returns the awards and the unallocated amount.
+fn settle_scores(ledger: &mut TestLedger, scores: &[(usize, u32)]) -> (Vec<Award>, u64) {
+    let transactions: Vec<_> =
+        scores.iter().map(|&(bank, score)| ledger.sign_submission(bank, score)).collect();
+    let record = ledger.settle_round(&transactions).record;
+    let awards = transactions.iter().map(|transaction| match get_outcome(&record, transaction) {
+        Outcome::Scored { rank, reward, .. } => (rank, reward),
+        other => panic!("expected a score, got {other:?}"),
+    });
+    (awards.collect(), record.header.unallocated)
+}
+
+fn create_ledger(bank_count: usize, reward_pool: u64) -> TestLedger {
+    TestLedger::with_settings(4, bank_count, |s| s.reward_rule.reward_pool = reward_pool)
+}
+
+#[test]
+fn pays_the_first_three_of_few_members() {
+    let result = settle_scores(&mut create_ledger(4, 600), &[(0, 10), (1, 40), (2, 30), (3, 20)]);
+    assert_eq!(result, (vec![(Some(4), 0), (Some(1), 300), (Some(2), 200), (Some(3), 100)], 0));
+}
+
+#[test]
+fn pays_a_tenth_of_many_members_rounded_up() {
+    // 41 members give the weights 5, 4, 3, 2, 1; unfilled positions are not paid.
+    let result = settle_scores(&mut create_ledger(41, 1_500), &[(0, 10)]);
+    assert_eq!(result, (vec![(Some(1), 500)], 1_000));
+}
+
+#[test]
+fn ties_share_a_rank_and_split_their_positions() {
+    let result =
+        settle_scores(&mut create_ledger(5, 601), &[(0, 9), (1, 9), (2, 5), (3, 5), (4, 1)]);
+    let awards = vec![(Some(1), 250), (Some(1), 250), (Some(3), 50), (Some(3), 50), (Some(5), 0)];
+    assert_eq!(result, (awards, 1));
+}
+
+#[test]
+fn the_constant_classifier_is_ranked_but_earns_nothing() {
+    let result = settle_scores(&mut create_ledger(2, 600), &[(0, 0), (1, 1)]);
+    assert_eq!(result, (vec![(Some(2), 0), (Some(1), 300)], 300));
+}
+
+#[test]
+fn only_the_best_submission_of_a_bank_is_ranked() {
+    let result = settle_scores(&mut create_ledger(2, 600), &[(0, 30), (0, 50), (0, 45), (1, 40)]);
+    assert_eq!(result, (vec![(None, 0), (Some(1), 300), (None, 0), (Some(2), 200)], 100));
+}
+
+#[test]
+fn of_equal_submissions_of_a_bank_the_lowest_id_is_ranked() {
+    let mut ledger = create_ledger(1, 600);
+    let transactions = [1, 2].map(|n| ledger.consortium.sign_submission(0, 1, 9, vec![n].into()));
+    let entries = ledger.settle_round(&transactions).record.entries;
+    assert_eq!(entries[0].outcome, Outcome::Scored { bank: 0, rank: Some(1), reward: 300 });
+    assert_eq!(entries[1].outcome, Outcome::Scored { bank: 0, rank: None, reward: 0 });
+}
+
+#[test]
+fn balances_accumulate_beyond_64_bits() {
+    let mut ledger = TestLedger::with_settings(4, 2, |settings| {
+        settings.reward_rule.reward_pool = u64::MAX;
+        settings.reward_rule.rank_weights = Some(vec![u32::MAX]);
+    });
+    for _ in 0..3 {
+        settle_scores(&mut ledger, &[(0, 1), (1, 2)]);
+    }
+    assert_eq!(ledger.state.get_balances().0, [0, 3 * u128::from(u64::MAX)]);
+    let header = ledger.settle_round(&[]).record.header;
+    assert_eq!(header.balances_hash, ledger.state.get_balances().compute_hash());
+}
+
+#[test]
+fn the_metrics_weigh_the_classes_differently() {
+    let create_score = |true_positives, true_negatives| ConfusionMatrix {
+        true_positives,
+        true_negatives,
+        false_positives: 90 - true_negatives,
+        false_negatives: 10 - true_positives,
+    };
+    assert_eq!(Metric::Accuracy.compute_value(&create_score(7, 80)), 87);
+    assert_eq!(Metric::BalancedAccuracy.compute_value(&create_score(7, 80)), 7 * 90 + 80 * 10);
+    for (metric, tied, better) in [
+        (Metric::Accuracy, create_score(5, 85), create_score(5, 86)),
+        (Metric::BalancedAccuracy, create_score(5, 45), create_score(5, 46)),
+    ] {
+        assert!(!metric.beats_constant_classifier(&tied));
+        assert!(metric.beats_constant_classifier(&better));
+    }
+}
+
+#[test]
+fn always_positive_is_the_constant_classifier_when_positives_dominate() {
+    let score = ConfusionMatrix {
+        true_positives: 85,
+        true_negatives: 5,
+        false_positives: 5,
+        false_negatives: 5,
+    };
+    assert!(!Metric::Accuracy.beats_constant_classifier(&score));
+}
+
+#[test]
+fn the_delegate_of_the_winner_proposes_first_and_ties_rotate() {
+    let mut ledger = create_ledger(8, 600);
+    assert_eq!(ledger.state.get_proposer_order(), [0, 1, 2, 3]);
+    settle_scores(&mut ledger, &[(0, 50), (2, 70), (6, 10), (4, 5)]);
+    assert_eq!(ledger.state.get_proposer_order(), [2, 0, 1, 3]);
+    assert_eq!(ledger.settle_round(&[]).record.header.proposer_order, [2, 3, 0, 1]);
+}
+
+#[test]
+fn a_record_with_an_edited_reward_does_not_apply() {
+    let mut ledger = create_ledger(1, 600);
+    let genesis_state = ledger.state.clone();
+    let mut record = ledger.settle_round(&[ledger.sign_submission(0, 50)]).record;
+    assert!(matches!(ledger.state.apply_record(&record), Err(RecordError::InadmissibleHeader(_))));
+    record.entries[0].outcome = Outcome::Scored { bank: 0, rank: Some(1), reward: 600 };
+    assert_eq!(genesis_state.apply_record(&record), Err(RecordError::Mismatch { round: 1 }));
+}
+
+#[test]
+fn each_record_links_to_the_previous_one() {
+    let mut ledger = create_ledger(1, 600);
+    let first = ledger.settle_round(&[]).record.header;
+    assert_eq!(first.previous_hash.0, ledger.consortium.build_genesis().get_hash().0);
+    assert_eq!(ledger.state.get_record_hash(), first.compute_hash());
+    assert_eq!(ledger.settle_round(&[]).record.header.previous_hash, first.compute_hash());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn awards_follow_the_scores_and_add_up_to_the_pool(
+        scores in prop::collection::vec(0..6u32, 0..40),
+        reward_pool: u64,
+    ) {
+        let submissions: Vec<_> = scores.iter().copied().enumerate().collect();
+        let (awards, unallocated) = settle_scores(&mut create_ledger(40, reward_pool), &submissions);
+        prop_assert_eq!(awards.iter().map(|award| award.1).sum::<u64>() + unallocated, reward_pool);
+        for (score, (rank, reward)) in scores.iter().zip(&awards) {
+            let better_count = scores.iter().filter(|other| *other > score).count();
+            prop_assert_eq!(*rank, Some(better_count as u32 + 1));
+            for (other_score, (_, other_reward)) in scores.iter().zip(&awards) {
+                prop_assert!(score < other_score || reward >= other_reward);
+            }
+        }
+    }
+
+    #[test]
+    fn order_and_repetition_do_not_change_the_record(
+        indexes in Just((0..12).chain(0..4).collect::<Vec<usize>>()).prop_shuffle(),
+    ) {
+        let ledger = create_ledger(6, 1_000);
+        let transactions: Vec<_> =
+            (0..12).map(|n| ledger.sign_submission(n % 6, n as u32 % 4)).collect();
+        let shuffled = indexes.iter().map(|&index| transactions[index].get_header());
+        prop_assert_eq!(
+            ledger.state.build_record(shuffled),
+            ledger.state.build_record(transactions.iter().map(Transaction::get_header))
+        );
+    }
+}
