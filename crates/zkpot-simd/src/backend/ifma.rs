@@ -1,0 +1,214 @@
+//! The AVX-512 IFMA backend.
+//!
+//! # Safety
+//!
+//! The methods of [`IfmaWord`] execute AVX-512 instructions without checking for them. The type is
+//! private to the crate, and outside this module only `dispatch!` names it, in the arm for a
+//! [`Backend`](super::Backend) that exists only if [`is_supported`] returned true. The comments
+//! below call this the dispatch invariant.
+
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+use std::ops::{Add, BitAnd, Shl, Shr, Sub};
+
+use super::{LANE_COUNT, LaneMask, Lanes, Word, build_array};
+
+/// Checks for every feature that [`run_with_features`] enables.
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq")
+        && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512ifma")
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512ifma")]
+fn run_with_features<R>(kernel: impl FnOnce() -> R) -> R {
+    kernel()
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct IfmaWord(__m512i);
+
+/// Calls an intrinsic whose arguments are all plain values, and wraps the result.
+macro_rules! call_intrinsic {
+    ($intrinsic:path, $($argument:expr),+) => {
+        // SAFETY: the intrinsic takes no pointer, and by the dispatch invariant the processor
+        // supports it.
+        IfmaWord(unsafe { $intrinsic($($argument),+) })
+    };
+}
+
+macro_rules! implement_operator {
+    ($name:ident, $method:ident, $intrinsic:path) => {
+        impl $name for IfmaWord {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                call_intrinsic!($intrinsic, self.0, other.0)
+            }
+        }
+    };
+}
+implement_operator!(Add, add, _mm512_add_epi64);
+implement_operator!(Sub, sub, _mm512_sub_epi64);
+implement_operator!(BitAnd, bitand, _mm512_and_si512);
+
+impl Shl<u32> for IfmaWord {
+    type Output = Self;
+
+    #[inline(always)]
+    fn shl(self, bit_count: u32) -> Self {
+        call_intrinsic!(_mm512_sllv_epi64, self.0, Self::splat(bit_count.into()).0)
+    }
+}
+
+impl Shr<u32> for IfmaWord {
+    type Output = Self;
+
+    #[inline(always)]
+    fn shr(self, bit_count: u32) -> Self {
+        call_intrinsic!(_mm512_srlv_epi64, self.0, Self::splat(bit_count.into()).0)
+    }
+}
+
+impl IfmaWord {
+    /// Adds bits 0 to 51 of the product of the low 52 bits of `left` and `right`.
+    #[inline(always)]
+    fn add_low_product(self, left: Self, right: Self) -> Self {
+        call_intrinsic!(_mm512_madd52lo_epu64, self.0, left.0, right.0)
+    }
+
+    /// Adds bits 52 to 103 of the product of the low 52 bits of `left` and `right`.
+    #[inline(always)]
+    fn add_high_product(self, left: Self, right: Self) -> Self {
+        call_intrinsic!(_mm512_madd52hi_epu64, self.0, left.0, right.0)
+    }
+
+    /// Reduces ten radix-2^51 columns to five, using 2^255 = 19.
+    #[inline(always)]
+    fn wrap_columns(columns: [Self; 10]) -> [Self; 5] {
+        let nineteen = Self::splat(19);
+        build_array!(5, |i| {
+            columns[i] + call_intrinsic!(_mm512_mullo_epi64, columns[i + 5].0, nineteen.0)
+        })
+    }
+
+    /// Returns the even and the odd 128-bit blocks of the concatenation of `self` and `other`.
+    #[inline(always)]
+    fn deinterleave_blocks(self, other: Self) -> (Self, Self) {
+        (
+            call_intrinsic!(_mm512_shuffle_i64x2::<0b10_00_10_00>, self.0, other.0),
+            call_intrinsic!(_mm512_shuffle_i64x2::<0b11_01_11_01>, self.0, other.0),
+        )
+    }
+}
+
+/// Repeats `$body` for the five limb indices. The compiler does not fully unroll nested loops of
+/// this size, and would keep the columns in memory.
+macro_rules! for_each_limb {
+    (|$index:ident| $body:expr) => {
+        for_each_limb!(@repeat $index, $body, 0 1 2 3 4)
+    };
+    (@repeat $index:ident, $body:expr, $($value:literal)+) => {{
+        $({
+            let $index: usize = $value;
+            $body;
+        })+
+    }};
+}
+
+impl Word for IfmaWord {
+    #[inline(always)]
+    fn run<R>(kernel: impl FnOnce() -> R) -> R {
+        // SAFETY: by the dispatch invariant the processor has the enabled features.
+        unsafe { run_with_features(kernel) }
+    }
+
+    #[inline(always)]
+    fn splat(value: u64) -> Self {
+        call_intrinsic!(_mm512_set1_epi64, value.cast_signed())
+    }
+
+    #[inline(always)]
+    fn load(lanes: &Lanes) -> Self {
+        // SAFETY: both types are 64 bytes without padding, and every bit pattern is valid in both.
+        Self(unsafe { transmute::<Lanes, __m512i>(*lanes) })
+    }
+
+    #[inline(always)]
+    fn to_lanes(self) -> Lanes {
+        // SAFETY: both types are 64 bytes without padding, and every bit pattern is valid in both.
+        unsafe { transmute::<__m512i, Lanes>(self.0) }
+    }
+
+    #[inline(always)]
+    fn blend(self, mask: LaneMask, other: Self) -> Self {
+        call_intrinsic!(_mm512_mask_blend_epi64, mask, self.0, other.0)
+    }
+
+    #[inline(always)]
+    fn add_small_product(self, left: Self, right: Self) -> Self {
+        self.add_low_product(left, right)
+    }
+
+    #[inline(always)]
+    fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT] {
+        let mut pairs = rows;
+        for i in [0, 2, 4, 6] {
+            pairs[i] = call_intrinsic!(_mm512_unpacklo_epi64, rows[i].0, rows[i + 1].0);
+            pairs[i + 1] = call_intrinsic!(_mm512_unpackhi_epi64, rows[i].0, rows[i + 1].0);
+        }
+        let mut quads = pairs;
+        for i in [0, 1, 4, 5] {
+            (quads[i], quads[i + 2]) = pairs[i].deinterleave_blocks(pairs[i + 2]);
+        }
+        let mut columns = quads;
+        for i in 0..4 {
+            (columns[i], columns[i + 4]) = quads[i].deinterleave_blocks(quads[i + 4]);
+        }
+        columns
+    }
+
+    #[inline(always)]
+    fn prefetch(lanes: &Lanes) {
+        // SAFETY: every x86-64 processor has SSE, and the pointer comes from a reference.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(lanes).cast()) }
+    }
+
+    #[inline(always)]
+    fn multiply_coordinates(left: [Self; 5], right: [Self; 5]) -> [Self; 5] {
+        // A high half has weight 2^52, which is twice the weight of the next column.
+        let mut columns = [Self::splat(0); 10];
+        for_each_limb!(|i| for_each_limb!(|j| {
+            columns[i + j + 1] = columns[i + j + 1].add_high_product(left[i], right[j]);
+        }));
+        columns = build_array!(10, |i| columns[i] + columns[i]);
+        for_each_limb!(|i| for_each_limb!(|j| {
+            columns[i + j] = columns[i + j].add_low_product(left[i], right[j]);
+        }));
+        Self::wrap_columns(columns)
+    }
+
+    #[inline(always)]
+    fn square_coordinate(value: [Self; 5]) -> [Self; 5] {
+        // Horner's rule on the multiplicities: 4 for the high halves of cross products, 2 for their
+        // low halves and the high halves of squares, and 1 for the low halves of squares.
+        let mut columns = [Self::splat(0); 10];
+        for_each_limb!(|i| for_each_limb!(|j| if i < j {
+            columns[i + j + 1] = columns[i + j + 1].add_high_product(value[i], value[j]);
+        }));
+        columns = build_array!(10, |i| columns[i] + columns[i]);
+        for_each_limb!(|i| for_each_limb!(|j| if i < j {
+            columns[i + j] = columns[i + j].add_low_product(value[i], value[j]);
+        } else if i == j {
+            columns[2 * i + 1] = columns[2 * i + 1].add_high_product(value[i], value[i]);
+        }));
+        columns = build_array!(10, |i| columns[i] + columns[i]);
+        for_each_limb!(|i| columns[2 * i] = columns[2 * i].add_low_product(value[i], value[i]));
+        Self::wrap_columns(columns)
+    }
+}

@@ -1,0 +1,124 @@
+//! The lane operations that the kernels are written against, and their run-time selection.
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod ifma;
+pub(crate) mod portable;
+
+use std::ops::{Add, BitAnd, Shl, Shr, Sub};
+
+/// The number of independent values in a [`Word`].
+pub(crate) const LANE_COUNT: usize = 8;
+
+/// One bit per lane, with lane 0 in the least significant bit.
+pub(crate) type LaneMask = u8;
+
+/// The layout of a [`Word`] in memory, which is the same for every backend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C, align(64))]
+pub(crate) struct Lanes(pub [u64; LANE_COUNT]);
+
+/// Eight 64-bit lanes.
+///
+/// Generic code gets a backend's instructions only where it is inlined into [`Word::run`]. Hence
+/// the small functions of this crate are `#[inline(always)]`, and the large ones call `run`.
+pub(crate) trait Word:
+    Copy
+    + Send
+    + Sync
+    + Add<Output = Self>
+    + Sub<Output = Self>
+    + BitAnd<Output = Self>
+    + Shl<u32, Output = Self>
+    + Shr<u32, Output = Self>
+{
+    /// Calls `kernel` from a function that is compiled with the backend's instruction set.
+    fn run<R>(kernel: impl FnOnce() -> R) -> R;
+
+    fn splat(value: u64) -> Self;
+
+    fn load(lanes: &Lanes) -> Self;
+
+    fn to_lanes(self) -> Lanes;
+
+    /// Takes the lanes that are set in `mask` from `other`.
+    fn blend(self, mask: LaneMask, other: Self) -> Self;
+
+    /// Returns `self + left * right`. Both factors and their product must be below 2^52.
+    fn add_small_product(self, left: Self, right: Self) -> Self;
+
+    fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT];
+
+    /// Hints that `lanes` will be read soon.
+    fn prefetch(lanes: &Lanes);
+
+    /// Multiplies modulo 2^255 - 19 in radix 2^51. Input limbs must be below 2^52, and output limbs
+    /// are below 267 * 2^52.
+    fn multiply_coordinates(left: [Self; 5], right: [Self; 5]) -> [Self; 5];
+
+    /// Equals `multiply_coordinates(value, value)`, with the same bounds.
+    fn square_coordinate(value: [Self; 5]) -> [Self; 5];
+}
+
+/// Builds an array without a closure, which the compiler could leave outside [`Word::run`].
+macro_rules! build_array {
+    ($length:expr, |$index:ident| $element:expr) => {{
+        let $index = 0;
+        let mut array = [$element; $length];
+        for $index in 1..$length {
+            array[$index] = $element;
+        }
+        array
+    }};
+}
+pub(crate) use build_array;
+
+/// Evaluates `$body` with `$word` naming the [`Word`] type of `$backend`.
+macro_rules! dispatch {
+    ($backend:expr, $word:ident => $body:expr) => {
+        match $backend.0 {
+            #[cfg(target_arch = "x86_64")]
+            $crate::backend::InstructionSet::Ifma => {
+                type $word = $crate::backend::ifma::IfmaWord;
+                $body
+            }
+            $crate::backend::InstructionSet::Portable => {
+                type $word = $crate::backend::portable::PortableWord;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use dispatch;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum InstructionSet {
+    /// Constructed only by [`Backend::detect`].
+    #[cfg(target_arch = "x86_64")]
+    Ifma,
+    Portable,
+}
+
+/// An implementation of the kernels that this processor can run. All give identical results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backend(pub(crate) InstructionSet);
+
+impl Backend {
+    /// Plain 64-bit arithmetic, for any processor.
+    pub const PORTABLE: Self = Self(InstructionSet::Portable);
+
+    /// Returns the fastest backend that this processor supports.
+    pub fn detect() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if ifma::is_supported() {
+            return Self(InstructionSet::Ifma);
+        }
+        Self::PORTABLE
+    }
+
+    /// Returns every backend that this processor supports, the fastest first.
+    pub fn list_supported() -> Vec<Self> {
+        let mut backends = vec![Self::detect(), Self::PORTABLE];
+        backends.dedup();
+        backends
+    }
+}

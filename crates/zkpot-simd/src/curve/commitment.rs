@@ -1,0 +1,173 @@
+//! Pedersen commitments to many rows of base-4 digits over the same generators.
+//!
+//! Each lane takes a stack of `k` rows. A column's `k` digits select one of `4^k` buckets, and the
+//! column's generator is added to it, so one point addition commits to `k` digits. Each row's
+//! commitment is then a small linear combination of the buckets.
+
+use std::ops::Range;
+
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use rayon::prelude::*;
+
+use super::buckets::{BucketUpdate, Buckets};
+use super::point::{AffinePoints, Point};
+use super::{PointList, Schedule};
+use crate::backend::{Backend, LANE_COUNT, Word, build_array, dispatch};
+
+/// With more rows per lane, the buckets exceed the cache by too much.
+const MAX_STACK_HEIGHT: usize = 5;
+
+/// The number of base-4 digits in a blinding factor.
+const BLINDING_DIGIT_COUNT: usize = 128;
+
+/// The number of columns whose bucket indices are computed together.
+const TILE_WIDTH: usize = 512;
+
+/// The multiples `4^i H` of a blinding generator, which turn a blinding factor into 128 more digits.
+pub struct BlindingBase(PointList);
+
+impl BlindingBase {
+    /// Computes the multiples of `generator`.
+    pub fn new(backend: Backend, generator: &RistrettoPoint) -> Self {
+        let multiples: Vec<_> = std::iter::successors(Some(*generator), |point| {
+            let doubled = point + point;
+            Some(doubled + doubled)
+        })
+        .take(BLINDING_DIGIT_COUNT)
+        .collect();
+        Self(PointList::from_points(backend, &multiples))
+    }
+}
+
+impl PointList {
+    /// Returns `sum_j rows[i][j] * self[j] + blindings[i] * H` for every row `i`, where `H` is the
+    /// generator of `blinding_base`. A row may be shorter than the list.
+    ///
+    /// # Panics
+    ///
+    /// If a digit exceeds 3, a row is longer than the list, or `blindings.len() != rows.len()`.
+    pub fn commit_rows(
+        &self,
+        rows: &[&[u8]],
+        blinding_base: &BlindingBase,
+        blindings: &[Scalar],
+    ) -> Vec<CompressedRistretto> {
+        assert_eq!(blindings.len(), rows.len(), "blindings must have one entry per row");
+        let column_count = rows.iter().map(|row| row.len()).max().unwrap_or(0);
+        assert!(column_count <= self.len, "row length {column_count} exceeds {} points", self.len);
+        let blinding_digits: Vec<[u8; BLINDING_DIGIT_COUNT]> = blindings
+            .iter()
+            .map(|scalar| std::array::from_fn(|i| scalar.as_bytes()[i / 4] >> (2 * (i % 4)) & 3))
+            .collect();
+        let blinding_rows: Vec<&[u8]> = blinding_digits.iter().map(|row| &row[..]).collect();
+        let digits = DigitMatrix { rows, generators: &self.chunks };
+        let blinding = DigitMatrix { rows: &blinding_rows, generators: &blinding_base.0.chunks };
+        dispatch!(self.backend, W => commit_matrices::<W>(digits, blinding, column_count))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct DigitMatrix<'a> {
+    rows: &'a [&'a [u8]],
+    generators: &'a [AffinePoints],
+}
+
+impl DigitMatrix<'_> {
+    fn select_rows(self, rows: Range<usize>) -> Self {
+        Self { rows: &self.rows[rows], ..self }
+    }
+
+    /// Adds the generators of `columns` to the buckets. Row `i` is digit `i / 8` of the bucket
+    /// indices of lane `i % 8`.
+    fn accumulate_columns<W: Word>(self, buckets: &mut Buckets, columns: Range<usize>) {
+        let mut updates = Vec::with_capacity(TILE_WIDTH);
+        for start in columns.clone().step_by(TILE_WIDTH) {
+            let tile = start..columns.end.min(start + TILE_WIDTH);
+            let indices = W::run(
+                #[inline(always)]
+                || self.compute_bucket_indices(tile.clone()),
+            );
+            updates.clear();
+            updates.extend(tile.map(|column| BucketUpdate {
+                bucket_indices: build_array!(LANE_COUNT, |lane| indices[lane][column - start]),
+                point_index: column as u32,
+                negative_lanes: 0,
+            }));
+            buckets.accumulate::<W, false>(self.generators, &updates);
+        }
+    }
+
+    #[inline(always)]
+    fn compute_bucket_indices(self, tile: Range<usize>) -> [[u16; TILE_WIDTH]; LANE_COUNT] {
+        let mut indices = [[0; TILE_WIDTH]; LANE_COUNT];
+        let mut max_digit = 0;
+        for (row_index, row) in self.rows.iter().enumerate() {
+            let digits = &row[tile.start.min(row.len())..tile.end.min(row.len())];
+            for (index, &digit) in indices[row_index % LANE_COUNT].iter_mut().zip(digits) {
+                *index |= u16::from(digit) << (2 * (row_index / LANE_COUNT));
+                max_digit = max_digit.max(digit);
+            }
+        }
+        assert!(max_digit <= 3, "digit {max_digit} exceeds 3");
+        indices
+    }
+}
+
+fn commit_matrices<W: Word>(
+    digits: DigitMatrix,
+    blinding: DigitMatrix,
+    column_count: usize,
+) -> Vec<CompressedRistretto> {
+    // A level is 8 rows, one per lane.
+    let row_count = digits.rows.len();
+    let level_count = row_count.div_ceil(LANE_COUNT);
+    let Schedule { group_count, slice_count, .. } =
+        Schedule::choose(1..=MAX_STACK_HEIGHT, column_count, |height| {
+            (level_count.div_ceil(height), 1 << (2 * height))
+        });
+    let commit_group = |group: usize| {
+        let get_first_level = |group| level_count * group / group_count;
+        let levels = get_first_level(group)..get_first_level(group + 1);
+        let rows = LANE_COUNT * levels.start..row_count.min(LANE_COUNT * levels.end);
+        let commit_slice = |slice: usize| {
+            let mut buckets = Buckets::new::<W>(1 << (2 * levels.len()));
+            for (matrix, width) in [(digits, column_count), (blinding, BLINDING_DIGIT_COUNT)] {
+                let columns = width * slice / slice_count..width * (slice + 1) / slice_count;
+                matrix.select_rows(rows.clone()).accumulate_columns::<W>(&mut buckets, columns);
+            }
+            sum_buckets_by_index_bit::<W>(&buckets, 0, 2 * levels.len()).1
+        };
+        let slices: Vec<_> = (0..slice_count).into_par_iter().map(commit_slice).collect();
+        let sum_slices = |bit: usize| Point::sum(slices.iter().map(|bit_sums| bit_sums[bit]));
+        (0..levels.len())
+            .flat_map(|level| {
+                Point::recompose((2 * level..2 * level + 2).map(sum_slices), 1).compress()
+            })
+            .collect::<Vec<_>>()
+    };
+    let mut commitments: Vec<_> =
+        (0..group_count).into_par_iter().flat_map_iter(commit_group).collect();
+    commitments.truncate(row_count);
+    commitments
+}
+
+/// For the `2^bit_count` buckets from `start`, returns their sum and, for each index bit, the sum of
+/// those that have the bit set. It takes two additions per bucket.
+fn sum_buckets_by_index_bit<W: Word>(
+    buckets: &Buckets,
+    start: usize,
+    bit_count: usize,
+) -> (Point<W>, Vec<Point<W>>) {
+    let Some(top_bit) = bit_count.checked_sub(1) else {
+        return (buckets.get_bucket(start), Vec::new());
+    };
+    let (low_total, mut bit_sums) = sum_buckets_by_index_bit::<W>(buckets, start, top_bit);
+    let (high_total, high_sums) =
+        sum_buckets_by_index_bit(buckets, start + (1 << top_bit), top_bit);
+    for (sum, high_sum) in bit_sums.iter_mut().zip(&high_sums) {
+        *sum = sum.add_point(high_sum);
+    }
+    bit_sums.push(high_total);
+    (low_total.add_point(&high_total), bit_sums)
+}

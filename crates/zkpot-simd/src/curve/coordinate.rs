@@ -1,0 +1,328 @@
+//! The curve's base field, modulo `p = 2^255 - 19`, in five limbs of radix 2^51.
+//!
+//! A multiplication reads 52 bits of each limb, so its operands must be [`Coordinate`]s. It returns
+//! an [`Unreduced`] value, which can be added and subtracted before one shared carry pass.
+
+use std::array;
+use std::ops::{Add, Mul, Neg, Sub};
+
+use super::constants::SQRT_M1;
+use crate::backend::{LANE_COUNT, LaneMask, Lanes, Word, build_array};
+
+const LIMB_BITS: u32 = 51;
+const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
+const MODULUS: [u64; 5] = [LIMB_MASK - 18, LIMB_MASK, LIMB_MASK, LIMB_MASK, LIMB_MASK];
+
+/// A [`Coordinate`] in memory.
+pub(super) type StoredCoordinate = [Lanes; 5];
+
+/// Eight field elements whose limbs are below 2^52.
+#[derive(Clone, Copy)]
+pub(super) struct Coordinate<W>([W; 5]);
+
+/// Eight field elements whose limbs may use all 64 bits.
+///
+/// The limbs of a product are below 267 * 2^52 < 2^60.1, and a subtraction adds less than 2^61, so
+/// any expression of up to five products is in range.
+#[derive(Clone, Copy)]
+pub(super) struct Unreduced<W>(pub [W; 5]);
+
+impl<W: Word> Unreduced<W> {
+    /// Propagates one carry per limb, which leaves every limb below 2^51 + 19 * 2^13.
+    #[inline(always)]
+    pub fn reduce(self) -> Coordinate<W> {
+        Coordinate(build_array!(5, |i| {
+            let (low, carry) = (self.0[i] & W::splat(LIMB_MASK), self.0[(i + 4) % 5] >> LIMB_BITS);
+            if i == 0 { low.add_small_product(carry, W::splat(19)) } else { low + carry }
+        }))
+    }
+}
+
+impl<W: Word> Add for Unreduced<W> {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Self(build_array!(5, |i| self.0[i] + other.0[i]))
+    }
+}
+
+impl<W: Word> Sub for Unreduced<W> {
+    type Output = Self;
+
+    /// The limbs of `other` must not exceed those of `2^10 p`: it may be one product, but not a sum.
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        Self(build_array!(5, |i| self.0[i] + W::splat(MODULUS[i] << 10) - other.0[i]))
+    }
+}
+
+impl<W: Word> Coordinate<W> {
+    #[inline(always)]
+    pub fn splat(limbs: [u64; 5]) -> Self {
+        Self(build_array!(5, |i| W::splat(limbs[i])))
+    }
+
+    #[inline(always)]
+    pub fn zero() -> Self {
+        Self::splat([0; 5])
+    }
+
+    #[inline(always)]
+    pub fn one() -> Self {
+        Self::splat([1, 0, 0, 0, 0])
+    }
+
+    #[inline(always)]
+    pub fn load(stored: &StoredCoordinate) -> Self {
+        Self(build_array!(5, |i| W::load(&stored[i])))
+    }
+
+    /// Copies one lane of `stored` into all lanes.
+    #[inline(always)]
+    pub fn load_lane(stored: &StoredCoordinate, lane: usize) -> Self {
+        Self::splat(build_array!(5, |i| stored[i].0[lane]))
+    }
+
+    #[inline(always)]
+    pub fn to_stored(self) -> StoredCoordinate {
+        build_array!(5, |i| self.0[i].to_lanes())
+    }
+
+    #[inline(always)]
+    pub fn to_unreduced(self) -> Unreduced<W> {
+        Unreduced(self.0)
+    }
+
+    /// Takes the lanes that are set in `mask` from `other`.
+    #[inline(always)]
+    pub fn blend(self, mask: LaneMask, other: Self) -> Self {
+        Self(build_array!(5, |i| self.0[i].blend(mask, other.0[i])))
+    }
+
+    #[inline(always)]
+    pub fn multiply(self, other: Self) -> Unreduced<W> {
+        Unreduced(W::multiply_coordinates(self.0, other.0))
+    }
+
+    #[inline(always)]
+    pub fn square(self) -> Unreduced<W> {
+        Unreduced(W::square_coordinate(self.0))
+    }
+
+    /// Reads little-endian integers, ignoring bit 255.
+    pub fn from_bytes(encodings: &[[u8; 32]; LANE_COUNT]) -> Self {
+        let read_limb = |bytes: &[u8; 32], first_bit: usize| {
+            let start = (first_bit / 8).min(24);
+            u64::from_le_bytes(array::from_fn(|i| bytes[start + i])) >> (first_bit - 8 * start)
+        };
+        Self::load(&array::from_fn(|limb| {
+            Lanes(encodings.each_ref().map(|bytes| read_limb(bytes, 51 * limb) & LIMB_MASK))
+        }))
+    }
+
+    /// Returns the limbs of the representatives below `p`.
+    fn to_canonical(self) -> StoredCoordinate {
+        W::run(
+            #[inline(always)]
+            || {
+                // The reduced value is below 2p, so its quotient by p is bit 255 of `value + 19`.
+                let mut limbs = self.to_unreduced().reduce().0;
+                let mut quotient = W::splat(19);
+                for limb in limbs {
+                    quotient = (limb + quotient) >> LIMB_BITS;
+                }
+                let mut carry = W::splat(0).add_small_product(quotient, W::splat(19));
+                for limb in &mut limbs {
+                    let sum = *limb + carry;
+                    (*limb, carry) = (sum & W::splat(LIMB_MASK), sum >> LIMB_BITS);
+                }
+                Self(limbs).to_stored()
+            },
+        )
+    }
+
+    /// Returns the canonical little-endian encodings.
+    pub fn to_bytes(self) -> [[u8; 32]; LANE_COUNT] {
+        let limbs = self.to_canonical();
+        array::from_fn(|lane| {
+            let words: [u64; 4] = array::from_fn(|i| {
+                limbs[i].0[lane] >> (13 * i) | limbs[i + 1].0[lane] << (51 - 13 * i)
+            });
+            array::from_fn(|i| words[i / 8].to_le_bytes()[i % 8])
+        })
+    }
+
+    /// Returns the lanes whose canonical representative is odd, which RFC 9496 calls negative.
+    pub fn find_negative_lanes(self) -> LaneMask {
+        let [lowest_limb, ..] = self.to_canonical();
+        build_mask(|lane| lowest_limb.0[lane] & 1 == 1)
+    }
+
+    fn find_equal_lanes(self, other: Self) -> LaneMask {
+        let difference = (self - other).to_canonical();
+        build_mask(|lane| difference.iter().all(|limb| limb.0[lane] == 0))
+    }
+
+    /// Returns whichever of `self` and `-self` is nonnegative.
+    pub fn to_absolute(self) -> Self {
+        self.blend(self.find_negative_lanes(), -self)
+    }
+
+    /// Returns `self^(2^count)`.
+    fn square_repeatedly(mut self, count: u32) -> Self {
+        W::run(
+            #[inline(always)]
+            move || {
+                for _ in 0..count {
+                    self = self.square().reduce();
+                }
+                self
+            },
+        )
+    }
+
+    /// Returns `self^(2^bit_count - 1)`.
+    fn raise_to_all_ones(self, bit_count: u32) -> Self {
+        if bit_count == 1 {
+            return self;
+        }
+        let half = self.raise_to_all_ones(bit_count / 2);
+        let even = half.square_repeatedly(bit_count / 2) * half;
+        if bit_count % 2 == 1 { even * even * self } else { even }
+    }
+
+    /// Returns `self^((p - 5) / 8)`; the exponent is `2^252 - 3`.
+    fn raise_to_root_exponent(self) -> Self {
+        self.raise_to_all_ones(250).square_repeatedly(2) * self
+    }
+
+    /// Returns `self^(p - 2)`, which is the inverse of a nonzero element.
+    pub fn invert(self) -> Self {
+        self.raise_to_root_exponent().square_repeatedly(3) * self.raise_to_all_ones(2)
+    }
+
+    /// `SQRT_RATIO_M1` of RFC 9496, section 4.2: the lanes where `u / v` is a square, and the
+    /// nonnegative root of `u / v` in those lanes or of `sqrt(-1) u / v` in the others.
+    pub fn compute_ratio_root(u: Self, v: Self) -> (LaneMask, Self) {
+        let sqrt_m1 = Self::splat(SQRT_M1);
+        let v_cubed = v * v * v;
+        let root = u * v_cubed * (u * v_cubed * v_cubed * v).raise_to_root_exponent();
+        let check = v * root * root;
+        let flipped = check.find_equal_lanes(-u);
+        let rotated = flipped | check.find_equal_lanes(-u * sqrt_m1);
+        (check.find_equal_lanes(u) | flipped, root.blend(rotated, root * sqrt_m1).to_absolute())
+    }
+}
+
+fn build_mask(is_set: impl Fn(usize) -> bool) -> LaneMask {
+    (0..LANE_COUNT).fold(0, |mask, lane| mask | LaneMask::from(is_set(lane)) << lane)
+}
+
+/// Defines an operator that reduces its result and can be called from outside [`Word::run`]. The
+/// inner loops use `multiply`, `square` and [`Unreduced`] instead.
+macro_rules! implement_operator {
+    ($name:ident, $method:ident, |$left:ident, $right:ident| $result:expr) => {
+        impl<W: Word> $name for Coordinate<W> {
+            type Output = Self;
+
+            fn $method(self, $right: Self) -> Self {
+                let $left = self;
+                W::run(
+                    #[inline(always)]
+                    || $result.reduce(),
+                )
+            }
+        }
+    };
+}
+implement_operator!(Add, add, |left, right| left.to_unreduced() + right.to_unreduced());
+implement_operator!(Sub, sub, |left, right| left.to_unreduced() - right.to_unreduced());
+implement_operator!(Mul, mul, |left, right| left.multiply(right));
+
+impl<W: Word> Neg for Coordinate<W> {
+    type Output = Self;
+
+    fn neg(self) -> Self {
+        Self::zero() - self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use num_bigint::BigUint;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::backend::{Backend, dispatch};
+
+    fn get_modulus() -> BigUint {
+        (BigUint::from(1u8) << 255) - 19u8
+    }
+
+    fn to_integers(limbs: StoredCoordinate) -> [BigUint; LANE_COUNT] {
+        array::from_fn(|lane| (0..5).map(|i| BigUint::from(limbs[i].0[lane]) << (51 * i)).sum())
+    }
+
+    /// Mixes random limbs with those at which a carry or a bound changes.
+    fn sample_limbs(rng: &mut ChaCha8Rng) -> StoredCoordinate {
+        const MAXIMUM: u64 = (1 << 52) - 1;
+        array::from_fn(|i| {
+            Lanes(array::from_fn(|lane| match lane {
+                0 => MAXIMUM,
+                1 => MODULUS[i] + if i == 0 { rng.random_range(0..40) } else { 0 },
+                2 => MODULUS[i] - if i == 0 { rng.random_range(0..2) } else { 0 },
+                3..6 => [0, 1, LIMB_MASK, LIMB_MASK + 1, MAXIMUM][rng.random_range(0..5)],
+                _ => rng.random_range(0..=MAXIMUM),
+            }))
+        })
+    }
+
+    fn assert_congruent<W: Word>(actual: Coordinate<W>, get_expected: impl Fn(usize) -> BigUint) {
+        assert!(actual.to_stored().iter().flat_map(|limb| limb.0).all(|limb| limb < 1 << 52));
+        for (lane, bytes) in actual.to_bytes().iter().enumerate() {
+            assert_eq!(BigUint::from_bytes_le(bytes), get_expected(lane) % get_modulus());
+        }
+    }
+
+    fn check_arithmetic<W: Word>(left: StoredCoordinate, right: StoredCoordinate) {
+        let (a, b) = (to_integers(left), to_integers(right));
+        let (left, right) = (Coordinate::<W>::load(&left), Coordinate::load(&right));
+        for product in [left.multiply(right), left.square()] {
+            assert!(product.0.iter().flat_map(|limb| limb.to_lanes().0).all(|x| x < 267 << 52));
+        }
+        assert_congruent(left, |lane| a[lane].clone());
+        assert_congruent(Coordinate::<W>::from_bytes(&left.to_bytes()), |lane| a[lane].clone());
+        assert_congruent(left + right, |lane| &a[lane] + &b[lane]);
+        assert_congruent(left - right, |lane| &a[lane] + get_modulus() * 4u8 - &b[lane]);
+        assert_congruent(left * right, |lane| &a[lane] * &b[lane]);
+        assert_congruent(left.square().reduce(), |lane| a[lane].pow(2));
+        assert_congruent(left.invert(), |lane| a[lane].modinv(&get_modulus()).unwrap_or_default());
+        let (square, product) = (left.square(), left.multiply(right));
+        assert_congruent((square - product - product - product - square).reduce(), |lane| {
+            (get_modulus() - 3u8) * &a[lane] * &b[lane]
+        });
+    }
+
+    #[test]
+    fn arithmetic_matches_big_integers_at_the_limb_bounds() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for backend in Backend::list_supported() {
+            for _ in 0..500 {
+                let (left, right) = (sample_limbs(&mut rng), sample_limbs(&mut rng));
+                dispatch!(backend, W => check_arithmetic::<W>(left, right));
+            }
+        }
+    }
+
+    #[test]
+    fn reduces_limbs_of_64_bits() {
+        let [expected, ..] = to_integers([Lanes([u64::MAX; LANE_COUNT]); 5]);
+        for backend in Backend::list_supported() {
+            dispatch!(backend, W => {
+                assert_congruent(Unreduced([W::splat(u64::MAX); 5]).reduce(), |_| expected.clone());
+            });
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The ristretto255 encoding and hash-to-group map, with the variable names of RFC 9496.
+
+use std::array;
+
+use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::ristretto::CompressedRistretto;
+
+use super::constants::{
+    D_MINUS_ONE_SQ, EDWARDS_D, INVSQRT_A_MINUS_D, ONE_MINUS_D_SQ, SQRT_AD_MINUS_ONE, SQRT_M1,
+};
+use super::coordinate::Coordinate;
+use super::point::Point;
+use crate::backend::{LANE_COUNT, Word};
+
+impl<W: Word> Point<W> {
+    /// Decodes the encodings of up to eight points (section 4.3.1); other lanes are the identity.
+    /// The encodings are valid by construction, so the section's checks do not apply.
+    pub fn from_dalek(points: &[RistrettoPoint]) -> Self {
+        let s = Coordinate::<W>::from_bytes(&array::from_fn(|lane| {
+            points.get(lane).map_or([0; 32], |point| point.compress().to_bytes())
+        }));
+        let one = Coordinate::one();
+        let (u1, u2) = (one - s * s, one + s * s);
+        let v = -(Coordinate::splat(EDWARDS_D) * u1 * u1) - u2 * u2;
+        let (_, inverse_root) = Coordinate::compute_ratio_root(one, v * u2 * u2);
+        let den_x = inverse_root * u2;
+        let x = ((s + s) * den_x).to_absolute();
+        let y = u1 * inverse_root * den_x * v;
+        Self::from_coordinates([x, y, one, x * y])
+    }
+
+    /// Section 4.3.2.
+    pub fn compress(&self) -> [CompressedRistretto; LANE_COUNT] {
+        let [x0, y0, z0, t0] = self.reduce_coordinates();
+        let sqrt_m1 = Coordinate::splat(SQRT_M1);
+        let (u1, u2) = ((z0 + y0) * (z0 - y0), x0 * y0);
+        let (_, inverse_root) = Coordinate::compute_ratio_root(Coordinate::one(), u1 * u2 * u2);
+        let (den1, den2) = (inverse_root * u1, inverse_root * u2);
+        let z_inv = den1 * den2 * t0;
+        let rotate = (t0 * z_inv).find_negative_lanes();
+        let (x, y) = (x0.blend(rotate, y0 * sqrt_m1), y0.blend(rotate, x0 * sqrt_m1));
+        let den_inv = den2.blend(rotate, den1 * Coordinate::splat(INVSQRT_A_MINUS_D));
+        let y = y.blend((x * z_inv).find_negative_lanes(), -y);
+        (den_inv * (z0 - y)).to_absolute().to_bytes().map(CompressedRistretto)
+    }
+
+    /// Section 4.3.4.
+    pub fn from_uniform_bytes(seeds: &[[u8; 64]; LANE_COUNT]) -> Self {
+        let [low, high] = [0, 32].map(|start| {
+            let halves = seeds.each_ref().map(|seed| array::from_fn(|i| seed[start + i]));
+            Self::map_to_curve(Coordinate::from_bytes(&halves))
+        });
+        low.add_point(&high)
+    }
+
+    fn map_to_curve(t: Coordinate<W>) -> Self {
+        let (one, d) = (Coordinate::one(), Coordinate::splat(EDWARDS_D));
+        let r = Coordinate::splat(SQRT_M1) * t * t;
+        let u = (r + one) * Coordinate::splat(ONE_MINUS_D_SQ);
+        let v = (-one - r * d) * (r + d);
+        let (was_square, s) = Coordinate::compute_ratio_root(u, v);
+        let s = (-(s * t).to_absolute()).blend(was_square, s);
+        let c = r.blend(was_square, -one);
+        let n = c * (r - one) * Coordinate::splat(D_MINUS_ONE_SQ) - v;
+        let (w0, w1) = ((s + s) * v, n * Coordinate::splat(SQRT_AD_MINUS_ONE));
+        let (w2, w3) = (one - s * s, one + s * s);
+        Self::from_coordinates([w0 * w3, w2 * w1, w1 * w3, w0 * w2])
+    }
+}
+
+/// Converts an output of [`Point::compress`].
+pub(super) fn convert_to_dalek(encoding: CompressedRistretto) -> RistrettoPoint {
+    encoding.decompress().expect("compress returns valid ristretto255 encodings")
+}
