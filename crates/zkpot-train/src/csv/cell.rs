@@ -1,0 +1,115 @@
+//! Parses numbers and labels as spreadsheets and data frames write them.
+
+use super::CellError;
+
+const MISSING_VALUES: [&str; 8] = ["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>"];
+const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
+
+/// The character between the integer and fractional parts of a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecimalMark {
+    /// `1,234.5`
+    Point,
+    /// `1.234,5`
+    Comma,
+}
+
+/// Removes surrounding white space, and the quotes that a space after the delimiter hid from the
+/// CSV parser.
+pub(super) fn trim_cell(cell: &str) -> &str {
+    let cell = cell.trim();
+    cell.strip_prefix('"').and_then(|cell| cell.strip_suffix('"')).map_or(cell, str::trim)
+}
+
+/// Returns the decimal mark of `cell`, if only one of the two marks makes it a number.
+pub(super) fn infer_decimal_mark(cell: &str) -> Option<DecimalMark> {
+    match (parse_number(cell, DecimalMark::Point), parse_number(cell, DecimalMark::Comma)) {
+        (Some(_), None) => Some(DecimalMark::Point),
+        (None, Some(_)) => Some(DecimalMark::Comma),
+        _ => None,
+    }
+}
+
+/// Parses a trimmed feature cell. Without a `decimal_mark`, a cell whose value depends on the mark
+/// is an error.
+pub(super) fn parse_feature(cell: &str, decimal_mark: Option<DecimalMark>) -> Result<f64, CellError> {
+    let number = match decimal_mark {
+        Some(decimal_mark) => parse_number(cell, decimal_mark),
+        None => {
+            match (parse_number(cell, DecimalMark::Point), parse_number(cell, DecimalMark::Comma)) {
+                (Some(first), Some(second)) if first != second => {
+                    return Err(CellError::AmbiguousNumber);
+                }
+                (first, second) => first.or(second),
+            }
+        }
+    };
+    match number.or_else(|| parse_boolean(cell).map(f64::from)) {
+        Some(value) if value.abs() <= f64::from(f32::MAX) => Ok(value),
+        Some(_) => Err(CellError::OutOfRange),
+        None if is_missing(cell) => Err(CellError::Missing),
+        None if infer_decimal_mark(cell).is_some() => Err(CellError::OtherDecimalMark),
+        None => Err(CellError::NotANumber),
+    }
+}
+
+/// Parses a trimmed label cell that is 1, 0 or a Boolean word.
+pub(super) fn parse_binary_label(cell: &str) -> Option<bool> {
+    match parse_feature(cell, None) {
+        Ok(1.0) => Some(true),
+        Ok(0.0) => Some(false),
+        _ => None,
+    }
+}
+
+pub(super) fn is_missing(cell: &str) -> bool {
+    MISSING_VALUES.iter().any(|value| cell.eq_ignore_ascii_case(value))
+}
+
+fn parse_boolean(cell: &str) -> Option<bool> {
+    [("true", true), ("false", false), ("yes", true), ("no", false)]
+        .into_iter()
+        .find_map(|(word, value)| cell.eq_ignore_ascii_case(word).then_some(value))
+}
+
+fn parse_number(cell: &str, decimal_mark: DecimalMark) -> Option<f64> {
+    let (mark, group_separator) = match decimal_mark {
+        DecimalMark::Point => match cell.parse::<f64>() {
+            Ok(value) => return Some(value).filter(|value| !value.is_nan()),
+            Err(_) => ('.', ','),
+        },
+        DecimalMark::Comma => (',', '.'),
+    };
+    let (sign, magnitude) = split_sign(cell);
+    if !magnitude.starts_with(|first: char| first.is_ascii_digit() || first == mark) {
+        return None;
+    }
+    let (integer, fraction) = magnitude.split_once(mark).unwrap_or((magnitude, ""));
+    let mut groups = integer.split(|c| c == group_separator || GROUP_SEPARATORS.contains(&c));
+    let leading_group = groups.next()?;
+    let mut digits = String::with_capacity(magnitude.len());
+    digits.push_str(leading_group);
+    for group in groups {
+        let is_grouped = group.len() == 3
+            && group.bytes().all(|byte| byte.is_ascii_digit())
+            && (1..=3).contains(&leading_group.len())
+            && !leading_group.starts_with('0');
+        if !is_grouped {
+            return None;
+        }
+        digits.push_str(group);
+    }
+    if !fraction.is_empty() {
+        digits.extend([".", fraction]);
+    }
+    Some(sign * digits.parse::<f64>().ok()?)
+}
+
+/// Accepts a leading sign, a trailing minus and the parentheses of accounting formats.
+fn split_sign(cell: &str) -> (f64, &str) {
+    let negated = cell
+        .strip_prefix(['-', '\u{2212}'])
+        .or_else(|| cell.strip_suffix('-'))
+        .or_else(|| cell.strip_prefix('(')?.strip_suffix(')'));
+    negated.map_or((1.0, cell.strip_prefix('+').unwrap_or(cell)), |magnitude| (-1.0, magnitude))
+}

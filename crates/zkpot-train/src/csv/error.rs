@@ -1,0 +1,101 @@
+//! The errors of the CSV reader. Text from the file is printed quoted and escaped.
+
+use std::io;
+use std::path::PathBuf;
+
+/// A CSV file that cannot be read.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {kind}", path.display())]
+pub struct CsvError {
+    /// The file.
+    pub path: PathBuf,
+    /// The cause.
+    pub kind: CsvErrorKind,
+}
+
+/// The cause of a [`CsvError`]. Lines and column numbers start at 1.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CsvErrorKind {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Parser(#[from] csv::Error),
+    #[error("the file has no data rows")]
+    NoRows,
+    #[error("the file is not text; save it as CSV in UTF-8")]
+    NotText,
+    #[error(
+        "found no header with the label column {label_name:?} and a feature column; the widest \
+         row at the top of the file is {widest_row:?}"
+    )]
+    HeaderNotFound { label_name: String, widest_row: String },
+    #[error("line {line} is a data row above the header; move the header to the top")]
+    DataAboveHeader { line: u64 },
+    #[error("the header has no column {name:?}; its columns are {columns:?}")]
+    ColumnNotFound { name: String, columns: String },
+    #[error("columns {first} and {second} both match the name {name:?}; rename one of them")]
+    DuplicateColumn { name: String, first: usize, second: usize },
+    #[error("column {name:?} matches two columns of the schema; use the schema's exact names")]
+    SharedColumn { name: String },
+    #[error("the name of column {column_number} is not UTF-8; save the file as CSV in UTF-8")]
+    InvalidColumnName { column_number: usize },
+    #[error("--ignore-column {name:?} names the label column or a feature of the schema")]
+    RequiredColumnIgnored { name: String },
+    #[error("the file has {actual} feature columns, but 1 to {max} are supported; see --ignore-column")]
+    FeatureCount { actual: usize, max: usize },
+    #[error("the file exceeds the limit of {max} rows")]
+    TooManyRows { max: usize },
+    #[error(
+        "line {line} has {actual} cells, but the header has {expected}; complete or remove the \
+         line, and quote any cell that contains the delimiter"
+    )]
+    CellCount { line: u64, expected: usize, actual: usize },
+    #[error("line {line} opens a quoted cell that encloses later rows; close or remove the quote")]
+    UnclosedQuote { line: u64 },
+    #[error(
+        "line {line} has a value in column {column_number}, which has no name; name the column, \
+         or exclude it with --ignore-column \"\""
+    )]
+    UnnamedColumn { line: u64, column_number: usize },
+    #[error("line {line}, column {column:?}: {value:?} {cause}")]
+    Cell { line: u64, column: String, value: String, cause: CellError },
+    #[error("no row has the label {label:?} that --positive-label names")]
+    PositiveLabelNotFound { label: String },
+}
+
+/// Why a cell has no value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CellError {
+    #[error("is a missing value; pass --fill-missing to use the column's mean for such cells")]
+    Missing,
+    #[error(
+        "is not a number; correct the cell, or exclude the column from the benchmark with \
+         --ignore-column"
+    )]
+    NotANumber,
+    #[error("is infinite or exceeds the float32 range; correct the cell")]
+    OutOfRange,
+    #[error("is ambiguous; pass --decimal-mark point or --decimal-mark comma")]
+    AmbiguousNumber,
+    #[error("does not use the file's decimal mark; correct the cell or pass --decimal-mark")]
+    OtherDecimalMark,
+    #[error("is a missing label; label or remove the row")]
+    MissingLabel,
+    #[error(
+        "is not 0, 1, true, false, yes or no; correct the cell, or name the positive class with \
+         --positive-label"
+    )]
+    UnknownLabel,
+    #[error("is a third class, after the positive label and {negative:?}")]
+    ThirdLabel { negative: String },
+}
+
+/// Shortens text from the file for an error message.
+pub(super) fn abbreviate_text(text: &str, max_character_count: usize) -> String {
+    match text.char_indices().nth(max_character_count) {
+        Some((index, _)) => format!("{}...", &text[..index]),
+        None => text.to_owned(),
+    }
+}

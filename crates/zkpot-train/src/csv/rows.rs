@@ -1,0 +1,233 @@
+//! Converts the records below the header to features and labels.
+
+use std::borrow::Cow;
+use std::io::Read;
+
+use csv::ByteRecord;
+use rayon::prelude::*;
+
+use super::cell::{is_missing, parse_binary_label, parse_feature, trim_cell};
+use super::error::abbreviate_text;
+use super::header::{Columns, Sample};
+use super::{CellError, CsvErrorKind, CsvOptions, DecimalMark};
+
+/// The number of bytes of cells that are read while the previous batch is parsed.
+const BATCH_LENGTH: usize = 1 << 20;
+
+#[derive(Default)]
+struct Record {
+    cells: ByteRecord,
+    /// The line on which the record starts.
+    line: u64,
+}
+
+impl Record {
+    fn get_cell(&self, index: usize) -> Cow<'_, str> {
+        match String::from_utf8_lossy(self.cells.get(index).unwrap_or_default()) {
+            Cow::Borrowed(cell) => trim_cell(cell).into(),
+            Cow::Owned(cell) => trim_cell(&cell).to_owned().into(),
+        }
+    }
+
+    fn is_empty_from(&self, first_index: usize) -> bool {
+        (first_index..self.cells.len()).all(|index| self.get_cell(index).is_empty())
+    }
+}
+
+pub(super) struct RecordReader<R> {
+    parser: csv::Reader<R>,
+}
+
+impl<R: Read> RecordReader<R> {
+    pub fn new(parser: csv::Reader<R>) -> Self {
+        Self { parser }
+    }
+
+    /// Advances past the header and returns the number of nonempty records above it.
+    pub fn skip_header(&mut self, sample: &Sample, columns: &Columns) -> Result<usize, CsvErrorKind> {
+        let mut record = Record::default();
+        let mut title_count = 0;
+        for index in 0..sample.header_index {
+            self.read_record(&mut record)?;
+            if sample.is_data_row(index, columns) {
+                return Err(CsvErrorKind::DataAboveHeader { line: record.line });
+            }
+            title_count += usize::from(!record.is_empty_from(0));
+        }
+        self.read_record(&mut record)?;
+        Ok(title_count)
+    }
+
+    fn read_record(&mut self, record: &mut Record) -> Result<bool, CsvErrorKind> {
+        let previous_line = self.parser.position().line();
+        let is_present = self.parser.read_byte_record(&mut record.cells)?;
+        let next_line = self.parser.position().line();
+        // The record's own position is that of the empty lines before it, if there are any.
+        record.line = if next_line == previous_line + 1 {
+            previous_line
+        } else {
+            let line_count = 1 + count_bytes(record.cells.as_slice(), b'\n') as u64;
+            previous_line.max(next_line.saturating_sub(line_count))
+        };
+        Ok(is_present)
+    }
+
+    /// Replaces the content of `batch` with the next nonempty records, reusing its allocations.
+    fn read_batch(&mut self, batch: &mut Vec<Record>) -> Result<(), CsvErrorKind> {
+        let (mut record_count, mut length) = (0, 0);
+        while length < BATCH_LENGTH {
+            if record_count == batch.len() {
+                batch.push(Record::default());
+            }
+            let record = &mut batch[record_count];
+            if !self.read_record(record)? {
+                break;
+            }
+            if !record.is_empty_from(0) {
+                length += record.cells.as_slice().len() + size_of::<usize>() * record.cells.len();
+                record_count += 1;
+            }
+        }
+        batch.truncate(record_count);
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Rows<T> {
+    /// In row-major order.
+    pub features: Vec<T>,
+    pub labels: Vec<bool>,
+    pub filled_cell_count: usize,
+    /// The first label that differs from [`CsvOptions::positive_label`].
+    negative_label: Option<String>,
+}
+
+pub(super) struct RowParser<'a> {
+    pub header: &'a [String],
+    pub columns: &'a Columns,
+    pub delimiter: u8,
+    pub decimal_mark: Option<DecimalMark>,
+    pub options: &'a CsvOptions,
+}
+
+impl RowParser<'_> {
+    /// Parses each batch on the thread pool while one thread reads the next.
+    pub fn parse_rows<T: Clone + Default + Send>(
+        &self,
+        mut reader: RecordReader<impl Read + Send>,
+        convert_feature: impl Fn(usize, f64) -> T + Sync,
+    ) -> Result<Rows<T>, CsvErrorKind> {
+        let mut rows = Rows::default();
+        let (mut batch, mut next_batch) = (Vec::new(), Vec::new());
+        reader.read_batch(&mut batch)?;
+        while !batch.is_empty() {
+            let (read_result, parse_result) = rayon::join(
+                || reader.read_batch(&mut next_batch),
+                || self.append_batch(&batch, &mut rows, &convert_feature),
+            );
+            parse_result.and(read_result)?;
+            std::mem::swap(&mut batch, &mut next_batch);
+        }
+        match &self.options.positive_label {
+            _ if rows.labels.is_empty() => Err(CsvErrorKind::NoRows),
+            Some(label) if !rows.labels.contains(&true) => {
+                Err(CsvErrorKind::PositiveLabelNotFound { label: label.clone() })
+            }
+            _ => Ok(rows),
+        }
+    }
+
+    fn append_batch<T: Clone + Default + Send>(
+        &self,
+        batch: &[Record],
+        rows: &mut Rows<T>,
+        convert_feature: &(impl Fn(usize, f64) -> T + Sync),
+    ) -> Result<(), CsvErrorKind> {
+        if rows.labels.len() + batch.len() > self.options.max_row_count {
+            return Err(CsvErrorKind::TooManyRows { max: self.options.max_row_count });
+        }
+        let (start, feature_count) = (rows.features.len(), self.columns.features.len());
+        rows.features.resize(start + batch.len() * feature_count, T::default());
+        let results: Vec<_> = (rows.features[start..].par_chunks_exact_mut(feature_count).zip(batch))
+            .with_min_len(256)
+            .map(|(features, record)| self.parse_features(record, features, convert_feature))
+            .collect();
+        // A sequential pass reports the first error of the file.
+        for (record, filled_cell_count) in batch.iter().zip(results) {
+            rows.filled_cell_count += filled_cell_count?;
+            let label = self
+                .parse_label(&record.get_cell(self.columns.label), &mut rows.negative_label)
+                .map_err(|cause| self.describe_cell(record, self.columns.label, cause))?;
+            rows.labels.push(label);
+        }
+        Ok(())
+    }
+
+    /// Returns the number of missing values that were filled.
+    fn parse_features<T>(
+        &self,
+        record: &Record,
+        features: &mut [T],
+        convert_feature: impl Fn(usize, f64) -> T,
+    ) -> Result<usize, CsvErrorKind> {
+        self.check_layout(record)?;
+        let mut filled_cell_count = 0;
+        for (index, &column) in self.columns.features.iter().enumerate() {
+            let value = match parse_feature(&record.get_cell(column), self.decimal_mark) {
+                Err(CellError::Missing) if self.options.fills_missing_values => {
+                    filled_cell_count += 1;
+                    f64::NAN
+                }
+                result => result.map_err(|cause| self.describe_cell(record, column, cause))?,
+            };
+            features[index] = convert_feature(index, value);
+        }
+        Ok(filled_cell_count)
+    }
+
+    /// Checks that the cells line up with the header. Only trailing delimiters may differ.
+    fn check_layout(&self, record: &Record) -> Result<(), CsvErrorKind> {
+        let line = record.line;
+        let expected = self.header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
+        let content = record.cells.as_slice();
+        if content.contains(&b'\n') && count_bytes(content, self.delimiter) + 1 >= expected {
+            return Err(CsvErrorKind::UnclosedQuote { line });
+        }
+        let actual = record.cells.len();
+        if actual < expected || !record.is_empty_from(self.header.len()) {
+            return Err(CsvErrorKind::CellCount { line, expected, actual });
+        }
+        match self.columns.unnamed.iter().find(|&&index| !record.get_cell(index).is_empty()) {
+            Some(index) => Err(CsvErrorKind::UnnamedColumn { line, column_number: index + 1 }),
+            None => Ok(()),
+        }
+    }
+
+    fn parse_label(&self, cell: &str, negative_label: &mut Option<String>) -> Result<bool, CellError> {
+        let is_same_label = |label: &str| {
+            label.to_lowercase() == cell.to_lowercase()
+                || parse_feature(label, None).is_ok_and(|value| parse_feature(cell, None) == Ok(value))
+        };
+        match &self.options.positive_label {
+            Some(positive) if is_same_label(positive) => Ok(true),
+            _ if is_missing(cell) => Err(CellError::MissingLabel),
+            None => parse_binary_label(cell).ok_or(CellError::UnknownLabel),
+            Some(_) => match negative_label.get_or_insert_with(|| cell.to_owned()) {
+                negative if is_same_label(negative) => Ok(false),
+                negative => Err(CellError::ThirdLabel {
+                    negative: abbreviate_text(negative, 60),
+                }),
+            },
+        }
+    }
+
+    fn describe_cell(&self, record: &Record, column: usize, cause: CellError) -> CsvErrorKind {
+        let value = abbreviate_text(&record.get_cell(column), 60);
+        CsvErrorKind::Cell { line: record.line, column: self.header[column].clone(), value, cause }
+    }
+}
+
+fn count_bytes(content: &[u8], target: u8) -> usize {
+    content.iter().filter(|&&byte| byte == target).count()
+}

@@ -1,0 +1,167 @@
+//! Labelled rows, and the rule that derives a feature schema from them.
+
+use std::io::Write;
+
+use ndarray::{Array1, Array2, ArrayView2, Axis};
+use rayon::prelude::*;
+use zkpot_model::{
+    Benchmark, BenchmarkError, FeatureColumn, FeatureSchema, MAX_FEATURE_MAGNITUDE, SchemaError,
+};
+
+/// The share of values at each end of a column that is clamped before its moments are taken.
+const WINSORIZED_SHARE: f64 = 0.001;
+/// The distance from a column's centre to its largest quantized value, in standard deviations.
+const RADIUS_IN_DEVIATIONS: f64 = 32.0;
+/// The quantized value of a feature that is one standard deviation above its centre.
+pub(crate) const STEPS_PER_DEVIATION: f64 = MAX_FEATURE_MAGNITUDE as f64 / RADIUS_IN_DEVIATIONS;
+
+/// Labelled rows in their original units.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Dataset {
+    /// The name of each column of `features`.
+    pub feature_names: Vec<String>,
+    /// The name of the label column.
+    pub label_name: String,
+    /// One row per label. NaN is a missing value.
+    pub features: Array2<f64>,
+    /// `true` is the positive class.
+    pub labels: Vec<bool>,
+}
+
+/// Labelled rows in the units of a [`FeatureSchema`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QuantizedDataset {
+    /// One row per label.
+    pub features: Array2<i16>,
+    /// `true` is the positive class.
+    pub labels: Vec<bool>,
+}
+
+impl Dataset {
+    /// Gives each column a range of 32 standard deviations on either side of its mean, both taken
+    /// after clamping the column to its 0.1% and 99.9% quantiles.
+    pub fn fit_schema(&self) -> Result<FeatureSchema, SchemaError> {
+        let columns = self.feature_names.par_iter().enumerate().map(|(index, name)| {
+            let mut values = self.features.column(index).to_vec();
+            values.retain(|value| !value.is_nan());
+            let (centre, deviation) = compute_winsorized_moments(values);
+            FeatureColumn { name: name.clone(), centre, step: deviation / STEPS_PER_DEVIATION }
+        });
+        FeatureSchema::new(columns.collect(), self.label_name.clone())
+    }
+
+    /// Quantizes the rows, whose columns must be in the order of `schema`.
+    pub fn quantize_rows(self, schema: &FeatureSchema) -> QuantizedDataset {
+        let columns = schema.get_columns();
+        assert_eq!(self.features.ncols(), columns.len(), "feature count");
+        let features = Array2::from_shape_fn(self.features.raw_dim(), |(row, column)| {
+            quantize_feature(&columns[column], self.features[(row, column)])
+        });
+        QuantizedDataset { features, labels: self.labels }
+    }
+
+    /// Writes a header and the rows, with the label in the last column.
+    pub fn write_csv(&self, destination: impl Write) -> csv::Result<()> {
+        let mut writer = csv::Writer::from_writer(destination);
+        writer.write_record(self.feature_names.iter().chain([&self.label_name]))?;
+        for (row, &label) in self.features.rows().into_iter().zip(&self.labels) {
+            writer.write_record(row.iter().chain([&f64::from(label)]).map(f64::to_string))?;
+        }
+        Ok(writer.flush()?)
+    }
+}
+
+impl QuantizedDataset {
+    /// Returns the number of rows with a positive label.
+    pub fn get_positive_count(&self) -> usize {
+        self.labels.iter().filter(|&&label| label).count()
+    }
+
+    /// Returns a benchmark of these rows, which were quantized by `schema`.
+    pub fn into_benchmark(
+        self,
+        schema: FeatureSchema,
+        salt: [u8; 32],
+    ) -> Result<Benchmark, BenchmarkError> {
+        Benchmark::new(schema, salt, self.features.into_flat().to_vec(), self.labels)
+    }
+}
+
+/// Quantizes one value. A missing value becomes the column's centre.
+pub(crate) fn quantize_feature(column: &FeatureColumn, raw_value: f64) -> i16 {
+    if raw_value.is_nan() { 0 } else { column.quantize_value(raw_value) }
+}
+
+/// Returns the features of `benchmark` as a matrix.
+pub fn view_features(benchmark: &Benchmark) -> ArrayView2<'_, i16> {
+    let shape = (benchmark.get_row_count(), benchmark.get_feature_count());
+    ArrayView2::from_shape(shape, benchmark.get_features()).expect("a benchmark is rectangular")
+}
+
+/// Returns up to `max_row_count` evenly spaced rows, because a file may be sorted by time or label.
+pub(crate) fn sample_rows(features: ArrayView2<i16>, max_row_count: usize) -> Array2<f64> {
+    let stride = features.nrows().div_ceil(max_row_count).max(1);
+    features.slice_axis(Axis(0), ndarray::Slice::new(0, None, stride as isize)).mapv(f64::from)
+}
+
+/// Returns the mean and standard deviation of the clamped values, or of the original values if the
+/// clamped ones are constant.
+fn compute_winsorized_moments(mut values: Vec<f64>) -> (f64, f64) {
+    // Summing in sorted order makes the schema independent of the row order.
+    values.sort_unstable_by(f64::total_cmp);
+    let (Some(&min), Some(&max)) = (values.first(), values.last()) else {
+        return (0.0, 0.0);
+    };
+    if min == max {
+        return (min, 0.0);
+    }
+    let tail_length = (values.len() as f64 * WINSORIZED_SHARE) as usize;
+    let (low, high) = (values[tail_length], values[values.len() - 1 - tail_length]);
+    let mut values = Array1::from(values);
+    if low < high {
+        values.mapv_inplace(|value| value.clamp(low, high));
+    }
+    (values.sum() / values.len() as f64, values.std(0.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fit_column(values: Vec<f64>) -> FeatureColumn {
+        let dataset = Dataset {
+            feature_names: vec!["amount".into()],
+            label_name: "label".into(),
+            labels: vec![false; values.len()],
+            features: Array1::from(values).insert_axis(Axis(1)),
+        };
+        dataset.fit_schema().unwrap().get_columns()[0].clone()
+    }
+
+    #[test]
+    fn outliers_do_not_widen_the_range() {
+        let mut values: Vec<f64> = (0..2000).map(|index| [9.0, 11.0][index % 2]).collect();
+        values[..2].copy_from_slice(&[-1e12, 1e12]);
+        let column = fit_column(values);
+        assert!((column.centre - 10.0).abs() < 1e-9, "{column:?}");
+        assert_eq!([11.0, 42.0].map(|value| column.quantize_value(value)), [256, 8191]);
+    }
+
+    #[test]
+    fn rare_flag_is_not_treated_as_constant() {
+        let column = fit_column((0..5000).map(|index| f64::from(index == 7)).collect());
+        assert!(column.quantize_value(1.0) > column.quantize_value(0.0) + 8000);
+    }
+
+    #[test]
+    fn constant_column_has_zero_step_despite_rounding() {
+        let column = fit_column(vec![0.1; 1001]);
+        assert_eq!((column.centre, column.step), (0.1, 0.0));
+    }
+
+    #[test]
+    fn missing_values_are_excluded_and_quantize_to_the_centre() {
+        let column = fit_column(vec![f64::NAN, 4.0, 6.0]);
+        assert_eq!((column.centre, quantize_feature(&column, f64::NAN)), (5.0, 0));
+    }
+}

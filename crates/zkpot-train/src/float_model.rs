@@ -1,0 +1,122 @@
+//! A multilayer perceptron before quantization.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ndarray::{Array1, Array2, ArrayView2, Axis};
+use zkpot_model::{Architecture, ArchitectureError};
+
+/// The number of rows that inference converts to floats at a time.
+const BLOCK_ROW_COUNT: usize = 1024;
+/// The largest magnitude of a parameter, low enough that no product across four layers overflows.
+const MAX_PARAMETER_MAGNITUDE: f64 = f32::MAX as f64;
+
+/// An invalid [`FloatModel`]. Layers are numbered from 1.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum FloatModelError {
+    #[error(transparent)]
+    Architecture(#[from] ArchitectureError),
+    #[error("the dimensions of the layers do not form a network with one output")]
+    Dimensions,
+    #[error("layer {layer_number} has a parameter that is NaN or exceeds the float32 range")]
+    InvalidParameter { layer_number: usize },
+}
+
+/// The probability from which a row is predicted positive.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Threshold(f64);
+
+impl FromStr for Threshold {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.parse() {
+            Ok(probability) if 0.0 < probability && probability < 1.0 => Ok(Self(probability)),
+            _ => Err("expected a probability above 0 and below 1"),
+        }
+    }
+}
+
+/// The affine map `inputs * weights + biases`.
+#[derive(Clone, PartialEq)]
+pub struct FloatLayer<T = f64> {
+    /// One row per input and one column per output.
+    pub weights: Array2<T>,
+    /// One bias per output.
+    pub biases: Array1<T>,
+}
+
+impl<T: ndarray::LinalgScalar + std::ops::AddAssign> FloatLayer<T> {
+    /// Returns the outputs for each row of `inputs`.
+    pub fn compute_outputs(&self, inputs: &Array2<T>) -> Array2<T> {
+        let mut outputs = inputs.dot(&self.weights);
+        outputs += &self.biases;
+        outputs
+    }
+}
+
+/// ReLU layers followed by one logit. The inputs are quantized features.
+#[derive(Clone, PartialEq)]
+pub struct FloatModel {
+    architecture: Architecture,
+    layers: Vec<FloatLayer>,
+}
+
+impl FloatModel {
+    /// Validates the dimensions and the parameters of `layers`.
+    pub fn new(layers: Vec<FloatLayer>) -> Result<Self, FloatModelError> {
+        let input_counts: Vec<usize> = layers.iter().map(|layer| layer.weights.nrows()).collect();
+        let (&feature_count, hidden_widths) =
+            input_counts.split_first().ok_or(FloatModelError::Dimensions)?;
+        let architecture = Architecture::new(feature_count, hidden_widths)?;
+        for (index, (layer, shape)) in layers.iter().zip(architecture.get_layer_shapes()).enumerate() {
+            if [layer.weights.ncols(), layer.biases.len()] != [shape.output_count; 2] {
+                return Err(FloatModelError::Dimensions);
+            }
+            let mut parameters = layer.weights.iter().chain(&layer.biases);
+            if !parameters.all(|parameter| parameter.abs() <= MAX_PARAMETER_MAGNITUDE) {
+                return Err(FloatModelError::InvalidParameter { layer_number: index + 1 });
+            }
+        }
+        Ok(Self { architecture, layers })
+    }
+
+    /// Returns the model's architecture.
+    pub fn get_architecture(&self) -> &Architecture {
+        &self.architecture
+    }
+
+    /// Returns the hidden layers followed by the output layer.
+    pub fn get_layers(&self) -> &[FloatLayer] {
+        &self.layers
+    }
+
+    /// Shifts the logit so that it is 0 where the probability was `threshold`.
+    pub fn with_threshold(mut self, Threshold(probability): Threshold) -> Self {
+        let output_layer = self.layers.last_mut().expect("a model has an output layer");
+        output_layer.biases -= (probability / (1.0 - probability)).ln();
+        self
+    }
+
+    /// Returns the logit of each row of `features`.
+    pub fn compute_logits(&self, features: ArrayView2<i16>) -> Vec<f64> {
+        let (output_layer, hidden_layers) =
+            self.layers.split_last().expect("a model has an output layer");
+        let blocks = features.axis_chunks_iter(Axis(0), BLOCK_ROW_COUNT);
+        let logits = blocks.flat_map(|block| {
+            let activations = hidden_layers.iter().fold(block.mapv(f64::from), |inputs, layer| {
+                layer.compute_outputs(&inputs).mapv_into(|output| output.max(0.0))
+            });
+            output_layer.compute_outputs(&activations)
+        });
+        logits.collect()
+    }
+}
+
+/// Omits the parameters, which are secret.
+impl fmt::Debug for FloatModel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "FloatModel({})", self.architecture)
+    }
+}

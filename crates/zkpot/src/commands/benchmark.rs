@@ -1,0 +1,118 @@
+//! `zkpot benchmark`: creates the rows on which models are scored.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
+use zkpot_model::{Benchmark, MAX_ROW_COUNT};
+use zkpot_train::csv::{read_dataset, read_quantized_dataset};
+use zkpot_train::generate_secret;
+
+use super::csv_arguments::{CsvArguments, CsvReport};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Quantize a labelled CSV file into a benchmark.
+    Create(CreateArguments),
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        match self.command {
+            Command::Create(arguments) => output.print_report(&arguments.create_benchmark()?)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+struct CreateArguments {
+    /// The labelled rows, as CSV or gzipped CSV.
+    csv: PathBuf,
+    /// The column that holds the labels [default with --schema-from: that benchmark's].
+    #[arg(long, value_name = "NAME", required_unless_present = "schema_from")]
+    label_column: Option<String>,
+    /// Reuse this benchmark's feature schema, so that existing models can be scored on the new rows.
+    #[arg(long, value_name = "BENCHMARK")]
+    schema_from: Option<PathBuf>,
+    /// Salt the digest and make the file owner-only, to keep the rows secret until their release.
+    #[arg(long)]
+    holdout: bool,
+    /// The benchmark file to create.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    csv_arguments: CsvArguments,
+}
+
+impl CreateArguments {
+    fn create_benchmark(self) -> anyhow::Result<CreateReport> {
+        check_absent(&self.output)?;
+        let options = self.csv_arguments.into_options(MAX_ROW_COUNT);
+        let (schema, rows, summary) = if let Some(path) = &self.schema_from {
+            let schema = Benchmark::read_file(path)?.get_schema().clone();
+            let label_name = self.label_column.as_deref().unwrap_or(schema.get_label_name());
+            let (rows, summary) = read_quantized_dataset(&self.csv, &schema, label_name, &options)?;
+            (schema, rows, summary)
+        } else {
+            let label_name = self.label_column.expect("clap requires it without --schema-from");
+            let (dataset, summary) = read_dataset(&self.csv, &label_name, &options)?;
+            let schema = dataset.fit_schema()?;
+            let rows = dataset.quantize_rows(&schema);
+            (schema, rows, summary)
+        };
+        let data = CsvReport::new(&rows, summary);
+        let (salt, access) = if self.holdout {
+            (generate_secret(), Access::OwnerOnly)
+        } else {
+            (Benchmark::PUBLIC_SALT, Access::Public)
+        };
+        let benchmark = rows.into_benchmark(schema, salt)?;
+        write_atomically(&self.output, &benchmark.encode_file(), access, IfExists::Fail)?;
+
+        let schema = benchmark.get_schema();
+        let constant_columns = schema.get_columns().iter().filter(|column| column.step == 0.0);
+        Ok(CreateReport {
+            data,
+            constant_columns: constant_columns.map(|column| column.name.clone()).collect(),
+            is_holdout: self.holdout,
+            digest: hex::encode(benchmark.get_digest()),
+            schema_digest: hex::encode(schema.get_digest()),
+            output: self.output.display().to_string(),
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct CreateReport {
+    #[serde(flatten)]
+    data: CsvReport,
+    constant_columns: Vec<String>,
+    is_holdout: bool,
+    digest: String,
+    schema_digest: String,
+    output: String,
+}
+
+impl fmt::Display for CreateReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.data)?;
+        if !self.constant_columns.is_empty() {
+            writeln!(formatter, "Constant columns, which models ignore: {:?}", self.constant_columns)?;
+        }
+        let kind = if self.is_holdout { "holdout" } else { "public" };
+        writeln!(formatter, "Wrote the {kind} benchmark {}", self.output)?;
+        writeln!(formatter, "Digest:        {}", self.digest)?;
+        writeln!(formatter, "Schema digest: {}", self.schema_digest)
+    }
+}

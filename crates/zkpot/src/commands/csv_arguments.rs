@@ -1,0 +1,80 @@
+//! The options and the report that the commands which read CSV share.
+
+use std::fmt;
+
+use clap::{Args, ValueEnum};
+use serde::Serialize;
+use zkpot_train::QuantizedDataset;
+use zkpot_train::csv::{CsvOptions, CsvSummary, DecimalMark};
+
+#[derive(Clone, Copy, ValueEnum)]
+enum DecimalMarkArgument {
+    Point,
+    Comma,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "CSV options")]
+pub struct CsvArguments {
+    /// A column that is not a feature, such as an identifier. Repeat it for several columns.
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// The label of the positive class, if labels are not 1 and 0, true and false, or yes and no.
+    #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
+    positive_label: Option<String>,
+    /// Replace empty, NA and NaN features with the mean of their column in the feature schema.
+    #[arg(long)]
+    fill_missing: bool,
+    /// The decimal mark of the numbers [default: inferred from the first rows].
+    #[arg(long, value_name = "MARK")]
+    decimal_mark: Option<DecimalMarkArgument>,
+}
+
+impl CsvArguments {
+    pub fn into_options(self, max_row_count: usize) -> CsvOptions {
+        CsvOptions {
+            ignored_names: self.ignore_column,
+            positive_label: self.positive_label,
+            decimal_mark: self.decimal_mark.map(|mark| match mark {
+                DecimalMarkArgument::Point => DecimalMark::Point,
+                DecimalMarkArgument::Comma => DecimalMark::Comma,
+            }),
+            fills_missing_values: self.fill_missing,
+            max_row_count,
+        }
+    }
+}
+
+/// What was read from a CSV file.
+#[derive(Serialize)]
+pub struct CsvReport {
+    row_count: usize,
+    positive_count: usize,
+    feature_count: usize,
+    #[serde(flatten)]
+    summary: CsvSummary,
+}
+
+impl CsvReport {
+    pub fn new(rows: &QuantizedDataset, summary: CsvSummary) -> Self {
+        let (row_count, feature_count) = rows.features.dim();
+        Self { row_count, positive_count: rows.get_positive_count(), feature_count, summary }
+    }
+}
+
+impl fmt::Display for CsvReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { row_count, positive_count, feature_count, summary } = self;
+        writeln!(formatter, "Read {row_count} rows ({positive_count} positive) of {feature_count} features.")?;
+        if summary.title_line_count > 0 {
+            writeln!(formatter, "Lines skipped above the header: {}", summary.title_line_count)?;
+        }
+        if !summary.unused_columns.is_empty() {
+            writeln!(formatter, "Unused columns: {:?}", summary.unused_columns)?;
+        }
+        if summary.filled_cell_count > 0 {
+            writeln!(formatter, "Missing values filled: {}", summary.filled_cell_count)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! `zkpot model`: creates and scores a bank's model.
+
+mod report;
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
+use zkpot_model::{Architecture, Benchmark};
+use zkpot_train::csv::read_quantized_dataset;
+use zkpot_train::{ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model, view_features};
+
+use self::report::ModelReport;
+use super::csv_arguments::{CsvArguments, CsvReport};
+use crate::output::Output;
+
+/// With 128 features, this many rows take 4 GiB.
+const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Train and quantize a model on a labelled CSV file.
+    Train(TrainArguments),
+    /// Show the score that a proof of a model would state, next to the float model's score.
+    Evaluate(EvaluateArguments),
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        output.print_report(&match self.command {
+            Command::Train(arguments) => arguments.train_model()?,
+            Command::Evaluate(arguments) => arguments.evaluate_model()?,
+        })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The options of the commands that create a model file.
+#[derive(Args)]
+struct CreateArguments {
+    /// A benchmark with the consortium's feature schema.
+    #[arg(long, value_name = "FILE")]
+    benchmark: PathBuf,
+    /// The model file to create. It is secret, and has mode 0600.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Predict the positive class from this probability up.
+    #[arg(long, value_name = "PROBABILITY", default_value = "0.5")]
+    threshold: Threshold,
+}
+
+impl CreateArguments {
+    /// Refuses an existing output before any long work.
+    fn read_benchmark(&self) -> anyhow::Result<Benchmark> {
+        check_absent(&self.output)?;
+        Ok(Benchmark::read_file(&self.benchmark)?)
+    }
+
+    fn save_model(&self, model: FloatModel, benchmark: &Benchmark) -> anyhow::Result<ModelReport> {
+        let model = model.with_threshold(self.threshold);
+        let model_file = ModelFile::create(model, benchmark.get_schema(), view_features(benchmark));
+        let evaluation = model_file.evaluate_on(benchmark)?;
+        model_file.write_file(&self.output, IfExists::Fail)?;
+        let output = Some(self.output.display().to_string());
+        Ok(ModelReport { output, ..ModelReport::new(&model_file, &evaluation) })
+    }
+}
+
+#[derive(Args)]
+struct TrainArguments {
+    /// The bank's labelled rows, as CSV or gzipped CSV. Columns are matched by name.
+    csv: PathBuf,
+    #[command(flatten)]
+    create: CreateArguments,
+    /// The units in each hidden layer, such as 32,16 [default: none, logistic regression].
+    #[arg(long, value_name = "WIDTHS", value_delimiter = ',')]
+    hidden: Vec<usize>,
+    /// The weight of a positive row relative to a negative one, or "balanced".
+    #[arg(long, value_name = "WEIGHT", default_value = "1")]
+    class_weight: ClassWeight,
+    /// The passes over the data [default: 20, more for a small file and fewer for a large one].
+    #[arg(long, value_name = "COUNT")]
+    epochs: Option<NonZeroU32>,
+    /// Determines the initial weights and the order of the rows.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The column that holds the labels [default: the benchmark's].
+    #[arg(long, value_name = "NAME")]
+    label_column: Option<String>,
+    #[command(flatten)]
+    csv_arguments: CsvArguments,
+}
+
+impl TrainArguments {
+    fn train_model(self) -> anyhow::Result<ModelReport> {
+        let benchmark = self.create.read_benchmark()?;
+        Architecture::new(benchmark.get_feature_count(), &self.hidden)?;
+        let schema = benchmark.get_schema();
+        let label_name = self.label_column.as_deref().unwrap_or(schema.get_label_name());
+        let csv_options = self.csv_arguments.into_options(MAX_TRAINING_ROW_COUNT);
+        let (rows, summary) = read_quantized_dataset(&self.csv, schema, label_name, &csv_options)?;
+        let options = TrainingOptions {
+            hidden_widths: self.hidden,
+            class_weight: self.class_weight,
+            epoch_count: self.epochs,
+            seed: self.seed,
+        };
+        let report = self.create.save_model(train_model(&rows, &options)?, &benchmark)?;
+        Ok(ModelReport { training_data: Some(CsvReport::new(&rows, summary)), ..report })
+    }
+}
+
+#[derive(Args)]
+struct EvaluateArguments {
+    /// A file from `model train` or `model import`.
+    model: PathBuf,
+    /// The benchmark to score the model on.
+    #[arg(long, value_name = "FILE")]
+    benchmark: PathBuf,
+    /// Write the integer model's prediction for each row to this CSV file, with mode 0600.
+    #[arg(long, value_name = "FILE")]
+    predictions: Option<PathBuf>,
+}
+
+impl EvaluateArguments {
+    fn evaluate_model(self) -> anyhow::Result<ModelReport> {
+        let model_file = ModelFile::read_file(&self.model)?;
+        let evaluation = model_file.evaluate_on(&Benchmark::read_file(&self.benchmark)?)?;
+        if let Some(path) = &self.predictions {
+            let mut text = String::from("prediction\n");
+            text.extend(evaluation.predictions.iter().map(|&label| if label { "1\n" } else { "0\n" }));
+            write_atomically(path, text.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
+        }
+        Ok(ModelReport::new(&model_file, &evaluation))
+    }
+}

@@ -1,0 +1,96 @@
+//! The scores that every `zkpot model` command prints.
+
+use std::fmt;
+
+use serde::Serialize;
+use zkpot_model::{Architecture, ConfusionMatrix};
+use zkpot_train::{Evaluation, ModelFile};
+
+use crate::commands::csv_arguments::CsvReport;
+
+#[derive(Serialize)]
+pub struct ModelReport {
+    pub architecture: Architecture,
+    #[serde(flatten)]
+    pub integer: Score,
+    pub float: Score,
+    pub changed_row_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub training_data: Option<CsvReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub output: Option<String>,
+}
+
+impl ModelReport {
+    pub fn new(model_file: &ModelFile, evaluation: &Evaluation) -> Self {
+        Self {
+            architecture: model_file.get_private_model().model.get_architecture().clone(),
+            integer: Score::new(evaluation.integer_score),
+            float: Score::new(evaluation.float_score),
+            changed_row_count: evaluation.changed_row_count,
+            training_data: None,
+            output: None,
+        }
+    }
+}
+
+impl fmt::Display for ModelReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(training_data) = &self.training_data {
+            write!(formatter, "{training_data}")?;
+        }
+        if let Some(output) = &self.output {
+            writeln!(formatter, "Wrote the model {output}\n")?;
+        }
+        writeln!(formatter, "{:<20}{:>18}{:>12}", self.architecture, "integer (proven)", "float")?;
+        for ((name, integer), (_, float)) in self.integer.format_rows().iter().zip(self.float.format_rows()) {
+            writeln!(formatter, "{name:<20}{integer:>18}{float:>12}")?;
+        }
+        let counts = &self.integer.counts;
+        let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
+        let majority_count = counts.get_positive_count().max(counts.get_negative_count());
+        writeln!(formatter, "\nRounding the weights changed {changed_count} of {row_count} predictions.")?;
+        let baseline = format_percentage(divide_counts(majority_count, row_count));
+        writeln!(formatter, "The best constant classifier has an accuracy of {baseline}.")
+    }
+}
+
+/// A ratio is `None` if its denominator is 0.
+#[derive(Serialize)]
+pub struct Score {
+    #[serde(flatten)]
+    counts: ConfusionMatrix,
+    accuracy: Option<f64>,
+    balanced_accuracy: Option<f64>,
+}
+
+impl Score {
+    fn new(counts: ConfusionMatrix) -> Self {
+        let recall = divide_counts(counts.true_positives.into(), counts.get_positive_count());
+        let specificity = divide_counts(counts.true_negatives.into(), counts.get_negative_count());
+        Self {
+            counts,
+            accuracy: divide_counts(counts.get_correct_count(), counts.get_row_count()),
+            balanced_accuracy: recall.zip(specificity).map(|(first, second)| (first + second) / 2.0),
+        }
+    }
+
+    fn format_rows(&self) -> [(&'static str, String); 6] {
+        [
+            ("true positives", self.counts.true_positives.to_string()),
+            ("true negatives", self.counts.true_negatives.to_string()),
+            ("false positives", self.counts.false_positives.to_string()),
+            ("false negatives", self.counts.false_negatives.to_string()),
+            ("accuracy", format_percentage(self.accuracy)),
+            ("balanced accuracy", format_percentage(self.balanced_accuracy)),
+        ]
+    }
+}
+
+fn divide_counts(numerator: u64, denominator: u64) -> Option<f64> {
+    (denominator > 0).then(|| numerator as f64 / denominator as f64)
+}
+
+fn format_percentage(ratio: Option<f64>) -> String {
+    ratio.map_or_else(|| "undefined".to_owned(), |ratio| format!("{:.3}%", 100.0 * ratio))
+}
