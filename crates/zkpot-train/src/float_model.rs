@@ -70,7 +70,9 @@ impl FloatModel {
         let (&feature_count, hidden_widths) =
             input_counts.split_first().ok_or(FloatModelError::Dimensions)?;
         let architecture = Architecture::new(feature_count, hidden_widths)?;
-        for (index, (layer, shape)) in layers.iter().zip(architecture.get_layer_shapes()).enumerate() {
+        for (index, (layer, shape)) in
+            layers.iter().zip(architecture.get_layer_shapes()).enumerate()
+        {
             if [layer.weights.ncols(), layer.biases.len()] != [shape.output_count; 2] {
                 return Err(FloatModelError::Dimensions);
             }

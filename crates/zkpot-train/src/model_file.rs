@@ -70,7 +70,8 @@ impl ModelFile {
         {
             return Err(SchemaMismatch);
         }
-        let predictions: Vec<bool> = benchmark.iter_rows().map(|row| model.predict_label(row)).collect();
+        let predictions: Vec<bool> =
+            benchmark.iter_rows().map(|row| model.predict_label(row)).collect();
         let logits = self.float_model.compute_logits(view_features(benchmark));
         let float_predictions: Vec<bool> = logits.iter().map(|&logit| logit >= 0.0).collect();
         let compute_score = |predictions: &[bool]| {
@@ -109,7 +110,8 @@ impl BorshDeserialize for ModelFile {
             let dimensions = (shape.input_count, shape.output_count);
             let weights = read_parameters(shape.input_count * shape.output_count)?;
             let weights = Array2::from_shape_vec(dimensions, weights).map_err(io::Error::other)?;
-            layers.push(FloatLayer { weights, biases: read_parameters(shape.output_count)?.into() });
+            layers
+                .push(FloatLayer { weights, biases: read_parameters(shape.output_count)?.into() });
         }
         Ok(Self { private_model, float_model: FloatModel::new(layers).map_err(io::Error::other)? })
     }

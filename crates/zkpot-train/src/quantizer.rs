@@ -48,14 +48,17 @@ fn quantize_layer(
     // The largest weight becomes 127, unless the bias would then exceed half of its range.
     let steps = Array1::from_shape_fn(shape.output_count, |unit| {
         let max_weight = weights.column(unit).fold(0.0, |max, weight| weight.abs().max(max));
-        (max_weight / MAX_WEIGHT).max(2.0 * layer.biases[unit].abs() / bias_bound).max(f64::MIN_POSITIVE)
+        (max_weight / MAX_WEIGHT)
+            .max(2.0 * layer.biases[unit].abs() / bias_bound)
+            .max(f64::MIN_POSITIVE)
     });
     let weights = (weights / &steps).round();
 
     // Each bias cancels the mean error of its unit, including that of the earlier layers.
     let float_outputs = layer.compute_outputs(&inputs.float);
     let sums = inputs.integer.dot(&weights);
-    let biases = (&float_outputs / &steps - &sums).mean_axis(Axis(0)).unwrap_or(&layer.biases / &steps);
+    let biases =
+        (&float_outputs / &steps - &sums).mean_axis(Axis(0)).unwrap_or(&layer.biases / &steps);
     // Half of the divisor makes the shift round to nearest.
     let divisor = (1u64 << shape.shift) as f64;
     let biases = (biases.round() + (divisor / 2.0).floor()).clamp(-bias_bound, bias_bound - 1.0);

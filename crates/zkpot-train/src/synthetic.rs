@@ -93,7 +93,8 @@ impl SyntheticPopulation {
         training_seed: u64,
     ) -> Result<ModelFile, TrainError> {
         let rows = self.generate_bank_rows(bank_index).quantize_rows(&self.schema);
-        let epoch_count = (BANK_STEP_COUNT * crate::trainer::BATCH_SIZE).div_ceil(rows.labels.len());
+        let epoch_count =
+            (BANK_STEP_COUNT * crate::trainer::BATCH_SIZE).div_ceil(rows.labels.len());
         let options = TrainingOptions {
             hidden_widths: hidden_widths.to_vec(),
             class_weight: ClassWeight::Ratio(1.0),
@@ -126,7 +127,8 @@ impl TransactionDistribution {
         let mut rng = create_rng(seed, Stream::Distribution, 0);
         let loadings = Array1::from_shape_simple_fn(feature_count, || rng.random_range(-0.5..0.5));
         // A direction that all patterns share lets a linear model beat the constant classifier.
-        let signs = Array1::from_shape_simple_fn(feature_count, || if rng.random() { 1.0 } else { -1.0 });
+        let signs =
+            Array1::from_shape_fn(feature_count, |index| if index % 2 == 0 { 1.0 } else { -1.0 });
         let patterns = (0..PATTERN_COUNT).map(|_| {
             let direction = signs.mapv(|sign| sign * rng.random_range(0.1f64..1.0).powi(6));
             &direction * (rng.random_range(4.0..6.0) / direction.dot(&direction).sqrt())
@@ -147,7 +149,8 @@ impl TransactionDistribution {
         let fraud_count = (row_count as f64 * mixture.fraud_rate).ceil() as usize;
         let mut labels: Vec<bool> = (0..row_count).map(|index| index < fraud_count).collect();
         labels.shuffle(rng);
-        let pattern_indexes = WeightedIndex::new(mixture.pattern_weights).expect("weights are positive");
+        let pattern_indexes =
+            WeightedIndex::new(mixture.pattern_weights).expect("weights are positive");
         let mut features = Array2::zeros((row_count, self.loadings.len()));
         for (mut row, label) in features.rows_mut().into_iter().zip(&mut labels) {
             let factor: f64 = rng.sample(StandardNormal);

@@ -103,7 +103,8 @@ pub fn train_model(
         if batch_index == 0 {
             row_order.shuffle(&mut rng);
         }
-        let [start, end] = [batch_index, batch_index + 1].map(|index| index * row_count / batch_count);
+        let [start, end] =
+            [batch_index, batch_index + 1].map(|index| index * row_count / batch_count);
         let batch = Batch::gather_rows(dataset, &row_order[start..end], positive_weight);
         network.apply_batch(batch, AdamStep::new(step, step_count));
     }
@@ -118,14 +119,20 @@ struct Batch {
 }
 
 impl Batch {
-    fn gather_rows(dataset: &QuantizedDataset, row_indexes: &[usize], positive_weight: f32) -> Self {
+    fn gather_rows(
+        dataset: &QuantizedDataset,
+        row_indexes: &[usize],
+        positive_weight: f32,
+    ) -> Self {
         let mut inputs = Array2::zeros((row_indexes.len(), dataset.features.ncols()));
         for (mut input, &index) in inputs.rows_mut().into_iter().zip(row_indexes) {
             input.zip_mut_with(&dataset.features.row(index), |input, &feature| {
                 *input = f32::from(feature) * STEPS_PER_DEVIATION.recip() as f32;
             });
         }
-        let get_target = |&index: &usize| if dataset.labels[index] { (1.0, positive_weight) } else { (0.0, 1.0) };
+        let get_target = |&index: &usize| {
+            if dataset.labels[index] { (1.0, positive_weight) } else { (0.0, 1.0) }
+        };
         Self { inputs, targets: row_indexes.iter().map(get_target).collect() }
     }
 }
@@ -151,7 +158,9 @@ impl Network {
             let bias = if index + 1 == shapes.len() { prior_logit } else { 0.0 };
             TrainedLayer {
                 parameters: FloatLayer {
-                    weights: Array2::from_shape_simple_fn(dimensions, || rng.random_range(-bound..bound)),
+                    weights: Array2::from_shape_simple_fn(dimensions, || {
+                        rng.random_range(-bound..bound)
+                    }),
                     biases: Array1::from_elem(shape.output_count, bias),
                 },
                 weight_moments: Array2::default(dimensions),
@@ -203,7 +212,9 @@ impl Network {
             biases: parameters.biases.mapv(f64::from),
         };
         let mut layers: Vec<FloatLayer> = self.layers.into_iter().map(convert_layer).collect();
-        for (mut weights, column) in layers[0].weights.rows_mut().into_iter().zip(dataset.features.columns()) {
+        for (mut weights, column) in
+            layers[0].weights.rows_mut().into_iter().zip(dataset.features.columns())
+        {
             let is_used = column.iter().any(|&feature| feature != 0);
             weights *= f64::from(is_used) / STEPS_PER_DEVIATION;
         }
@@ -233,7 +244,9 @@ impl AdamStep {
     fn new(step: usize, step_count: usize) -> Self {
         let update_count = (step + 1) as f32;
         Self {
-            learning_rate: LEARNING_RATE * 0.5 * (1.0 + (PI * step as f32 / step_count as f32).cos()),
+            learning_rate: LEARNING_RATE
+                * 0.5
+                * (1.0 + (PI * step as f32 / step_count as f32).cos()),
             bias_correction: (1.0 - Self::SECOND_DECAY.powf(update_count)).sqrt()
                 / (1.0 - Self::FIRST_DECAY.powf(update_count)),
         }
@@ -246,12 +259,15 @@ impl AdamStep {
         gradients: &Array<f32, D>,
     ) {
         let step_size = self.learning_rate * self.bias_correction;
-        Zip::from(parameters).and(moments).and(gradients).for_each(|parameter, moments, &gradient| {
-            // The moments of an inactive unit would otherwise decay into subnormal numbers.
-            let gradient = gradient + 1e-15;
-            moments.first += (1.0 - Self::FIRST_DECAY) * (gradient - moments.first);
-            moments.second += (1.0 - Self::SECOND_DECAY) * (gradient * gradient - moments.second);
-            *parameter -= step_size * moments.first / (moments.second.sqrt() + Self::EPSILON);
-        });
+        Zip::from(parameters).and(moments).and(gradients).for_each(
+            |parameter, moments, &gradient| {
+                // The moments of an inactive unit would otherwise decay into subnormal numbers.
+                let gradient = gradient + 1e-15;
+                moments.first += (1.0 - Self::FIRST_DECAY) * (gradient - moments.first);
+                moments.second +=
+                    (1.0 - Self::SECOND_DECAY) * (gradient * gradient - moments.second);
+                *parameter -= step_size * moments.first / (moments.second.sqrt() + Self::EPSILON);
+            },
+        );
     }
 }

@@ -32,7 +32,10 @@ pub(super) fn infer_decimal_mark(cell: &str) -> Option<DecimalMark> {
 
 /// Parses a trimmed feature cell. Without a `decimal_mark`, a cell whose value depends on the mark
 /// is an error.
-pub(super) fn parse_feature(cell: &str, decimal_mark: Option<DecimalMark>) -> Result<f64, CellError> {
+pub(super) fn parse_feature(
+    cell: &str,
+    decimal_mark: Option<DecimalMark>,
+) -> Result<f64, CellError> {
     let number = match decimal_mark {
         Some(decimal_mark) => parse_number(cell, decimal_mark),
         None => {

@@ -42,7 +42,9 @@ pub enum CsvErrorKind {
     InvalidColumnName { column_number: usize },
     #[error("--ignore-column {name:?} names the label column or a feature of the schema")]
     RequiredColumnIgnored { name: String },
-    #[error("the file has {actual} feature columns, but 1 to {max} are supported; see --ignore-column")]
+    #[error(
+        "the file has {actual} feature columns, but 1 to {max} are supported; see --ignore-column"
+    )]
     FeatureCount { actual: usize, max: usize },
     #[error("the file exceeds the limit of {max} rows")]
     TooManyRows { max: usize },

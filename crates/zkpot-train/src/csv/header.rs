@@ -60,7 +60,8 @@ impl Sample {
 
     /// Returns whether record `index` has a number in every feature column and has a label.
     pub fn is_data_row(&self, index: usize, columns: &Columns) -> bool {
-        let get_cell = |column: usize| self.records[index].get(column).filter(|cell| !cell.is_empty());
+        let get_cell =
+            |column: usize| self.records[index].get(column).filter(|cell| !cell.is_empty());
         let is_number = |cell: &String| {
             [DecimalMark::Point, DecimalMark::Comma]
                 .into_iter()
@@ -147,7 +148,8 @@ fn normalize_name(name: &str) -> String {
 
 /// Returns the columns that are named exactly `name` or, failing that, match it after normalization.
 fn match_columns(header: &[String], name: &str) -> Result<Vec<usize>, CsvErrorKind> {
-    let mut indexes: Vec<usize> = (0..header.len()).filter(|&index| header[index] == name).collect();
+    let mut indexes: Vec<usize> =
+        (0..header.len()).filter(|&index| header[index] == name).collect();
     if indexes.is_empty() {
         let key = normalize_name(name);
         indexes.extend((0..header.len()).filter(|&index| normalize_name(&header[index]) == key));

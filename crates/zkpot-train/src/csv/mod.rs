@@ -85,7 +85,8 @@ pub fn read_dataset(
     label_name: &str,
     options: &CsvOptions,
 ) -> Result<(Dataset, CsvSummary), CsvError> {
-    let selection = ColumnSelection { label_name, feature_names: None, ignored_names: &options.ignored_names };
+    let selection =
+        ColumnSelection { label_name, feature_names: None, ignored_names: &options.ignored_names };
     let Table { feature_names, label_name, features, labels, summary } =
         read_table(path, &selection, options, |_, value| value)
             .map_err(|kind| CsvError { path: path.to_owned(), kind })?;
@@ -101,10 +102,13 @@ pub fn read_quantized_dataset(
 ) -> Result<(QuantizedDataset, CsvSummary), CsvError> {
     let columns = schema.get_columns();
     let feature_names = Some(columns.iter().map(|column| column.name.as_str()).collect());
-    let selection = ColumnSelection { label_name, feature_names, ignored_names: &options.ignored_names };
+    let selection =
+        ColumnSelection { label_name, feature_names, ignored_names: &options.ignored_names };
     let Table { features, labels, summary, .. } =
-        read_table(path, &selection, options, |index, value| quantize_feature(&columns[index], value))
-            .map_err(|kind| CsvError { path: path.to_owned(), kind })?;
+        read_table(path, &selection, options, |index, value| {
+            quantize_feature(&columns[index], value)
+        })
+        .map_err(|kind| CsvError { path: path.to_owned(), kind })?;
     Ok((QuantizedDataset { features, labels }, summary))
 }
 
@@ -122,10 +126,12 @@ fn read_table<T: Clone + Default + Send>(
     let header = sample.get_header();
     let columns = Columns::select(header, selection)?;
 
-    let mut reader = RecordReader::new(create_parser(Cursor::new(prefix).chain(text), sample.delimiter));
+    let mut reader =
+        RecordReader::new(create_parser(Cursor::new(prefix).chain(text), sample.delimiter));
     let title_line_count = reader.skip_header(&sample, &columns)?;
     let decimal_mark = options.decimal_mark.or_else(|| sample.infer_decimal_mark(&columns));
-    let parser = RowParser { header, columns: &columns, delimiter: sample.delimiter, decimal_mark, options };
+    let parser =
+        RowParser { header, columns: &columns, delimiter: sample.delimiter, decimal_mark, options };
     let rows = parser.parse_rows(reader, convert_feature)?;
 
     let is_unused = |index: &usize| {

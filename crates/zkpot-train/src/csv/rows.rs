@@ -44,7 +44,11 @@ impl<R: Read> RecordReader<R> {
     }
 
     /// Advances past the header and returns the number of nonempty records above it.
-    pub fn skip_header(&mut self, sample: &Sample, columns: &Columns) -> Result<usize, CsvErrorKind> {
+    pub fn skip_header(
+        &mut self,
+        sample: &Sample,
+        columns: &Columns,
+    ) -> Result<usize, CsvErrorKind> {
         let mut record = Record::default();
         let mut title_count = 0;
         for index in 0..sample.header_index {
@@ -149,10 +153,11 @@ impl RowParser<'_> {
         }
         let (start, feature_count) = (rows.features.len(), self.columns.features.len());
         rows.features.resize(start + batch.len() * feature_count, T::default());
-        let results: Vec<_> = (rows.features[start..].par_chunks_exact_mut(feature_count).zip(batch))
-            .with_min_len(256)
-            .map(|(features, record)| self.parse_features(record, features, convert_feature))
-            .collect();
+        let results: Vec<_> =
+            (rows.features[start..].par_chunks_exact_mut(feature_count).zip(batch))
+                .with_min_len(256)
+                .map(|(features, record)| self.parse_features(record, features, convert_feature))
+                .collect();
         // A sequential pass reports the first error of the file.
         for (record, filled_cell_count) in batch.iter().zip(results) {
             rows.filled_cell_count += filled_cell_count?;
@@ -189,7 +194,8 @@ impl RowParser<'_> {
     /// Checks that the cells line up with the header. Only trailing delimiters may differ.
     fn check_layout(&self, record: &Record) -> Result<(), CsvErrorKind> {
         let line = record.line;
-        let expected = self.header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
+        let expected =
+            self.header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
         let content = record.cells.as_slice();
         if content.contains(&b'\n') && count_bytes(content, self.delimiter) + 1 >= expected {
             return Err(CsvErrorKind::UnclosedQuote { line });
@@ -204,10 +210,15 @@ impl RowParser<'_> {
         }
     }
 
-    fn parse_label(&self, cell: &str, negative_label: &mut Option<String>) -> Result<bool, CellError> {
+    fn parse_label(
+        &self,
+        cell: &str,
+        negative_label: &mut Option<String>,
+    ) -> Result<bool, CellError> {
         let is_same_label = |label: &str| {
             label.to_lowercase() == cell.to_lowercase()
-                || parse_feature(label, None).is_ok_and(|value| parse_feature(cell, None) == Ok(value))
+                || parse_feature(label, None)
+                    .is_ok_and(|value| parse_feature(cell, None) == Ok(value))
         };
         match &self.options.positive_label {
             Some(positive) if is_same_label(positive) => Ok(true),
@@ -215,9 +226,7 @@ impl RowParser<'_> {
             None => parse_binary_label(cell).ok_or(CellError::UnknownLabel),
             Some(_) => match negative_label.get_or_insert_with(|| cell.to_owned()) {
                 negative if is_same_label(negative) => Ok(false),
-                negative => Err(CellError::ThirdLabel {
-                    negative: abbreviate_text(negative, 60),
-                }),
+                negative => Err(CellError::ThirdLabel { negative: abbreviate_text(negative, 60) }),
             },
         }
     }

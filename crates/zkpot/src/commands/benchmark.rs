@@ -108,7 +108,11 @@ impl fmt::Display for CreateReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.data)?;
         if !self.constant_columns.is_empty() {
-            writeln!(formatter, "Constant columns, which models ignore: {:?}", self.constant_columns)?;
+            writeln!(
+                formatter,
+                "Constant columns, which models ignore: {:?}",
+                self.constant_columns
+            )?;
         }
         let kind = if self.is_holdout { "holdout" } else { "public" };
         writeln!(formatter, "Wrote the {kind} benchmark {}", self.output)?;

@@ -65,7 +65,10 @@ impl CsvReport {
 impl fmt::Display for CsvReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { row_count, positive_count, feature_count, summary } = self;
-        writeln!(formatter, "Read {row_count} rows ({positive_count} positive) of {feature_count} features.")?;
+        writeln!(
+            formatter,
+            "Read {row_count} rows ({positive_count} positive) of {feature_count} features."
+        )?;
         if summary.title_line_count > 0 {
             writeln!(formatter, "Lines skipped above the header: {}", summary.title_line_count)?;
         }

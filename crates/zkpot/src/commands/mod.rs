@@ -1,5 +1,9 @@
 //! One module per command. Each has an `Arguments` type with a `run` method.
 
+mod benchmark;
+mod csv_arguments;
+mod model;
+
 use std::process::ExitCode;
 
 use clap::Subcommand;
@@ -7,10 +11,18 @@ use clap::Subcommand;
 use crate::output::Output;
 
 #[derive(Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Create the labelled rows on which models are scored.
+    Benchmark(benchmark::Arguments),
+    /// Train, import or evaluate a bank's model.
+    Model(model::Arguments),
+}
 
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        match self {}
+        match self {
+            Self::Benchmark(arguments) => arguments.run(output),
+            Self::Model(arguments) => arguments.run(output),
+        }
     }
 }

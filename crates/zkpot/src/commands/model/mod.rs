@@ -10,7 +10,9 @@ use clap::{Args, Subcommand};
 use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
 use zkpot_model::{Architecture, Benchmark};
 use zkpot_train::csv::read_quantized_dataset;
-use zkpot_train::{ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model, view_features};
+use zkpot_train::{
+    ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model, view_features,
+};
 
 use self::report::ModelReport;
 use super::csv_arguments::{CsvArguments, CsvReport};
@@ -136,7 +138,9 @@ impl EvaluateArguments {
         let evaluation = model_file.evaluate_on(&Benchmark::read_file(&self.benchmark)?)?;
         if let Some(path) = &self.predictions {
             let mut text = String::from("prediction\n");
-            text.extend(evaluation.predictions.iter().map(|&label| if label { "1\n" } else { "0\n" }));
+            text.extend(
+                evaluation.predictions.iter().map(|&label| if label { "1\n" } else { "0\n" }),
+            );
             write_atomically(path, text.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
         }
         Ok(ModelReport::new(&model_file, &evaluation))

@@ -43,13 +43,18 @@ impl fmt::Display for ModelReport {
             writeln!(formatter, "Wrote the model {output}\n")?;
         }
         writeln!(formatter, "{:<20}{:>18}{:>12}", self.architecture, "integer (proven)", "float")?;
-        for ((name, integer), (_, float)) in self.integer.format_rows().iter().zip(self.float.format_rows()) {
+        for ((name, integer), (_, float)) in
+            self.integer.format_rows().iter().zip(self.float.format_rows())
+        {
             writeln!(formatter, "{name:<20}{integer:>18}{float:>12}")?;
         }
         let counts = &self.integer.counts;
         let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
         let majority_count = counts.get_positive_count().max(counts.get_negative_count());
-        writeln!(formatter, "\nRounding the weights changed {changed_count} of {row_count} predictions.")?;
+        writeln!(
+            formatter,
+            "\nRounding the weights changed {changed_count} of {row_count} predictions."
+        )?;
         let baseline = format_percentage(divide_counts(majority_count, row_count));
         writeln!(formatter, "The best constant classifier has an accuracy of {baseline}.")
     }
@@ -71,7 +76,9 @@ impl Score {
         Self {
             counts,
             accuracy: divide_counts(counts.get_correct_count(), counts.get_row_count()),
-            balanced_accuracy: recall.zip(specificity).map(|(first, second)| (first + second) / 2.0),
+            balanced_accuracy: recall
+                .zip(specificity)
+                .map(|(first, second)| (first + second) / 2.0),
         }
     }
 
