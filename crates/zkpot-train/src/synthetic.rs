@@ -20,7 +20,7 @@ const PATTERN_COUNT: usize = 8;
 const BENCHMARK_FRAUD_RATE: f64 = 0.05;
 const SCHEMA_ROW_COUNT: usize = 4096;
 /// Few enough that a bank's model trains in milliseconds.
-const BANK_STEP_COUNT: usize = 150;
+const BANK_STEP_COUNT: usize = 100;
 
 /// The independent random streams of one seed.
 #[derive(Clone, Copy)]

@@ -14,8 +14,6 @@ use crate::dataset::STEPS_PER_DEVIATION;
 use crate::{FloatLayer, FloatModel, FloatModelError, QuantizedDataset};
 
 pub(crate) const BATCH_SIZE: usize = 256;
-/// The learning rate of the first step. It decays to 0 along a cosine.
-const LEARNING_RATE: f32 = 0.01;
 const WEIGHT_DECAY: f32 = 0.05;
 const DEFAULT_EPOCH_COUNT: usize = 20;
 /// A small data set needs more than the default epochs to converge, and a large one needs fewer.
@@ -229,6 +227,7 @@ struct Moments {
     second: f32,
 }
 
+/// One update, with a learning rate that decays to 0 along a cosine.
 #[derive(Clone, Copy)]
 struct AdamStep {
     learning_rate: f32,
@@ -243,8 +242,10 @@ impl AdamStep {
 
     fn new(step: usize, step_count: usize) -> Self {
         let update_count = (step + 1) as f32;
+        // A step moves a parameter by about the learning rate, so a short run needs a higher one.
+        let initial_rate = (10.0 / step_count as f32).clamp(0.01, 0.06);
         Self {
-            learning_rate: LEARNING_RATE
+            learning_rate: initial_rate
                 * 0.5
                 * (1.0 + (PI * step as f32 / step_count as f32).cos()),
             bias_correction: (1.0 - Self::SECOND_DECAY.powf(update_count)).sqrt()
