@@ -1,0 +1,162 @@
+//! The state that all requests share: the chain of configurations and the connections.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use zkpot_api::GatewayStatus;
+use zkpot_ledger::{
+    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHash,
+    ConfigurationTransition, Ed25519, PublicKey, Round, SecretKey, Validator,
+};
+use zkpot_tls::Identity;
+
+use crate::{Endpoint, RequestError};
+
+/// Returns the wall clock, in Unix milliseconds.
+pub fn get_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// A connection to one consortium. Clones share their state, and any number of senders can submit
+/// through one client.
+#[derive(Clone, Debug)]
+pub struct Client {
+    identity: Option<Identity>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug)]
+struct State {
+    chain: Arc<ConfigurationChain>,
+    /// The evidence for each configuration of `chain` but the first.
+    transitions: Vec<ConfigurationTransition>,
+    /// Indexed by validator key and API URL.
+    endpoints: HashMap<(PublicKey, String), Arc<Endpoint>>,
+}
+
+impl Client {
+    /// Creates a client that trusts the genesis or checkpoint `trusted`, without connecting.
+    /// `key` authenticates it to validators that serve TLS.
+    pub fn new(trusted: Arc<Configuration>, key: Option<&SecretKey>) -> Self {
+        let chain = Arc::new(ConfigurationChain::new(trusted, &Ed25519));
+        let state = State { chain, transitions: Vec::new(), endpoints: HashMap::new() };
+        let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
+        Self { identity, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Returns the configurations that are known so far. [`Client::synchronize`] completes them.
+    pub fn get_chain(&self) -> Arc<ConfigurationChain> {
+        Arc::clone(&self.lock_state().chain)
+    }
+
+    /// Returns the evidence for every known configuration after the trusted one.
+    pub fn get_transitions(&self) -> Vec<ConfigurationTransition> {
+        self.lock_state().transitions.clone()
+    }
+
+    /// Verifies `transition`, and adds its configuration to the known ones.
+    pub fn add_transition(&self, transition: ConfigurationTransition) -> Result<(), ChainError> {
+        let State { chain, transitions, .. } = &mut *self.lock_state();
+        Arc::make_mut(chain).extend(&transition)?;
+        if chain.get_configurations().len() > transitions.len() + 1 {
+            transitions.push(transition);
+        }
+        Ok(())
+    }
+
+    /// Returns the round that is open by the local clock, or 0 before the first one.
+    pub fn get_open_round(&self) -> Round {
+        self.get_chain().get_newest().timing.get_round_at(get_time_ms())
+    }
+
+    /// Returns the known configuration of `round`, or the trusted one if `round` precedes it.
+    pub fn get_configuration(&self, round: Round) -> Arc<Configuration> {
+        let chain = self.get_chain();
+        chain.get_committee(round).map_or_else(
+            |_| Arc::clone(&chain.get_configurations()[0]),
+            |committee| Arc::clone(committee.get_configuration()),
+        )
+    }
+
+    /// Returns the shared connections to `validator`.
+    pub fn get_endpoint(&self, validator: &Validator) -> Arc<Endpoint> {
+        let key = (validator.public_key, validator.api_url.clone());
+        let create_endpoint = || Arc::new(Endpoint::new(validator.clone(), self.identity.as_ref()));
+        Arc::clone(self.lock_state().endpoints.entry(key).or_insert_with(create_endpoint))
+    }
+
+    /// Returns the validators of the open round, in the order of their indexes.
+    pub fn get_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        let configuration = self.get_configuration(self.get_open_round());
+        configuration.validators.iter().map(|validator| self.get_endpoint(validator)).collect()
+    }
+
+    /// Returns a validator's status, after learning any configuration that it announces.
+    pub(crate) async fn probe_validator(
+        &self,
+        endpoint: &Endpoint,
+    ) -> Result<GatewayStatus, RequestError> {
+        let status = endpoint.measure_read(endpoint.fetch_gateway_status()).await?;
+        let (expected, actual) = (endpoint.get_validator().public_key, status.public_key);
+        if actual != expected {
+            let cause = format!("the server has key {actual}, expected {expected}");
+            return Err(RequestError::InvalidAnswer(cause));
+        }
+        // A validator that withholds the transitions can still act as a gateway.
+        let _ = self.follow_configurations(endpoint, status.newest_configuration_hash).await;
+        Ok(status)
+    }
+
+    /// Checks an answer of `endpoint` with `verify`. If it is signed under an unknown
+    /// configuration, that validator has to supply the transitions to it.
+    pub(crate) async fn verify_answer<T>(
+        &self,
+        endpoint: &Endpoint,
+        verify: impl Fn(&ConfigurationChain) -> Result<T, ChainError>,
+    ) -> Result<T, RequestError> {
+        match verify(&self.get_chain()) {
+            Err(ChainError::InvalidCertificate(CertificateError::WrongConfiguration {
+                actual,
+                ..
+            })) => {
+                self.follow_configurations(endpoint, actual).await?;
+                verify(&self.get_chain())
+            }
+            result => result,
+        }
+        .map_err(RequestError::from_invalid)
+    }
+
+    /// Fetches transitions from `endpoint` until `target` is known or it has no more.
+    async fn follow_configurations(
+        &self,
+        endpoint: &Endpoint,
+        target: ConfigurationHash,
+    ) -> Result<(), RequestError> {
+        loop {
+            let chain = self.get_chain();
+            if chain.get_configurations().iter().rev().any(|known| known.get_hash() == target) {
+                return Ok(());
+            }
+            let newest = chain.get_newest();
+            let is_extended = || self.get_chain().get_newest().get_hash() != newest.get_hash();
+            let encoding = endpoint.fetch_encoded_transitions(newest.activation_round).await?;
+            if is_extended() {
+                continue;
+            }
+            let transitions: Vec<_> =
+                borsh::from_slice(&encoding).map_err(RequestError::from_invalid)?;
+            for transition in transitions {
+                self.add_transition(transition).map_err(RequestError::from_invalid)?;
+            }
+            if !is_extended() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("the lock is never held across a panic")
+    }
+}

@@ -1,0 +1,108 @@
+//! The client's configuration file, `bank.toml`. Auditors, curators and operators use the same one.
+
+use std::path::{Path, PathBuf};
+
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
+use zkpot_files::{FileError, read_toml};
+
+/// Where a participant keeps its files. In the file, paths are relative to the file's directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The format version.
+    #[serde(default = "get_version", deserialize_with = "deserialize_version")]
+    pub version: u32,
+    /// The trusted configuration: the genesis, or a checkpoint.
+    pub genesis: PathBuf,
+    /// The participant's secret key. A loopback API can be read without one.
+    pub key: Option<PathBuf>,
+    /// Holds sent transactions, receipts, downloaded benchmarks and configuration changes.
+    #[serde(default = "get_default_state_directory")]
+    pub state_directory: PathBuf,
+    /// Local benchmark files, which then need no download.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub benchmarks: Vec<PathBuf>,
+    /// The name of the first-choice gateway; by default the bank's delegate.
+    pub gateway: Option<String>,
+}
+
+impl ClientConfig {
+    /// The format version that this release reads.
+    pub const VERSION: u32 = 1;
+
+    /// Returns the defaults for the given files.
+    pub fn new(genesis: impl Into<PathBuf>, key: Option<PathBuf>) -> Self {
+        Self {
+            version: Self::VERSION,
+            genesis: genesis.into(),
+            key,
+            state_directory: get_default_state_directory(),
+            benchmarks: Vec::new(),
+            gateway: None,
+        }
+    }
+
+    /// Reads the file at `path`, and resolves the paths in it.
+    pub fn read_file(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let Self { genesis, key, state_directory, benchmarks, .. } = &mut config;
+        for path in [genesis, state_directory].into_iter().chain(key).chain(benchmarks) {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+}
+
+fn get_version() -> u32 {
+    ClientConfig::VERSION
+}
+
+fn get_default_state_directory() -> PathBuf {
+    "state".into()
+}
+
+fn deserialize_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    match u32::deserialize(deserializer)? {
+        ClientConfig::VERSION => Ok(ClientConfig::VERSION),
+        actual => Err(D::Error::custom(format!(
+            "format version {actual} is not supported; this release reads version {}",
+            ClientConfig::VERSION
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_text(text: &str) -> (tempfile::TempDir, Result<ClientConfig, FileError>) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("bank.toml");
+        std::fs::write(&path, text).unwrap();
+        (directory, ClientConfig::read_file(&path))
+    }
+
+    #[test]
+    fn resolves_paths_against_the_directory_of_the_file() {
+        let written = ClientConfig::new("/etc/genesis.bin", Some("bank.key".into()));
+        let (directory, config) = read_text(&toml::to_string(&written).unwrap());
+        let config = config.unwrap();
+        assert_eq!(config.genesis, Path::new("/etc/genesis.bin"));
+        assert_eq!(config.key, Some(directory.path().join("bank.key")));
+        assert_eq!(config.state_directory, directory.path().join("state"));
+    }
+
+    #[test]
+    fn rejects_unknown_key() {
+        let error = read_text("genesis = 'g'\ngatewy = 'a'").1.unwrap_err();
+        assert!(error.to_string().contains("unknown field `gatewy`"), "{error}");
+    }
+
+    #[test]
+    fn rejects_other_version() {
+        let error = read_text("version = 2\ngenesis = 'g'").1.unwrap_err();
+        assert!(error.to_string().contains("version 2 is not supported"), "{error}");
+    }
+}

@@ -1,0 +1,31 @@
+//! The evidence that a transaction is saved.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_api::AdmissionProof;
+use zkpot_files::FileFormat;
+use zkpot_ledger::{ChainError, ConfigurationChain, Header, Receipt};
+
+/// A receipt file. It holds an inclusion proof if the round was already final at the resend.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredReceipt(pub AdmissionProof);
+
+impl FileFormat for StoredReceipt {
+    const NAME: &'static str = "receipt";
+    const MAGIC: [u8; 8] = *b"ZKPOTADM";
+    const MAX_LENGTH: u64 = Receipt::MAX_LENGTH;
+}
+
+/// Checks a quorum's signatures on `proof`, and returns the header that it shows to be saved.
+pub fn verify_admission<'a>(
+    chain: &ConfigurationChain,
+    proof: &'a AdmissionProof,
+) -> Result<&'a Header, ChainError> {
+    match proof {
+        AdmissionProof::Receipt(receipt) => {
+            chain.verify_receipt(Receipt::clone(receipt)).map(|_| &receipt.header)
+        }
+        AdmissionProof::Inclusion(inclusion) => {
+            chain.verify_inclusion((**inclusion).clone()).map(|_| &inclusion.entry.header)
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Decides which gateway to contact next. It has no I/O and no clock: times are offsets from the
+//! start of the submission.
+//!
+//! 1. A wave of probes goes to the first-choice gateway and f others. Only a gateway that has just
+//!    answered a probe gets an attempt, so a dead one costs no timeout.
+//! 2. While attempts stay unanswered, the number in flight grows as 1, 3, 7, ... up to f + 1, after
+//!    delays that follow the reported latency and shrink as the deadline nears.
+//! 3. A failed attempt is replaced at once. Its gateway is probed again in a later wave, unless its
+//!    refusal is permanent.
+//! 4. A gateway that is not ready gets one attempt if no other can, so that the refusal is explicit.
+
+use std::time::Duration;
+
+use zkpot_api::{Availability, ErrorCode, GatewayStatus};
+use zkpot_ledger::BootId;
+
+use super::FailoverPolicy;
+
+/// What the caller does next. `gateway` is an index in the caller's order of preference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    Probe {
+        gateway: usize,
+    },
+    Attempt {
+        gateway: usize,
+        boot_id: BootId,
+    },
+    /// Wait for the next answer, at most until this time.
+    Wait(Option<Duration>),
+    /// No further request can yield a receipt.
+    Finish,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Activity {
+    #[default]
+    Idle,
+    /// It is in the current wave, and its probe has not been sent yet.
+    Selected,
+    Probing,
+    /// It has answered a probe, and has had no attempt since.
+    Answered(GatewayStatus),
+    Attempting,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Gateway {
+    activity: Activity,
+    probe_time: Option<Duration>,
+    has_attempt: bool,
+    /// The answer to its last attempt, if that was a refusal.
+    refusal: Option<ErrorCode>,
+}
+
+impl Gateway {
+    fn is_ready(&self) -> bool {
+        matches!(self.activity, Activity::Answered(s) if s.availability == Availability::Ready)
+    }
+
+    fn has_refused_permanently(&self) -> bool {
+        self.refusal.is_some_and(|code| !is_transient(code))
+    }
+}
+
+/// Returns whether the same transaction may be admitted a moment after this refusal.
+pub(super) fn is_transient(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        NoQuorum
+            | Recovering
+            | Overloaded
+            | RoundNotOpen
+            | StaleBootId
+            | WrongGateway
+            | BenchmarkUnavailable
+    )
+}
+
+/// The time limits of one submission.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Schedule {
+    /// The round's deadline by the local clock, or zero if it has passed.
+    pub(super) deadline: Duration,
+    /// From this time on, no gateway is contacted a second time.
+    pub(super) retry_end_time: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Failover {
+    policy: FailoverPolicy,
+    schedule: Schedule,
+    gateways: Vec<Gateway>,
+    /// f + 1, or the number of gateways if that is less.
+    sufficient_count: usize,
+    /// How long an attempt should take according to each probe, in ascending order.
+    expected_durations: Vec<Duration>,
+    first_ready_time: Option<Duration>,
+    wave_count: u32,
+    next_wave_time: Duration,
+    hedge_count: u32,
+    /// When the current limit on attempts in flight was first used.
+    hedge_start_time: Option<Duration>,
+}
+
+impl Failover {
+    pub(super) fn new(
+        policy: FailoverPolicy,
+        schedule: Schedule,
+        gateway_count: usize,
+        fault_limit: usize,
+    ) -> Self {
+        Self {
+            policy,
+            schedule,
+            gateways: vec![Gateway::default(); gateway_count],
+            sufficient_count: gateway_count.min(fault_limit + 1),
+            expected_durations: Vec::new(),
+            first_ready_time: None,
+            wave_count: 0,
+            next_wave_time: Duration::ZERO,
+            hedge_count: 0,
+            hedge_start_time: None,
+        }
+    }
+
+    /// Records the answer to a probe, or `None` if it failed.
+    pub(super) fn handle_probe(
+        &mut self,
+        gateway: usize,
+        status: Option<GatewayStatus>,
+        now: Duration,
+    ) {
+        let gateway = &mut self.gateways[gateway];
+        gateway.activity = status.map_or(Activity::Idle, Activity::Answered);
+        if let Some(status) = status.filter(|_| gateway.is_ready()) {
+            let round_trip = now - gateway.probe_time.unwrap_or(now);
+            let duration =
+                round_trip + 2 * Duration::from_micros(status.quorum_round_trip_us.into());
+            let index = self.expected_durations.partition_point(|other| *other < duration);
+            self.expected_durations.insert(index, duration);
+            self.first_ready_time.get_or_insert(now);
+        }
+    }
+
+    /// Records the end of an attempt that yielded no receipt.
+    pub(super) fn handle_failure(&mut self, gateway: usize, refusal: Option<ErrorCode>) {
+        self.gateways[gateway].activity = Activity::Idle;
+        self.gateways[gateway].refusal = refusal;
+    }
+
+    /// Returns the next action. The caller repeats the call until it returns `Wait` or `Finish`.
+    pub(super) fn poll_action(&mut self, now: Duration) -> Action {
+        if let Some(gateway) = self.find_gateway(|g| g.activity == Activity::Selected) {
+            self.gateways[gateway].activity = Activity::Probing;
+            self.gateways[gateway].probe_time = Some(now);
+            return Action::Probe { gateway };
+        }
+        let attempt_count = self.count_gateways(|g| g.activity == Activity::Attempting);
+        if self.is_refused(now) {
+            return if attempt_count == 0 { Action::Finish } else { Action::Wait(None) };
+        }
+        if self.get_hedge_time().is_some_and(|hedge_time| hedge_time <= now) {
+            self.hedge_count += 1;
+            self.hedge_start_time = None;
+        }
+        if attempt_count >= self.get_attempt_limit() {
+            return Action::Wait(self.get_hedge_time());
+        }
+        if let Some(gateway) = self.find_gateway(Gateway::is_ready) {
+            return match self.get_preference_end_time().filter(|end_time| now < *end_time) {
+                Some(end_time) => Action::Wait(Some(end_time)),
+                None => self.start_attempt(gateway, now),
+            };
+        }
+        self.search_gateways(attempt_count, now)
+    }
+
+    /// Returns the next action when an attempt is due and no gateway is known to be ready.
+    fn search_gateways(&mut self, attempt_count: usize, now: Duration) -> Action {
+        let is_probing = self.count_gateways(|g| g.activity == Activity::Probing) > 0;
+        let has_unprobed = self.count_gateways(|g| g.probe_time.is_none()) > 0;
+        let is_wave_due = now >= self.next_wave_time || (has_unprobed && !is_probing);
+        if is_wave_due && self.start_wave(now) {
+            if attempt_count == 0 {
+                (self.hedge_count, self.hedge_start_time) = (0, None);
+            }
+            return self.poll_action(now);
+        }
+        if attempt_count == 0
+            && !has_unprobed
+            && self.count_gateways(|g| g.refusal.is_some()) < self.sufficient_count
+            && let Some(gateway) =
+                self.find_gateway(|g| matches!(g.activity, Activity::Answered(_)) && !g.has_attempt)
+        {
+            return self.start_attempt(gateway, now);
+        }
+        if attempt_count == 0 && !is_probing && now >= self.schedule.retry_end_time {
+            return Action::Finish;
+        }
+        let times = [self.next_wave_time, self.schedule.retry_end_time];
+        Action::Wait(times.into_iter().filter(|time| *time > now).min())
+    }
+
+    /// Selects the gateways that were probed least recently, and returns whether there are any.
+    fn start_wave(&mut self, now: Duration) -> bool {
+        let may_retry = now < self.schedule.retry_end_time;
+        let mut candidates: Vec<_> = self
+            .gateways
+            .iter_mut()
+            .filter(|g| matches!(g.activity, Activity::Idle | Activity::Answered(_)))
+            .filter(|g| g.probe_time.is_none() || (may_retry && !g.has_refused_permanently()))
+            .collect();
+        candidates.sort_by_key(|gateway| gateway.probe_time);
+        candidates.truncate(self.policy.probe_count.unwrap_or(self.sufficient_count).max(1));
+        for gateway in &mut candidates {
+            gateway.activity = Activity::Selected;
+        }
+        let has_candidates = !candidates.is_empty();
+        if has_candidates {
+            let delay = double_delay(self.policy.min_hedge_delay, self.wave_count);
+            let delay = self.limit_by_deadline(delay.min(self.policy.max_retry_delay), now);
+            self.next_wave_time = now + delay;
+            self.wave_count += 1;
+        }
+        has_candidates
+    }
+
+    fn start_attempt(&mut self, gateway: usize, now: Duration) -> Action {
+        let Activity::Answered(GatewayStatus { boot_id, .. }) = self.gateways[gateway].activity
+        else {
+            unreachable!("only a gateway that has answered a probe is selected for an attempt");
+        };
+        self.gateways[gateway].activity = Activity::Attempting;
+        self.gateways[gateway].has_attempt = true;
+        self.hedge_start_time.get_or_insert(now);
+        Action::Attempt { gateway, boot_id }
+    }
+
+    /// Returns whether enough gateways have refused that one of them is correct, or all have.
+    fn is_refused(&self, now: Duration) -> bool {
+        let may_retry = now < self.schedule.retry_end_time;
+        let is_final =
+            |g: &Gateway| g.has_refused_permanently() || (g.refusal.is_some() && !may_retry);
+        self.count_gateways(is_final) >= self.sufficient_count
+    }
+
+    /// Returns until when the first attempt waits for the first-choice gateway's probe.
+    fn get_preference_end_time(&self) -> Option<Duration> {
+        let is_awaited = self.gateways[0].activity == Activity::Probing
+            && self.count_gateways(|gateway| gateway.has_attempt) == 0
+            && self.gateways[0].probe_time <= self.first_ready_time;
+        let first_ready_time = self.first_ready_time.filter(|_| is_awaited)?;
+        let round_trip = first_ready_time - self.gateways[0].probe_time?;
+        Some(first_ready_time + self.policy.min_preference_delay.max(round_trip / 2))
+    }
+
+    fn get_attempt_limit(&self) -> usize {
+        let initial_count = self.policy.initial_attempt_count.max(1);
+        (((initial_count + 1) << self.hedge_count) - 1).min(self.sufficient_count)
+    }
+
+    fn get_hedge_time(&self) -> Option<Duration> {
+        let can_grow = self.get_attempt_limit() < self.sufficient_count;
+        let start_time = self.hedge_start_time.filter(|_| can_grow)?;
+        // The lower median, so that a few gateways cannot postpone the hedge by lying.
+        let median_index = self.expected_durations.len().saturating_sub(1) / 2;
+        let expected = self.expected_durations.get(median_index).copied().unwrap_or_default();
+        let delay = double_delay(self.policy.min_hedge_delay + 2 * expected, self.hedge_count);
+        Some(
+            start_time + self.limit_by_deadline(delay.min(self.policy.max_hedge_delay), start_time),
+        )
+    }
+
+    /// Shortens a delay from `start_time`, so that several more steps fit before the deadline.
+    fn limit_by_deadline(&self, delay: Duration, start_time: Duration) -> Duration {
+        match self.schedule.deadline.checked_sub(start_time).filter(|time| !time.is_zero()) {
+            Some(remaining) => delay.min((remaining / 3).max(self.policy.min_hedge_delay)),
+            None => delay,
+        }
+    }
+
+    fn find_gateway(&self, predicate: impl Fn(&Gateway) -> bool) -> Option<usize> {
+        self.gateways.iter().position(predicate)
+    }
+
+    fn count_gateways(&self, predicate: impl Fn(&Gateway) -> bool) -> usize {
+        self.gateways.iter().filter(|gateway| predicate(gateway)).count()
+    }
+}
+
+fn double_delay(delay: Duration, doubling_count: u32) -> Duration {
+    delay.saturating_mul(2u32.saturating_pow(doubling_count))
+}
