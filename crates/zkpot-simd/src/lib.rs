@@ -9,6 +9,10 @@
 
 mod backend;
 mod curve;
+mod scalar;
 
 pub use backend::Backend;
 pub use curve::{BlindingBase, MsmTerm, PointList, ScalarLimbs};
+pub use scalar::{
+    DigitLookup, Field, FieldVector, accumulate_pattern_weights, combine_integer_rows,
+};

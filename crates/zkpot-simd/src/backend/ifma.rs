@@ -11,9 +11,12 @@
 
 use std::arch::x86_64::*;
 use std::mem::transmute;
-use std::ops::{Add, BitAnd, Shl, Shr, Sub};
+use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
-use super::{LANE_COUNT, LaneMask, Lanes, Word, build_array};
+use super::{
+    GROUP_ORDER, LANE_COUNT, LaneMask, Lanes, MONTGOMERY_FACTOR, Word, build_array,
+    propagate_carries,
+};
 
 /// Checks for every feature that [`run_with_features`] enables.
 pub(super) fn is_supported() -> bool {
@@ -56,6 +59,7 @@ macro_rules! implement_operator {
 implement_operator!(Add, add, _mm512_add_epi64);
 implement_operator!(Sub, sub, _mm512_sub_epi64);
 implement_operator!(BitAnd, bitand, _mm512_and_si512);
+implement_operator!(BitOr, bitor, _mm512_or_si512);
 
 impl Shl<u32> for IfmaWord {
     type Output = Self;
@@ -86,6 +90,13 @@ impl IfmaWord {
     #[inline(always)]
     fn add_high_product(self, left: Self, right: Self) -> Self {
         call_intrinsic!(_mm512_madd52hi_epu64, self.0, left.0, right.0)
+    }
+
+    /// Adds `left * right` to the radix-2^52 columns at `index` and `index + 1`.
+    #[inline(always)]
+    fn add_to_columns(columns: &mut [Self; 10], index: usize, left: Self, right: Self) {
+        columns[index] = columns[index].add_low_product(left, right);
+        columns[index + 1] = columns[index + 1].add_high_product(left, right);
     }
 
     /// Reduces ten radix-2^51 columns to five, using 2^255 = 19.
@@ -174,6 +185,16 @@ impl Word for IfmaWord {
     }
 
     #[inline(always)]
+    fn deinterleave(self, other: Self) -> (Self, Self) {
+        let even = Self::load(&Lanes([0, 2, 4, 6, 8, 10, 12, 14]));
+        let odd = even + Self::splat(1);
+        (
+            call_intrinsic!(_mm512_permutex2var_epi64, self.0, even.0, other.0),
+            call_intrinsic!(_mm512_permutex2var_epi64, self.0, odd.0, other.0),
+        )
+    }
+
+    #[inline(always)]
     fn prefetch(lanes: &Lanes) {
         // SAFETY: every x86-64 processor has SSE, and the pointer comes from a reference.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(lanes).cast()) }
@@ -210,5 +231,39 @@ impl Word for IfmaWord {
         columns = build_array!(10, |i| columns[i] + columns[i]);
         for_each_limb!(|i| columns[2 * i] = columns[2 * i].add_low_product(value[i], value[i]));
         Self::wrap_columns(columns)
+    }
+
+    #[inline(always)]
+    fn accumulate_product<const N: usize>(
+        columns: &mut [Self; 10],
+        left: [Self; 5],
+        right: [Self; N],
+    ) {
+        for_each_limb!(|j| if let Some(&factor) = right.get(j) {
+            for_each_limb!(|i| Self::add_to_columns(columns, i + j, left[i], factor));
+        });
+    }
+
+    #[inline(always)]
+    fn square_scalar(value: [Self; 5]) -> [Self; 10] {
+        let mut columns = [Self::splat(0); 10];
+        for_each_limb!(|i| for_each_limb!(|j| if i < j {
+            Self::add_to_columns(&mut columns, i + j, value[i], value[j]);
+        }));
+        columns = build_array!(10, |i| columns[i] + columns[i]);
+        for_each_limb!(|i| Self::add_to_columns(&mut columns, 2 * i, value[i], value[i]));
+        columns
+    }
+
+    #[inline(always)]
+    fn reduce_scalar(mut columns: [Self; 10]) -> [Self; 5] {
+        for_each_limb!(|i| {
+            let factor = Self::splat(0).add_low_product(columns[i], Self::splat(MONTGOMERY_FACTOR));
+            for_each_limb!(|j| if GROUP_ORDER[j] != 0 {
+                Self::add_to_columns(&mut columns, i + j, factor, Self::splat(GROUP_ORDER[j]));
+            });
+            columns[i + 1] = columns[i + 1] + (columns[i] >> 52);
+        });
+        propagate_carries(build_array!(5, |i| columns[i + 5]))
     }
 }

@@ -4,10 +4,19 @@
 pub(crate) mod ifma;
 pub(crate) mod portable;
 
-use std::ops::{Add, BitAnd, Shl, Shr, Sub};
+use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
 /// The number of independent values in a [`Word`].
 pub(crate) const LANE_COUNT: usize = 8;
+
+/// The order of ristretto255, in radix 2^52.
+pub(crate) const GROUP_ORDER: [u64; 5] = [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x14def9, 0, 1 << 44];
+
+/// `-1 / GROUP_ORDER` modulo 2^52.
+const MONTGOMERY_FACTOR: u64 = 0x51da312547e1b;
+
+/// Selects one limb of radix 2^52.
+pub(crate) const SCALAR_LIMB_MASK: u64 = (1 << 52) - 1;
 
 /// One bit per lane, with lane 0 in the least significant bit.
 pub(crate) type LaneMask = u8;
@@ -28,6 +37,7 @@ pub(crate) trait Word:
     + Add<Output = Self>
     + Sub<Output = Self>
     + BitAnd<Output = Self>
+    + BitOr<Output = Self>
     + Shl<u32, Output = Self>
     + Shr<u32, Output = Self>
 {
@@ -48,6 +58,9 @@ pub(crate) trait Word:
 
     fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT];
 
+    /// Returns the even and the odd lanes of the concatenation of `self` and `other`.
+    fn deinterleave(self, other: Self) -> (Self, Self);
+
     /// Hints that `lanes` will be read soon.
     fn prefetch(lanes: &Lanes);
 
@@ -57,6 +70,32 @@ pub(crate) trait Word:
 
     /// Equals `multiply_coordinates(value, value)`, with the same bounds.
     fn square_coordinate(value: [Self; 5]) -> [Self; 5];
+
+    /// Adds the integer product of `left` and `right` to `columns`, all in radix 2^52. Input limbs
+    /// must be below 2^52, and each column grows by less than `2 N * 2^52`.
+    fn accumulate_product<const N: usize>(
+        columns: &mut [Self; 10],
+        left: [Self; 5],
+        right: [Self; N],
+    );
+
+    /// Returns the columns that `accumulate_product` would add for `value` times itself.
+    fn square_scalar(value: [Self; 5]) -> [Self; 10];
+
+    /// Montgomery reduction: adds a multiple of the group order that is below `2^260` times it, and
+    /// divides by 2^260. The columns must be below 2^64 - 2^56. All output limbs but the last are
+    /// below 2^52.
+    fn reduce_scalar(columns: [Self; 10]) -> [Self; 5];
+}
+
+/// Carries between limbs of radix 2^52, which leaves all but the last below 2^52.
+#[inline(always)]
+pub(crate) fn propagate_carries<W: Word>(mut limbs: [W; 5]) -> [W; 5] {
+    for i in 0..4 {
+        limbs[i + 1] = limbs[i + 1] + (limbs[i] >> 52);
+        limbs[i] = limbs[i] & W::splat(SCALAR_LIMB_MASK);
+    }
+    limbs
 }
 
 /// Builds an array without a closure, which the compiler could leave outside [`Word::run`].

@@ -1,8 +1,11 @@
 //! The portable backend: one lane at a time, with 64-by-64-bit multiplications.
 
-use std::ops::{Add, BitAnd, Shl, Shr, Sub};
+use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
-use super::{LANE_COUNT, LaneMask, Lanes, Word, build_array};
+use super::{
+    GROUP_ORDER, LANE_COUNT, LaneMask, Lanes, MONTGOMERY_FACTOR, SCALAR_LIMB_MASK, Word,
+    build_array,
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct PortableWord([u64; LANE_COUNT]);
@@ -29,6 +32,7 @@ macro_rules! implement_operator {
 implement_operator!(Add<Self>, add, |value, other, lane| value[lane] + other.0[lane]);
 implement_operator!(Sub<Self>, sub, |value, other, lane| value[lane] - other.0[lane]);
 implement_operator!(BitAnd<Self>, bitand, |value, other, lane| value[lane] & other.0[lane]);
+implement_operator!(BitOr<Self>, bitor, |value, other, lane| value[lane] | other.0[lane]);
 implement_operator!(Shl<u32>, shl, |value, bit_count, lane| value[lane] << bit_count);
 implement_operator!(Shr<u32>, shr, |value, bit_count, lane| value[lane] >> bit_count);
 
@@ -61,6 +65,23 @@ fn split_columns(columns: [u128; 5]) -> [u64; 5] {
         let carry = (columns[(i + 4) % 5] >> 51) as u64;
         (columns[i] as u64 & ((1 << 51) - 1)) + if i == 0 { 19 * carry } else { carry }
     })
+}
+
+/// Returns the columns of a product in radix 2^52.
+#[inline(always)]
+fn multiply_limbs<const N: usize>(left: [u64; 5], right: [u64; N]) -> [u64; 10] {
+    let mut columns = [0; 10];
+    for k in 0..4 + N {
+        let mut sum = 0;
+        for (j, &factor) in right.iter().enumerate() {
+            if j <= k && k - j < 5 {
+                sum += multiply_wide(left[k - j], factor);
+            }
+        }
+        columns[k] += sum as u64 & SCALAR_LIMB_MASK;
+        columns[k + 1] = (sum >> 52) as u64;
+    }
+    columns
 }
 
 impl Word for PortableWord {
@@ -101,6 +122,13 @@ impl Word for PortableWord {
     }
 
     #[inline(always)]
+    fn deinterleave(self, other: Self) -> (Self, Self) {
+        let lanes = [self.0, other.0];
+        let lanes = lanes.as_flattened();
+        (map_lanes!(|lane| lanes[2 * lane]), map_lanes!(|lane| lanes[2 * lane + 1]))
+    }
+
+    #[inline(always)]
     fn prefetch(_: &Lanes) {}
 
     #[inline(never)]
@@ -132,6 +160,44 @@ impl Word for PortableWord {
                 sum_products([(2 * a, d), (2 * b, c), (e, 19 * e)]),
                 sum_products([(2 * a, e), (2 * b, d), (c, c)]),
             ])
+        })
+    }
+
+    #[inline(never)]
+    fn accumulate_product<const N: usize>(
+        columns: &mut [Self; 10],
+        left: [Self; 5],
+        right: [Self; N],
+    ) {
+        for lane in 0..LANE_COUNT {
+            let product = multiply_limbs(extract_lane(&left, lane), extract_lane(&right, lane));
+            for (column, limb) in columns.iter_mut().zip(product) {
+                column.0[lane] += limb;
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn square_scalar(value: [Self; 5]) -> [Self; 10] {
+        collect_lanes(|lane| multiply_limbs(extract_lane(&value, lane), extract_lane(&value, lane)))
+    }
+
+    #[inline(never)]
+    fn reduce_scalar(columns: [Self; 10]) -> [Self; 5] {
+        collect_lanes(|lane| {
+            let mut columns = extract_lane(&columns, lane).map(u128::from);
+            for i in 0..5 {
+                let factor = (columns[i] as u64).wrapping_mul(MONTGOMERY_FACTOR) & SCALAR_LIMB_MASK;
+                for j in 0..5 {
+                    columns[i + j] += multiply_wide(factor, GROUP_ORDER[j]);
+                }
+                columns[i + 1] += columns[i] >> 52;
+            }
+            for i in 5..9 {
+                columns[i + 1] += columns[i] >> 52;
+                columns[i] &= u128::from(SCALAR_LIMB_MASK);
+            }
+            build_array!(5, |i| columns[i + 5] as u64)
         })
     }
 }
