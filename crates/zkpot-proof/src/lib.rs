@@ -1,8 +1,25 @@
 //! A zero-knowledge proof that a committed model has a stated confusion matrix on a benchmark.
+//!
+//! The prover writes every parameter and pre-activation as base-4 digits in one table, commits to
+//! the table with Hyrax over ristretto255, proves all constraints with one sumcheck whose messages
+//! are committed, and opens everything with one inner-product argument. There is no trusted setup.
+//! `docs/proof.md` is the specification, and comments cite its sections.
+//!
+//! Use [`Prover`] and [`Verifier`]. Soundness depends on no code under `prover/`.
 
+mod benchmark_sums;
+mod constraints;
+mod field;
+mod generators;
+mod layout;
+mod multilinear;
+mod prover;
 mod statement;
+pub mod testing;
+mod transcript;
+mod verifier;
 
+pub use layout::{MAX_PROOF_LENGTH, get_proof_length};
+pub use prover::{ProveError, Prover, compute_commitment};
 pub use statement::{ProofContext, Statement};
-
-/// An upper bound on the length in bytes of a proof, for any architecture and benchmark.
-pub const MAX_PROOF_LENGTH: usize = 1 << 20;
+pub use verifier::{Verifier, VerifyError};

@@ -1,8 +1,12 @@
 //! The public inputs of a proof.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::ristretto::CompressedRistretto;
 use serde::{Deserialize, Serialize};
-use zkpot_model::{Architecture, ConfusionMatrix};
+use sha2::{Digest, Sha256};
+use zkpot_model::{Architecture, Benchmark, ConfusionMatrix};
+
+use crate::layout::Layout;
 
 /// The ledger, round and bank for which a proof is valid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -32,4 +36,31 @@ pub struct Statement {
     pub commitment: [u8; 32],
     /// The model's confusion matrix on the benchmark.
     pub score: ConfusionMatrix,
+}
+
+/// Everything that the prover and the verifier both know before the first message.
+pub(crate) struct Instance<'a> {
+    pub benchmark: &'a Benchmark,
+    pub statement: &'a Statement,
+    pub layout: &'a Layout,
+}
+
+/// Returns the model commitment that has the Pedersen commitments `model_rows`.
+///
+/// The rows alone would open as different models under different architectures.
+pub(crate) fn hash_model_rows(
+    bank_id: u32,
+    architecture: &Architecture,
+    schema_digest: &[u8; 32],
+    model_rows: &[CompressedRistretto],
+) -> [u8; 32] {
+    let mut hasher = Sha256::new_with_prefix(b"zkpot/commitment/v1");
+    hasher.update(encode_value(&(bank_id, architecture, schema_digest)));
+    model_rows.iter().for_each(|row| hasher.update(row.as_bytes()));
+    hasher.finalize().into()
+}
+
+/// Returns the Borsh encoding of `value`.
+pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("integers and short vectors have a Borsh encoding")
 }

@@ -1,0 +1,76 @@
+//! The scalar field of ristretto255. `ark-ff` multiplies five times faster than dalek's `Scalar`.
+
+#![allow(unexpected_cfgs, reason = "the `MontConfig` derive tests for a feature named `asm`")]
+
+use ark_ff::{AdditiveGroup, Field as _, Fp256, MontBackend, MontConfig, PrimeField};
+use curve25519_dalek::Scalar;
+
+#[derive(MontConfig)]
+#[modulus = "7237005577332262213973186563042994240857116359379907606001950938285454250989"]
+#[generator = "2"]
+pub(crate) struct FieldConfig;
+
+/// An integer modulo the group order.
+pub(crate) type Field = Fp256<MontBackend<FieldConfig, 4>>;
+
+pub(crate) const ZERO: Field = Field::ZERO;
+pub(crate) const ONE: Field = Field::ONE;
+
+/// Returns the canonical little-endian encoding of `value`.
+pub(crate) fn encode_field(value: Field) -> [u8; 32] {
+    let limbs = value.into_bigint().0.map(u64::to_le_bytes);
+    limbs.as_flattened().try_into().expect("four limbs have 32 bytes")
+}
+
+/// Returns `None` unless `bytes` is a canonical encoding.
+pub(crate) fn decode_field(bytes: &[u8; 32]) -> Option<Field> {
+    let (limbs, _) = bytes.as_chunks();
+    Field::from_bigint(ark_ff::BigInt(std::array::from_fn(|i| u64::from_le_bytes(limbs[i]))))
+}
+
+/// Reduces a 512-bit little-endian integer.
+pub(crate) fn reduce_wide_bytes(bytes: &[u8; 64]) -> Field {
+    decode_field(Scalar::from_bytes_mod_order_wide(bytes).as_bytes()).expect("scalars are reduced")
+}
+
+pub(crate) fn to_scalar(value: Field) -> Scalar {
+    Scalar::from_bytes_mod_order(encode_field(value))
+}
+
+/// Returns the inverse of a challenge or of a product of challenges.
+pub(crate) fn invert_challenge(challenge: Field) -> Field {
+    challenge.inverse().expect("challenges are nonzero")
+}
+
+/// Iterates over `1, base, base^2, ...`.
+pub(crate) fn iter_powers(base: Field) -> impl Iterator<Item = Field> + Clone {
+    std::iter::successors(Some(ONE), move |power| Some(*power * base))
+}
+
+/// Iterates over `1, 4, 16, ...`, the weights of base-4 digits.
+pub(crate) fn iter_digit_weights() -> impl Iterator<Item = Field> + Clone {
+    iter_powers(Field::from(4))
+}
+
+/// Returns the inner product. The shorter vector is padded with zeros.
+pub(crate) fn compute_inner_product(left: &[Field], right: &[Field]) -> Field {
+    left.iter().zip(right).map(|(left, right)| *left * right).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn modulus_is_the_group_order() {
+        assert_eq!(encode_field(-ONE), (-Scalar::ONE).to_bytes());
+    }
+
+    #[test]
+    fn decoding_accepts_exactly_the_values_below_the_modulus() {
+        let mut bytes = encode_field(-ONE);
+        assert_eq!(decode_field(&bytes), Some(-ONE));
+        bytes[0] += 1;
+        assert_eq!(decode_field(&bytes), None);
+    }
+}

@@ -1,0 +1,83 @@
+//! Multilinear extensions of tables. Variable 0 is the least significant bit of an index, and a
+//! short table is padded with zeros.
+
+use crate::field::{Field, ONE, compute_inner_product};
+
+/// Returns the table of `prod_k factors[k][bit k of the index]`.
+pub(crate) fn build_product_table(factors: impl IntoIterator<Item = [Field; 2]>) -> Vec<Field> {
+    let mut table = vec![ONE];
+    for [low_factor, high_factor] in factors {
+        let length = table.len();
+        table.extend_from_within(..);
+        let (low, high) = table.split_at_mut(length);
+        low.iter_mut().for_each(|entry| *entry *= low_factor);
+        high.iter_mut().for_each(|entry| *entry *= high_factor);
+    }
+    table
+}
+
+/// Returns the table of `eq(point, index)`.
+pub(crate) fn build_eq_table(point: &[Field]) -> Vec<Field> {
+    let mut table = Vec::with_capacity(1 << point.len());
+    table.push(ONE);
+    for coordinate in point {
+        for index in 0..table.len() {
+            let high = table[index] * coordinate;
+            table[index] -= high;
+            table.push(high);
+        }
+    }
+    table
+}
+
+/// Returns `eq(left, right)` for two points of the same dimension.
+pub(crate) fn evaluate_eq(left: &[Field], right: &[Field]) -> Field {
+    assert_eq!(left.len(), right.len(), "point dimension");
+    left.iter().zip(right).map(|(a, b)| *a * b + (ONE - a) * (ONE - b)).product()
+}
+
+/// Returns the extension of `table` at `point`, in time proportional to the length of `table`.
+pub(crate) fn evaluate_table(table: &[Field], point: &[Field]) -> Field {
+    let (low, high) = point.split_at(table.len().next_power_of_two().ilog2() as usize);
+    compute_inner_product(table, &build_eq_table(low))
+        * high.iter().map(|coordinate| ONE - coordinate).product::<Field>()
+}
+
+/// Returns the sum of `eq(point, index)` over `index < length`, for `length <= 2^point.len()`.
+pub(crate) fn sum_eq_prefix(point: &[Field], length: usize) -> Field {
+    if length == 1 << point.len() {
+        return ONE;
+    }
+    // After step `k`, `sum` is the result for the low `k + 1` bits of `length`.
+    point.iter().enumerate().fold(Field::from(0), |sum, (k, coordinate)| match length >> k & 1 {
+        0 => (ONE - coordinate) * sum,
+        _ => ONE - coordinate + sum * coordinate,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_point() -> [Field; 4] {
+        [3, 17, 5, 91].map(Field::from)
+    }
+
+    #[test]
+    fn eq_table_matches_the_definition() {
+        for (index, entry) in build_eq_table(&build_point()).into_iter().enumerate() {
+            let bits = [0, 1, 2, 3].map(|k| Field::from((index >> k & 1) as u64));
+            assert_eq!(entry, evaluate_eq(&build_point(), &bits));
+        }
+    }
+
+    #[test]
+    fn prefix_sum_matches_the_table_for_every_length() {
+        let table = build_eq_table(&build_point());
+        for length in 0..=16 {
+            let expected: Field = table[..length].iter().sum();
+            assert_eq!(sum_eq_prefix(&build_point(), length), expected);
+            assert_eq!(evaluate_table(&vec![ONE; length], &build_point()), expected);
+        }
+    }
+}

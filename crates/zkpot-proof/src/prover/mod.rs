@@ -1,0 +1,151 @@
+//! The prover. It is not constant-time.
+//!
+//! [`prove_table`] lists the steps. They read the witness through [`DigitTable`] and send messages
+//! through [`Channel`], so a test can replace either one to build a cheating prover.
+
+pub(crate) mod channel;
+pub(crate) mod generators;
+pub(crate) mod lane_rounds;
+pub(crate) mod opening;
+pub(crate) mod plane_rounds;
+pub(crate) mod polynomial;
+pub(crate) mod sample_rounds;
+pub(crate) mod table;
+pub(crate) mod witness;
+
+use std::sync::Arc;
+
+use curve25519_dalek::ristretto::CompressedRistretto;
+use sha2::{Digest, Sha512};
+use zeroize::Zeroizing;
+use zkpot_model::{Benchmark, PrivateModel};
+
+use self::channel::{Channel, ProofWriter};
+use self::generators::ColumnGenerators;
+use self::table::DigitTable;
+use self::witness::Witness;
+use crate::constraints::Constraints;
+use crate::field::{Field, reduce_wide_bytes};
+use crate::layout::{LANE_COUNT, Layout, SLOTS_PER_PLANE};
+use crate::statement::{Instance, ProofContext, Statement, encode_value, hash_model_rows};
+
+/// A model that cannot be proved on the prover's benchmark.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ProveError {
+    #[error("the model has {actual} features, but the benchmark has {expected}")]
+    FeatureCount { expected: usize, actual: usize },
+    #[error(
+        "the model was quantized for feature schema {}, but the benchmark has schema {}",
+        hex::encode(actual),
+        hex::encode(expected)
+    )]
+    SchemaMismatch { expected: [u8; 32], actual: [u8; 32] },
+}
+
+/// Proves the scores of models on one benchmark.
+///
+/// Construction is free: all provers of a process share the generators, which are derived on
+/// first use.
+#[derive(Clone, Debug)]
+pub struct Prover {
+    benchmark: Arc<Benchmark>,
+}
+
+impl Prover {
+    /// Creates a prover for `benchmark`.
+    pub fn new(benchmark: Arc<Benchmark>) -> Self {
+        Self { benchmark }
+    }
+
+    /// Returns the benchmark that models are scored on.
+    pub fn get_benchmark(&self) -> &Arc<Benchmark> {
+        &self.benchmark
+    }
+
+    /// Scores `model` and proves the score, on the current rayon pool.
+    pub fn prove(
+        &self,
+        context: &ProofContext,
+        model: &PrivateModel,
+    ) -> Result<(Statement, Vec<u8>), ProveError> {
+        self.check_model(model)?;
+        let architecture = model.model.get_architecture();
+        let layout = Layout::new(architecture, self.benchmark.get_row_count());
+        let witness = Witness::new(&layout, &model.model, &self.benchmark);
+        let statement = Statement {
+            context: context.clone(),
+            architecture: architecture.clone(),
+            commitment: compute_commitment(model, context.bank_id),
+            score: witness.count_score(&layout, &self.benchmark),
+        };
+        let instance =
+            Instance { benchmark: &self.benchmark, statement: &statement, layout: &layout };
+        let model_blindings = derive_model_blindings(&layout, model, context.bank_id);
+        let mut writer = ProofWriter::new(&instance, rand::make_rng());
+        prove_table(&instance, &witness, &model_blindings, &mut writer);
+        Ok((statement, writer.bytes))
+    }
+
+    fn check_model(&self, model: &PrivateModel) -> Result<(), ProveError> {
+        let expected = self.benchmark.get_feature_count();
+        let actual = model.model.get_architecture().get_feature_count();
+        if actual != expected {
+            return Err(ProveError::FeatureCount { expected, actual });
+        }
+        let (expected, actual) = (self.benchmark.get_schema().get_digest(), model.schema_digest);
+        if actual != expected {
+            return Err(ProveError::SchemaMismatch { expected, actual });
+        }
+        Ok(())
+    }
+}
+
+/// Returns the commitment that every proof of `model` by `bank_id` states, on any benchmark.
+pub fn compute_commitment(model: &PrivateModel, bank_id: u32) -> [u8; 32] {
+    let architecture = model.model.get_architecture();
+    // The model's planes do not depend on the number of benchmark rows.
+    let layout = Layout::new(architecture, 1);
+    let planes = witness::encode_model(&layout, &model.model);
+    let rows: Vec<&[u8]> = planes.iter().map(|plane| plane.as_flattened()).collect();
+    let generators = ColumnGenerators::load(SLOTS_PER_PLANE * LANE_COUNT);
+    let rows = generators.commit_rows(&rows, &derive_model_blindings(&layout, model, bank_id));
+    hash_model_rows(bank_id, architecture, &model.schema_digest, &rows)
+}
+
+/// Returns the blinding factor of each model row.
+///
+/// Two different rows with one blinding factor would reveal their difference. The factors therefore
+/// depend on the whole model, which makes it safe to use a seed twice.
+pub(crate) fn derive_model_blindings(
+    layout: &Layout,
+    model: &PrivateModel,
+    bank_id: u32,
+) -> Vec<Field> {
+    let encoding = Zeroizing::new(encode_value(&(bank_id, model)));
+    let hasher = Sha512::new_with_prefix(b"zkpot/blinding/v1").chain_update(&*encoding);
+    let derive_blinding = |row: u32| hasher.clone().chain_update(row.to_le_bytes()).finalize();
+    (0..layout.model_plane_count as u32)
+        .map(|row| reduce_wide_bytes(&derive_blinding(row).into()))
+        .collect()
+}
+
+/// Sends a proof that `table` satisfies the constraints of `instance`, whether or not it does.
+pub(crate) fn prove_table(
+    instance: &Instance,
+    table: &dyn DigitTable,
+    model_blindings: &[Field],
+    channel: &mut dyn Channel,
+) {
+    let layout = instance.layout;
+    let mut row_blindings = model_blindings.to_vec();
+    row_blindings.resize_with(layout.iter_rows().count(), || channel.sample_mask());
+    let rows: Vec<CompressedRistretto> = table.commit_rows(layout, &row_blindings);
+    channel.send_points(&rows);
+
+    let constraints = Constraints::draw(instance, || channel.draw_challenge());
+    let lanes = lane_rounds::run_lane_rounds(instance, &constraints, table, channel);
+    let samples = sample_rounds::run_sample_rounds(instance, &constraints, lanes, channel);
+    plane_rounds::run_plane_rounds(instance, &constraints, samples, channel);
+    opening::prove_opening(instance, table, &row_blindings, channel);
+}

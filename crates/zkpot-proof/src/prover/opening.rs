@@ -1,0 +1,124 @@
+//! The zero-knowledge inner-product argument, which opens the table and the hidden messages.
+
+use curve25519_dalek::RistrettoPoint;
+use rayon::prelude::*;
+
+use super::channel::Channel;
+use super::generators::ColumnGenerators;
+use super::table::DigitTable;
+use crate::constraints::add_scaled;
+use crate::field::{Field, ZERO, compute_inner_product, invert_challenge, to_scalar};
+use crate::generators::VALUE_GENERATOR;
+use crate::layout::HINT_LENGTH;
+use crate::multilinear::build_eq_table;
+use crate::statement::Instance;
+use crate::verifier::opening::build_folding_table;
+use crate::verifier::reader::ProofReader;
+use crate::verifier::reduction::{OpeningClaim, reduce_to_opening};
+
+/// Folding the generators costs far more per point than a cross term, so it is batched.
+const ROUNDS_PER_FOLD: usize = 3;
+
+/// The opening of `<secret, G> + <secret, public> * value_generator + blinding * H`.
+pub(crate) struct InnerProduct {
+    pub secret: Vec<Field>,
+    pub public: Vec<Field>,
+    pub blinding: Field,
+    pub value_generator: RistrettoPoint,
+}
+
+/// Sends the rest of the proof.
+pub(crate) fn prove_opening(
+    instance: &Instance,
+    table: &dyn DigitTable,
+    row_blindings: &[Field],
+    channel: &mut dyn Channel,
+) {
+    let claim = derive_claim(instance, channel);
+    let row = table.combine_rows(instance.layout, &claim.row_weights);
+    let row_blinding = compute_inner_product(row_blindings, &claim.row_weights);
+    let inner_product = merge_openings(&claim, row, row_blinding, channel);
+    prove_inner_product(inner_product, channel);
+}
+
+/// Runs the verifier's reduction on the messages so far, which also draws `lambda` and `rho`.
+pub(crate) fn derive_claim(instance: &Instance, channel: &mut dyn Channel) -> OpeningClaim {
+    let writer = channel.get_writer();
+    let mut reader = ProofReader::new(instance, &writer.bytes);
+    let claim = reduce_to_opening(instance, &mut reader).expect("sent scalars are canonical");
+    writer.transcript = reader.finish();
+    claim
+}
+
+/// Merges the claim's two inner products into one by sending their cross terms.
+pub(crate) fn merge_openings(
+    claim: &OpeningClaim,
+    mut secret: Vec<Field>,
+    row_blinding: Field,
+    channel: &mut dyn Channel,
+) -> InnerProduct {
+    let (mut messages, mut message_blinding) = (Vec::new(), ZERO);
+    for (opening, weight) in channel.get_writer().openings.iter().zip(&claim.message_weights) {
+        messages.extend(opening.values.iter().map(|value| *value * weight));
+        message_blinding += opening.blinding * weight;
+    }
+    let mut public = build_eq_table(&claim.column_point);
+    let cross_terms = [(&secret, &claim.coefficients), (&messages, &public)];
+    let cross_blindings = cross_terms.map(|(left, right)| {
+        channel.send_blinded(*VALUE_GENERATOR * to_scalar(compute_inner_product(left, right)))
+    });
+    let (x, xi) = (channel.draw_challenge(), channel.draw_challenge());
+    let x_inverse = invert_challenge(x);
+    add_scaled(&mut secret, x, messages.into_iter());
+    add_scaled(&mut public, x_inverse, claim.coefficients.iter().copied());
+    let blinding = row_blinding
+        + x * message_blinding
+        + xi * compute_inner_product(&cross_blindings, &[x_inverse, x]);
+    InnerProduct { secret, public, blinding, value_generator: *VALUE_GENERATOR * to_scalar(xi) }
+}
+
+/// Halves the vectors until one entry remains, then proves knowledge of it.
+pub(crate) fn prove_inner_product(opening: InnerProduct, channel: &mut dyn Channel) {
+    let InnerProduct { mut secret, mut public, mut blinding, value_generator } = opening;
+    let mut generators = ColumnGenerators::load(secret.len());
+    // The challenges that `generators` does not reflect yet, the latest first.
+    let mut pending = Vec::new();
+    while secret.len() > 1 {
+        if secret.len() == HINT_LENGTH {
+            channel.send_points(&generators.0.iter().map(|p| p.compress()).collect::<Vec<_>>());
+        }
+        let half = secret.len() / 2;
+        let factors = build_folding_table(&pending);
+        let cross_blindings = [(half, 0), (0, half)].map(|(secret_start, start)| {
+            let values = &secret[secret_start..][..half];
+            let blocks = factors.par_iter().enumerate().map(|(block, factor)| {
+                let weights: Vec<Field> = values.iter().map(|value| *value * factor).collect();
+                generators.compute_msm(block * 2 * half + start, &weights)
+            });
+            let product = compute_inner_product(values, &public[start..]);
+            channel
+                .send_blinded(blocks.sum::<RistrettoPoint>() + value_generator * to_scalar(product))
+        });
+        let challenge = channel.draw_challenge();
+        let inverse = invert_challenge(challenge);
+        blinding += compute_inner_product(&cross_blindings, &[inverse, challenge]);
+        fold_halves(&mut secret, inverse);
+        fold_halves(&mut public, challenge);
+        pending.insert(0, challenge);
+        if pending.len() == ROUNDS_PER_FOLD || half == HINT_LENGTH || half == 1 {
+            generators = generators.fold_blocks(&build_folding_table(&pending));
+            pending.clear();
+        }
+    }
+    let nonce = channel.sample_mask();
+    let base = generators.0[0] + value_generator * to_scalar(public[0]);
+    let nonce_blinding = channel.send_blinded(base * to_scalar(nonce));
+    let zeta = channel.draw_challenge();
+    channel.send_scalars(&[nonce + zeta * secret[0], nonce_blinding + zeta * blinding]);
+}
+
+/// Replaces `vector` by `low half + factor * high half`.
+fn fold_halves(vector: &mut Vec<Field>, factor: Field) {
+    let high = vector.split_off(vector.len() / 2);
+    add_scaled(vector, factor, high.into_iter());
+}

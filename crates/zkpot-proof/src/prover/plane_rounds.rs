@@ -1,0 +1,50 @@
+//! The sumcheck's last rounds, which bind the plane, and the proof of the two products.
+
+use super::channel::Channel;
+use super::polynomial::{Polynomial, bind_variable, iter_pairs, sum_products, sum_range_checks};
+use super::sample_rounds::BoundSamples;
+use crate::constraints::Constraints;
+use crate::field::{Field, ONE};
+use crate::multilinear::{build_eq_table, evaluate_eq};
+use crate::statement::Instance;
+
+/// Runs the rounds, then sends the products' polynomials and the masked factors.
+pub(crate) fn run_plane_rounds(
+    instance: &Instance,
+    constraints: &Constraints,
+    samples: BoundSamples,
+    channel: &mut dyn Channel,
+) {
+    let BoundSamples { mut point, plane_values: mut values, gate_factors, beta, gamma } = samples;
+    let tau = &constraints.tau;
+    let mut weights = constraints.compute_plane_weights(instance, &point, [beta, gamma]);
+    for round in point.len()..tau.len() {
+        let eq_line = Polynomial::build_eq_line(tau[round]) * evaluate_eq(&tau[..round], &point);
+        let range = sum_range_checks(iter_pairs(&values), &build_eq_table(&tau[round + 1..]));
+        let challenge = channel.exchange_round(eq_line * range + sum_products(&values, &weights));
+        values = bind_variable(&values, challenge);
+        weights = bind_variable(&weights, challenge);
+        point.push(challenge);
+    }
+    prove_products(values[0], &gate_factors, channel);
+}
+
+/// Replaces each factor by the line `factor + theta * mask`, commits to the resulting polynomials
+/// in `theta`, and reveals the lines at a random `theta`.
+fn prove_products(digit: Field, gate_factors: &[[Field; 3]], channel: &mut dyn Channel) {
+    let factors = [&[digit], gate_factors.as_flattened()].concat();
+    let masks: Vec<Field> = factors.iter().map(|_| channel.sample_mask()).collect();
+    let lines: Vec<Polynomial> = factors
+        .iter()
+        .zip(&masks)
+        .map(|(&factor, &mask)| Polynomial::new(&[factor, mask]))
+        .collect();
+    let range_polynomial = sum_range_checks([(digit, digit + masks[0])].into_iter(), &[ONE]);
+    let gate_polynomial: Polynomial = lines[1..].chunks(3).map(|l| l[0] * l[1] * l[2]).sum();
+    channel.send_hidden(
+        &[&[digit], &range_polynomial.0[..5], &gate_polynomial.0[1..4], &masks].concat(),
+    );
+    let theta = channel.draw_challenge();
+    let masked = factors.iter().zip(masks).map(|(factor, mask)| mask * theta + factor);
+    channel.send_scalars(&masked.collect::<Vec<_>>());
+}

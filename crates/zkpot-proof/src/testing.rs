@@ -1,0 +1,96 @@
+//! Seeded benchmarks and models for tests and measurements.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use zkpot_model::{
+    Architecture, Benchmark, FeatureColumn, FeatureSchema, IntegerLayer, IntegerModel,
+    MAX_FEATURE_MAGNITUDE, PrivateModel,
+};
+
+/// How a value is chosen from its range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueDistribution {
+    /// Uniformly. Biases are kept small, so that predictions depend on the row.
+    Uniform,
+    /// Either end of the range, at random.
+    Extremes,
+    /// The lower end.
+    Minimum,
+    /// The upper end.
+    Maximum,
+    /// Zero.
+    Zero,
+}
+
+impl ValueDistribution {
+    /// Every distribution.
+    pub const ALL: [Self; 5] =
+        [Self::Uniform, Self::Extremes, Self::Minimum, Self::Maximum, Self::Zero];
+
+    fn sample_value(self, minimum: i64, maximum: i64, rng: &mut StdRng) -> i64 {
+        match self {
+            Self::Uniform => rng.random_range(minimum..=maximum),
+            Self::Extremes => [minimum, maximum][rng.random_range(0..2)],
+            Self::Minimum => minimum,
+            Self::Maximum => maximum,
+            Self::Zero => 0,
+        }
+    }
+}
+
+/// Returns a benchmark with random labels. Its schema depends on `feature_count` alone.
+///
+/// # Panics
+///
+/// Panics if a dimension is outside its limits.
+pub fn generate_benchmark(
+    row_count: usize,
+    feature_count: usize,
+    distribution: ValueDistribution,
+    seed: u64,
+) -> Benchmark {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let columns = (0..feature_count).map(|index| FeatureColumn {
+        name: format!("x{index}"),
+        centre: 0.0,
+        step: 1.0,
+    });
+    let schema = FeatureSchema::new(columns.collect(), "label".into()).expect("feature count");
+    let limit = i64::from(MAX_FEATURE_MAGNITUDE);
+    let features = (0..row_count * feature_count)
+        .map(|_| distribution.sample_value(-limit, limit, &mut rng) as i16)
+        .collect();
+    let labels = (0..row_count).map(|_| rng.random()).collect();
+    Benchmark::new(schema, Benchmark::PUBLIC_SALT, features, labels).expect("row count")
+}
+
+/// Returns a model for `schema` whose parameters and blinding seed follow from `seed`.
+///
+/// # Panics
+///
+/// Panics if `hidden_widths` is outside its limits.
+pub fn generate_model(
+    schema: &FeatureSchema,
+    hidden_widths: &[usize],
+    distribution: ValueDistribution,
+    seed: u64,
+) -> PrivateModel {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let architecture =
+        Architecture::new(schema.get_feature_count(), hidden_widths).expect("hidden widths");
+    let layers = architecture.get_layer_shapes().into_iter().map(|shape| {
+        let weights = (0..shape.input_count * shape.output_count)
+            .map(|_| distribution.sample_value(-128, 127, &mut rng) as i8)
+            .collect();
+        let bound = match distribution {
+            ValueDistribution::Uniform => 1 << 12,
+            _ => shape.get_bias_bound(),
+        };
+        let biases = (0..shape.output_count)
+            .map(|_| distribution.sample_value(-bound, bound - 1, &mut rng))
+            .collect();
+        IntegerLayer { weights, biases }
+    });
+    let model = IntegerModel::new(architecture, layers.collect()).expect("parameters are in range");
+    PrivateModel { schema_digest: schema.get_digest(), model, blinding_seed: rng.random() }
+}

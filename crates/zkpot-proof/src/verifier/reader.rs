@@ -1,0 +1,46 @@
+//! The only access to a proof's bytes, so that no element can bypass the transcript.
+
+use curve25519_dalek::ristretto::CompressedRistretto;
+
+use super::VerifyError;
+use crate::field::{Field, decode_field};
+use crate::layout::ELEMENT_LENGTH;
+use crate::statement::Instance;
+use crate::transcript::Transcript;
+
+/// Reads the elements of a proof whose length the caller has checked.
+pub(crate) struct ProofReader<'a> {
+    elements: std::slice::Iter<'a, [u8; ELEMENT_LENGTH]>,
+    transcript: Transcript,
+}
+
+impl<'a> ProofReader<'a> {
+    pub fn new(instance: &Instance, proof: &'a [u8]) -> Self {
+        Self { elements: proof.as_chunks().0.iter(), transcript: Transcript::new(instance) }
+    }
+
+    /// The point is validated when the final equation decompresses it.
+    pub fn read_point(&mut self) -> CompressedRistretto {
+        CompressedRistretto(self.read_element())
+    }
+
+    pub fn read_scalar(&mut self) -> Result<Field, VerifyError> {
+        decode_field(&self.read_element()).ok_or(VerifyError::InvalidScalar)
+    }
+
+    pub fn draw_challenge(&mut self) -> Field {
+        self.transcript.draw_challenge()
+    }
+
+    /// Asserts that every element was read, and returns the transcript.
+    pub fn finish(self) -> Transcript {
+        assert_eq!(self.elements.len(), 0, "unread proof elements");
+        self.transcript
+    }
+
+    fn read_element(&mut self) -> [u8; ELEMENT_LENGTH] {
+        let element = self.elements.next().expect("the proof's length matches its layout");
+        self.transcript.absorb_element(element);
+        *element
+    }
+}

@@ -1,0 +1,71 @@
+//! Honest proofs verify, and their scores equal those of the reference inference.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use proptest::sample::select;
+use zkpot_model::{Benchmark, PrivateModel};
+use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::{ProofContext, Prover, Verifier, compute_commitment, get_proof_length};
+
+const CONTEXT: ProofContext =
+    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+
+fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
+    let benchmark = Arc::new(benchmark);
+    let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, model).unwrap();
+    assert_eq!(statement.score, model.model.compute_score(&benchmark).unwrap());
+    assert_eq!(statement.commitment, compute_commitment(model, CONTEXT.bank_id));
+    assert_eq!(proof.len(), get_proof_length(&statement.architecture, benchmark.get_row_count()));
+    assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), Ok(()));
+}
+
+fn check_shape(row_count: usize, feature_count: usize, widths: &[usize], kind: ValueDistribution) {
+    let benchmark = generate_benchmark(row_count, feature_count, kind, 1);
+    let model = generate_model(benchmark.get_schema(), widths, kind, 2);
+    assert_proves_reference_score(benchmark, &model);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(
+        std::env::var("PROPTEST_CASES").map_or(16, |cases| cases.parse().unwrap())
+    ))]
+
+    #[test]
+    fn proves_the_reference_score_for_any_shape(
+        row_count in prop_oneof![1..=20usize, 250..=260usize, 1..=700usize],
+        feature_count in prop_oneof![1..=33usize, 1..=128usize],
+        widths in prop::collection::vec(prop_oneof![3 => 1..=33usize, 1 => 1..=128usize], 0..=3),
+        feature_distribution in select(&ValueDistribution::ALL[..4]),
+        parameter_distribution in select(&ValueDistribution::ALL[..]),
+        seed: u64,
+    ) {
+        let benchmark = generate_benchmark(row_count, feature_count, feature_distribution, seed);
+        let model = generate_model(benchmark.get_schema(), &widths, parameter_distribution, !seed);
+        assert_proves_reference_score(benchmark, &model);
+    }
+}
+
+#[test]
+fn proves_the_largest_architecture_at_its_largest_values() {
+    check_shape(3, 128, &[128; 3], ValueDistribution::Maximum);
+}
+
+#[test]
+fn proves_the_largest_first_layer_sum() {
+    check_shape(257, 128, &[17], ValueDistribution::Minimum);
+}
+
+#[test]
+fn proves_several_matrix_rows_per_plane() {
+    check_shape(4097, 5, &[], ValueDistribution::Uniform);
+    check_shape(1025, 30, &[12], ValueDistribution::Uniform);
+}
+
+#[test]
+#[ignore = "proves the full-size shapes"]
+fn proves_full_size_benchmarks() {
+    check_shape(50_000, 30, &[16], ValueDistribution::Uniform);
+    check_shape(50_000, 30, &[64, 32], ValueDistribution::Extremes);
+    check_shape(zkpot_model::MAX_ROW_COUNT, 3, &[], ValueDistribution::Maximum);
+}

@@ -1,0 +1,110 @@
+//! Changes to an honest statement or proof are rejected.
+
+use std::sync::{Arc, LazyLock};
+
+use zkpot_model::Architecture;
+use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::{ProofContext, ProveError, Prover, Statement, Verifier, VerifyError};
+
+const CONTEXT: ProofContext =
+    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+
+static HONEST: LazyLock<(Verifier, Statement, Vec<u8>)> = LazyLock::new(|| {
+    let benchmark = Arc::new(generate_benchmark(100, 5, ValueDistribution::Uniform, 1));
+    let model = generate_model(benchmark.get_schema(), &[12], ValueDistribution::Uniform, 2);
+    let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model).unwrap();
+    (Verifier::new(benchmark), statement, proof)
+});
+
+fn verify_changed(change: impl FnOnce(&mut Statement, &mut Vec<u8>)) -> Result<(), VerifyError> {
+    let (verifier, mut statement, mut proof) = HONEST.clone();
+    change(&mut statement, &mut proof);
+    verifier.verify(&statement, &proof)
+}
+
+#[test]
+fn accepts_unchanged_proof() {
+    assert_eq!(verify_changed(|_, _| ()), Ok(()));
+}
+
+#[test]
+fn rejects_other_chain_round_or_key() {
+    let expected = Err(VerifyError::EquationFailed);
+    assert_eq!(verify_changed(|statement, _| statement.context.chain_id[0] ^= 1), expected);
+    assert_eq!(verify_changed(|statement, _| statement.context.round += 1), expected);
+    assert_eq!(verify_changed(|statement, _| statement.context.bank_key[0] ^= 1), expected);
+}
+
+#[test]
+fn rejects_other_bank_commitment_or_architecture() {
+    let expected = Err(VerifyError::CommitmentMismatch);
+    assert_eq!(verify_changed(|statement, _| statement.context.bank_id += 1), expected);
+    assert_eq!(verify_changed(|statement, _| statement.commitment[0] ^= 1), expected);
+    let architecture = Architecture::new(5, &[13]).unwrap();
+    assert_eq!(verify_changed(|statement, _| statement.architecture = architecture), expected);
+}
+
+#[test]
+fn rejects_inflated_score() {
+    let result = verify_changed(|statement, _| {
+        statement.score.true_positives += 1;
+        statement.score.false_negatives -= 1;
+    });
+    assert_eq!(result, Err(VerifyError::EquationFailed));
+}
+
+#[test]
+fn rejects_wrong_class_totals() {
+    let result = verify_changed(|statement, _| statement.score.true_negatives = u32::MAX);
+    assert!(matches!(result, Err(VerifyError::ClassTotals { .. })), "{result:?}");
+}
+
+#[test]
+fn rejects_wrong_feature_count() {
+    let architecture = Architecture::new(6, &[12]).unwrap();
+    let result = verify_changed(|statement, _| statement.architecture = architecture);
+    assert_eq!(result, Err(VerifyError::FeatureCount { expected: 5, actual: 6 }));
+}
+
+#[test]
+fn rejects_wrong_length() {
+    let expected = HONEST.2.len();
+    for actual in [0, expected - 32, expected + 1, expected + 32] {
+        let result = verify_changed(|_, proof| proof.resize(actual, 0));
+        assert_eq!(result, Err(VerifyError::ProofLength { expected, actual }));
+    }
+}
+
+#[test]
+fn changed_last_scalar_fails_only_the_equation() {
+    let offset = HONEST.2.len() - 32;
+    assert_eq!(verify_changed(|_, proof| proof[offset] ^= 1), Err(VerifyError::EquationFailed));
+}
+
+#[test]
+fn rejects_invalid_encodings() {
+    let length = HONEST.2.len();
+    assert_eq!(
+        verify_changed(|_, proof| proof[length - 1] = 0xff),
+        Err(VerifyError::InvalidScalar)
+    );
+    assert_eq!(verify_changed(|_, proof| proof[32] |= 1), Err(VerifyError::InvalidPoint));
+}
+
+/// Zero bytes encode both the identity and the scalar 0, so each changed proof is well-formed.
+#[test]
+fn rejects_each_element_set_to_zero() {
+    for offset in (32..HONEST.2.len()).step_by(32) {
+        let result = verify_changed(|_, proof| proof[offset..offset + 32].fill(0));
+        assert_eq!(result, Err(VerifyError::EquationFailed), "offset {offset}");
+    }
+}
+
+#[test]
+fn prover_rejects_model_for_another_schema() {
+    let benchmark = HONEST.0.get_benchmark();
+    let mut model = generate_model(benchmark.get_schema(), &[], ValueDistribution::Uniform, 2);
+    model.schema_digest[0] ^= 1;
+    let result = Prover::new(benchmark.clone()).prove(&CONTEXT, &model);
+    assert!(matches!(result, Err(ProveError::SchemaMismatch { .. })));
+}
