@@ -38,21 +38,27 @@ pub(crate) trait DigitTable: Sync {
     fn sum_values(&self, planes: Range<usize>, weights: &[Field]) -> Lanes {
         let samples = weights[..self.get_sample_count(planes.start)].par_iter().enumerate();
         samples
+            .with_min_len(1024)
             .map(|(i, weight)| self.compose_values(planes.clone(), i).map(|value| value * weight))
             .reduce(Lanes::default, add_lanes)
     }
 
     /// Returns the matrix of `sum_i weights[i] s(a, i) h(b, i)`, indexed by `[a][b]`.
     fn sum_gate_products(&self, gate: &Gate, weights: &[Field]) -> [Lanes; LANE_COUNT] {
-        let samples = weights[..self.get_sample_count(gate.sign_plane)].par_iter().enumerate();
-        let compute_products = |(i, weight): (usize, &Field)| {
-            let magnitudes = self.compose_values(gate.magnitude_planes.clone(), i);
-            let signs = self.get_lanes(gate.sign_plane, i).map(|sign| sign * weight);
-            signs.map(|sign| magnitudes.map(|magnitude| sign * magnitude))
+        const CHUNK_LENGTH: usize = 1024;
+        let sum_chunk = |(chunk, weights): (usize, &[Field])| {
+            let mut sums = vec![Lanes::default(); LANE_COUNT];
+            for (i, weight) in (chunk * CHUNK_LENGTH..).zip(weights) {
+                let magnitudes = self.compose_values(gate.magnitude_planes.clone(), i);
+                for (sums, sign) in sums.iter_mut().zip(self.get_lanes(gate.sign_plane, i)) {
+                    add_scaled(sums, sign * weight, magnitudes.into_iter());
+                }
+            }
+            sums
         };
-        samples.map(compute_products).reduce(Default::default, |left, right| {
-            std::array::from_fn(|a| add_lanes(left[a], right[a]))
-        })
+        let chunks = weights[..self.get_sample_count(gate.sign_plane)].par_chunks(CHUNK_LENGTH);
+        let sums: Vec<Vec<Lanes>> = chunks.enumerate().map(sum_chunk).collect();
+        std::array::from_fn(|a| sums.iter().map(|sum| sum[a]).fold(Lanes::default(), add_lanes))
     }
 
     /// Starts the lane rounds of the range check.
