@@ -2,6 +2,7 @@
 
 mod benchmark;
 mod csv_arguments;
+mod devnet;
 mod model;
 
 use std::process::ExitCode;
@@ -16,6 +17,8 @@ pub enum Command {
     Benchmark(benchmark::Arguments),
     /// Train, import or evaluate a bank's model.
     Model(model::Arguments),
+    /// Run a consortium on this machine, one process per validator.
+    Devnet(devnet::Arguments),
 }
 
 impl Command {
@@ -23,6 +26,7 @@ impl Command {
         match self {
             Self::Benchmark(arguments) => arguments.run(output),
             Self::Model(arguments) => arguments.run(output),
+            Self::Devnet(arguments) => arguments.run(output),
         }
     }
 }

@@ -1,0 +1,226 @@
+//! A directory, its ports and its processes.
+
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use zkpot_api::{Availability, GatewayStatus};
+use zkpot_client::Endpoint;
+use zkpot_files::{FileFormat, check_absent, read_toml};
+use zkpot_ledger::{Configuration, SecretKey, Validator};
+
+use crate::error::describe_io;
+use crate::ports::parse_port;
+use crate::{Consortium, DevnetError, Launcher, Layout, PortLease, Supervisor, ValidatorKeys};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The protocol of the validators' API.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ApiScheme {
+    /// Plain HTTP, which any tool can read.
+    Http,
+    /// TLS with pinned keys, as in production.
+    Https,
+}
+
+/// The validators of one consortium on loopback ports. Dropping it kills them.
+#[derive(Debug)]
+pub struct Devnet {
+    /// The processes.
+    pub supervisor: Supervisor,
+    genesis: Arc<Configuration>,
+    /// The validators of the genesis, then the added ones.
+    validators: Vec<Validator>,
+    api_scheme: ApiScheme,
+    port_leases: Vec<PortLease>,
+    _directory_lock: File,
+}
+
+impl Devnet {
+    /// Gives the validators of `consortium` free ports, and writes the files of all parties.
+    pub fn create(
+        layout: Layout,
+        consortium: &Consortium,
+        api_scheme: ApiScheme,
+        launcher: Launcher,
+    ) -> Result<Self, DevnetError> {
+        Self::create_with(layout, consortium, api_scheme, launcher, Layout::write_clients)
+    }
+
+    /// Like [`Self::create`], for a caller that keeps the clients' keys in memory.
+    pub fn create_without_clients(
+        layout: Layout,
+        consortium: &Consortium,
+        api_scheme: ApiScheme,
+        launcher: Launcher,
+    ) -> Result<Self, DevnetError> {
+        Self::create_with(layout, consortium, api_scheme, launcher, |_, _| Ok(()))
+    }
+
+    fn create_with(
+        layout: Layout,
+        consortium: &Consortium,
+        api_scheme: ApiScheme,
+        launcher: Launcher,
+        write_clients: fn(&Layout, &Consortium) -> Result<(), DevnetError>,
+    ) -> Result<Self, DevnetError> {
+        let mut settings = consortium.settings.clone();
+        let mut port_leases = Vec::new();
+        for validator in &mut settings.validators {
+            port_leases.extend(assign_ports(validator, api_scheme)?);
+        }
+        let genesis = Arc::new(Configuration::try_from(settings)?);
+
+        layout.create_directory()?;
+        let directory_lock = lock_directory(&layout)?;
+        check_absent(&layout.get_genesis_path())?;
+        layout.write_benchmark(consortium)?;
+        let validators = genesis.validators.clone();
+        for (index, (keys, validator)) in
+            consortium.validator_keys.iter().zip(&validators).enumerate()
+        {
+            layout.write_validator(index, keys, validator, Ipv4Addr::LOCALHOST.into())?;
+        }
+        write_clients(&layout, consortium)?;
+        layout.write_genesis(&genesis)?;
+        let supervisor = Supervisor::new(layout, launcher)?;
+        Ok(Self {
+            supervisor,
+            genesis,
+            validators,
+            api_scheme,
+            port_leases,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Reopens a devnet on its earlier ports, with the validators that were added to it.
+    pub fn resume(layout: Layout, launcher: Launcher) -> Result<Self, DevnetError> {
+        let directory_lock = lock_directory(&layout)?;
+        let genesis = Arc::new(Configuration::read_file(&layout.get_genesis_path())?);
+        let is_https = genesis.validators[0].api_url.starts_with("https:");
+        let api_scheme = if is_https { ApiScheme::Https } else { ApiScheme::Http };
+        let mut validators = genesis.validators.clone();
+        while layout.get_validator_config_path(validators.len()).exists() {
+            validators.push(read_validator(&layout, validators.len(), api_scheme)?);
+        }
+        let port_leases = validators
+            .iter()
+            .flat_map(|validator| [&validator.peer_address, &validator.api_url])
+            .map(|address| PortLease::acquire_port(parse_port(address)?))
+            .collect::<Result<_, _>>()?;
+        let supervisor = Supervisor::new(layout, launcher)?;
+        Ok(Self {
+            supervisor,
+            genesis,
+            validators,
+            api_scheme,
+            port_leases,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Returns the paths.
+    pub fn get_layout(&self) -> &Layout {
+        self.supervisor.get_layout()
+    }
+
+    /// Returns the genesis, with the assigned addresses.
+    pub fn get_genesis(&self) -> &Arc<Configuration> {
+        &self.genesis
+    }
+
+    /// Returns the validators of the genesis, then the added ones.
+    pub fn get_validators(&self) -> &[Validator] {
+        &self.validators
+    }
+
+    /// Writes the files of a validator that is not in the genesis, and returns its index. A
+    /// configuration change makes it a member, with its entry in [`Self::get_validators`].
+    pub fn add_validator(&mut self, keys: &ValidatorKeys) -> Result<usize, DevnetError> {
+        let index = self.validators.len();
+        let mut validator = keys.describe_validator(index);
+        self.port_leases.extend(assign_ports(&mut validator, self.api_scheme)?);
+        self.get_layout().write_validator(index, keys, &validator, Ipv4Addr::LOCALHOST.into())?;
+        self.validators.push(validator);
+        Ok(index)
+    }
+
+    /// Starts every validator that is not running.
+    pub fn start_validators(&mut self) -> Result<(), DevnetError> {
+        (0..self.validators.len()).try_for_each(|index| self.supervisor.start_validator(index))
+    }
+
+    /// Waits until each validator in `indexes` admits transactions. Fails at once if one exits.
+    pub async fn wait_until_ready(
+        &mut self,
+        indexes: impl IntoIterator<Item = usize>,
+        timeout: Duration,
+    ) -> Result<(), DevnetError> {
+        let deadline = Instant::now() + timeout;
+        for index in indexes {
+            let endpoint = Endpoint::new(self.validators[index].clone(), None);
+            let is_ready = |status: GatewayStatus| status.availability == Availability::Ready;
+            while !endpoint.fetch_gateway_status().await.is_ok_and(is_ready) {
+                self.supervisor.check_processes()?;
+                if Instant::now() >= deadline {
+                    let log_path = self.get_layout().get_log_path(index);
+                    return Err(DevnetError::NotReady { index, timeout, log_path });
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn lock_directory(layout: &Layout) -> Result<File, DevnetError> {
+    let directory = layout.get_directory();
+    let file = File::open(directory).map_err(describe_io("open", directory))?;
+    file.try_lock().map_err(|_| DevnetError::DirectoryInUse(directory.to_owned()))?;
+    Ok(file)
+}
+
+fn assign_ports(
+    validator: &mut Validator,
+    api_scheme: ApiScheme,
+) -> Result<[PortLease; 2], DevnetError> {
+    let leases = [PortLease::acquire_any()?, PortLease::acquire_any()?];
+    set_addresses(validator, api_scheme, leases.each_ref().map(PortLease::get_port));
+    Ok(leases)
+}
+
+fn set_addresses(
+    validator: &mut Validator,
+    api_scheme: ApiScheme,
+    [peer_port, api_port]: [u16; 2],
+) {
+    let scheme = match api_scheme {
+        ApiScheme::Http => "http",
+        ApiScheme::Https => "https",
+    };
+    validator.peer_address = format!("{}:{peer_port}", Ipv4Addr::LOCALHOST);
+    validator.api_url = format!("{scheme}://{}:{api_port}", Ipv4Addr::LOCALHOST);
+}
+
+/// Returns the entry of a validator that [`Devnet::add_validator`] wrote.
+fn read_validator(
+    layout: &Layout,
+    index: usize,
+    api_scheme: ApiScheme,
+) -> Result<Validator, DevnetError> {
+    let config_path = layout.get_validator_config_path(index);
+    let operator_key_path = layout.get_operator_config_path(index).with_extension("key");
+    let keys = ValidatorKeys {
+        validator_key: SecretKey::read_file(&config_path.with_extension("key"))?,
+        operator_key: SecretKey::read_file(&operator_key_path)?,
+    };
+    let config: toml::Table = read_toml(&config_path)?;
+    let get_port = |key| parse_port(config.get(key).and_then(toml::Value::as_str).unwrap_or(""));
+    let mut validator = keys.describe_validator(index);
+    let ports = [get_port("peer_listen_address")?, get_port("api_listen_address")?];
+    set_addresses(&mut validator, api_scheme, ports);
+    Ok(validator)
+}

@@ -1,0 +1,225 @@
+//! `zkpot devnet`: a consortium on loopback ports.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, value_parser};
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+use zkpot_client::get_time_ms;
+use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
+use zkpot_model::Benchmark;
+
+use crate::output::Output;
+
+const DEFAULT_VALIDATOR_COUNT: u16 = 31;
+const DEFAULT_BANK_COUNT: u32 = 600;
+const DEFAULT_ROUND_SECONDS: u64 = 60;
+/// The least distance from a cut-off round to the first round of its benchmark.
+const CUTOFF_DISTANCE: Round = 2;
+/// A resumed devnet first finalizes the rounds that passed while it was stopped.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(900);
+const PROCESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// Where to write the keys, configuration files, databases and logs. A devnet that is already
+    /// there resumes.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// The public benchmark. Optional with --holdout or when resuming.
+    #[arg(long, value_name = "FILE")]
+    benchmark: Option<PathBuf>,
+    /// A salted benchmark for the rounds from ROUND on, with its cut-off two rounds earlier. Only
+    /// its digest is stored; the curator releases the file. Repeatable.
+    #[arg(long, value_name = "ROUND=FILE")]
+    holdout: Vec<Holdout>,
+    /// The number of validators [default: 31].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=MAX_VALIDATOR_COUNT as i64))]
+    validators: Option<u16>,
+    /// The number of banks [default: 600].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_BANK_COUNT as i64))]
+    banks: Option<u32>,
+    /// The length of a round [default: 60].
+    #[arg(long, value_name = "S")]
+    round_seconds: Option<u64>,
+}
+
+#[derive(Clone)]
+struct Holdout {
+    first_round: Round,
+    path: PathBuf,
+}
+
+impl FromStr for Holdout {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (round, path) = text.split_once('=').context("expected ROUND=FILE")?;
+        let first_round = round.parse().context("ROUND is not a number")?;
+        ensure!(
+            first_round > CUTOFF_DISTANCE,
+            "ROUND must exceed {CUTOFF_DISTANCE}, so that banks can register their models first"
+        );
+        Ok(Self { first_round, path: path.into() })
+    }
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        let mut devnet = self.open_devnet()?;
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
+            tokio::select! {
+                result = supervise_validators(&mut devnet, output) => result,
+                _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
+                _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+            }
+        })
+    }
+
+    fn open_devnet(&self) -> anyhow::Result<Devnet> {
+        let layout = Layout::new(&self.directory);
+        let launcher = Launcher::new(std::env::current_exe()?);
+        if !layout.get_genesis_path().exists() {
+            return Ok(Devnet::create(
+                layout,
+                &self.build_consortium()?,
+                ApiScheme::Http,
+                launcher,
+            )?);
+        }
+        let devnet = Devnet::resume(layout, launcher)?;
+        self.check_genesis(devnet.get_genesis()).with_context(|| {
+            format!("{} holds a devnet with other settings", self.directory.display())
+        })?;
+        Ok(devnet)
+    }
+
+    fn build_consortium(&self) -> anyhow::Result<Consortium> {
+        let first_path = self.benchmark.as_ref().or(self.holdout.first().map(|entry| &entry.path));
+        let first_path = first_path.context("a new devnet needs --benchmark or --holdout")?;
+        let first_benchmark = Benchmark::read_file(first_path)?;
+        ensure!(
+            self.benchmark.is_none() || !first_benchmark.is_salted(),
+            "{} is a holdout benchmark; schedule it with --holdout ROUND=FILE",
+            first_path.display()
+        );
+        let mut consortium = Consortium::generate(
+            KeySource::Random,
+            self.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT).into(),
+            self.banks.unwrap_or(DEFAULT_BANK_COUNT) as usize,
+            Duration::from_secs(self.round_seconds.unwrap_or(DEFAULT_ROUND_SECONDS)),
+            Arc::new(first_benchmark),
+        );
+        for Holdout { first_round, path } in &self.holdout {
+            let benchmark = Benchmark::read_file(path)?;
+            ensure!(benchmark.is_salted(), "{} is not a holdout benchmark", path.display());
+            ensure!(
+                benchmark.get_schema().get_digest() == consortium.settings.schema_digest.0,
+                "{} and {} have different feature schemas",
+                path.display(),
+                first_path.display()
+            );
+            consortium.schedule_holdout(&benchmark, *first_round, first_round - CUTOFF_DISTANCE);
+        }
+        Ok(consortium)
+    }
+
+    /// Checks the options that were given against the genesis of a resumed devnet.
+    fn check_genesis(&self, genesis: &Configuration) -> anyhow::Result<()> {
+        for (option, given, stored) in [
+            ("--validators", self.validators.map(u64::from), genesis.validators.len() as u64),
+            ("--banks", self.banks.map(u64::from), genesis.banks.len() as u64),
+            ("--round-seconds", self.round_seconds, genesis.timing.round_duration_ms / 1000),
+        ] {
+            ensure!(given.is_none_or(|given| given == stored), "{option} was {stored}");
+        }
+        let holdouts = self.holdout.iter().map(|entry| (entry.first_round, &entry.path));
+        for (round, path) in self.benchmark.iter().map(|path| (1, path)).chain(holdouts) {
+            let digest = Benchmark::read_file(path)?.get_digest();
+            ensure!(
+                genesis.get_benchmark(round).is_some_and(|entry| entry.digest.0 == digest),
+                "{} is not the benchmark of round {round}",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Runs until it is cancelled or fails. A validator that ends after the start is reported but not
+/// restarted, so that a user can try out a failure.
+async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Result<ExitCode> {
+    devnet.start_validators()?;
+    devnet.wait_until_ready(0..devnet.get_genesis().validators.len(), READINESS_TIMEOUT).await?;
+    output.print_report(&Report::new(devnet))?;
+    loop {
+        tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
+        while let Err(error) = devnet.supervisor.check_processes() {
+            eprintln!("warning: {error}");
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    status: &'static str,
+    directory: PathBuf,
+    chain_id: ChainId,
+    bank_count: usize,
+    round_seconds: u64,
+    open_round: Round,
+    validators: Vec<ValidatorReport>,
+}
+
+#[derive(Serialize)]
+struct ValidatorReport {
+    api_url: String,
+    process_id: Option<u32>,
+}
+
+impl Report {
+    fn new(devnet: &Devnet) -> Self {
+        let genesis = devnet.get_genesis();
+        let validators =
+            devnet.get_validators().iter().enumerate().map(|(index, validator)| ValidatorReport {
+                api_url: validator.api_url.clone(),
+                process_id: devnet.supervisor.get_process_id(index),
+            });
+        Self {
+            status: "ready",
+            directory: devnet.get_layout().get_directory().to_owned(),
+            chain_id: genesis.chain_id,
+            bank_count: genesis.banks.len(),
+            round_seconds: genesis.timing.round_duration_ms / 1000,
+            open_round: genesis.timing.get_round_at(get_time_ms()),
+            validators: validators.collect(),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { status, bank_count, round_seconds, open_round, validators, .. } = self;
+        let layout = Layout::new(&self.directory);
+        writeln!(
+            formatter,
+            "{status}: {} validators, {bank_count} banks, rounds of {round_seconds} s; round \
+             {open_round} is open",
+            validators.len()
+        )?;
+        writeln!(formatter, "  first bank:       {}", layout.get_bank_config_path(0).display())?;
+        writeln!(formatter, "  first validator:  {}", validators[0].api_url)?;
+        writeln!(formatter, "  its log:          {}", layout.get_log_path(0).display())?;
+        writeln!(formatter, "Press Ctrl-C to stop.")
+    }
+}
