@@ -1,0 +1,187 @@
+//! What gateways and clients said about each transaction agrees with the records.
+
+use std::collections::BTreeSet;
+
+use zkpot_api::{AdmissionProof, ErrorCode};
+use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header, TransactionId};
+
+use super::{Ledger, Transactions, Violations};
+use crate::{
+    AttemptAnswer, AttemptEvent, FaultEffect, History, Promise, SubmissionEvent, SubmissionOutcome,
+    TimeRange,
+};
+
+/// Even a faulty gateway cannot get a transaction admitted that is first sent this long after the
+/// deadline: twice the validators' allowance for clock skew.
+const FAULTY_GATEWAY_GRACE_US: u64 = 4_000_000;
+/// A running gateway that leaves an attempt unanswered for this long has not refused explicitly.
+const REFUSAL_TIMEOUT_US: u64 = 5_000_000;
+/// The time that an injected partition may need to take effect.
+const PARTITION_ONSET_US: u64 = 100_000;
+
+pub(super) fn check_admission(
+    history: &History,
+    ledger: &Ledger,
+    transactions: &Transactions,
+    violations: &mut Violations,
+) {
+    let entries = ledger.records.values().flat_map(|record| &record.entries);
+    let recorded_ids: BTreeSet<_> = entries.map(|entry| entry.header.compute_id()).collect();
+    for (&id, calls) in transactions {
+        let header = &calls[0].header;
+        let evidence = Evidence {
+            history,
+            id,
+            committee: ledger.get_committee(header.round),
+            attempts: calls.iter().flat_map(|call| &call.attempts).collect(),
+            is_recorded: recorded_ids.contains(&id),
+        };
+        calls.iter().for_each(|call| evidence.check_outcome(call, violations));
+        let is_saved = calls.iter().any(|call| matches!(call.outcome, SubmissionOutcome::Saved(_)));
+        if is_saved && !evidence.is_recorded && ledger.records.contains_key(&header.round) {
+            evidence.report(violations, Promise::SavedIsRecorded, "is saved but not recorded");
+        }
+        evidence.check_refusals(calls[0].is_authentic, violations);
+        evidence.check_lateness(violations);
+        evidence.check_minority(violations);
+    }
+}
+
+/// All that the history holds about one transaction.
+struct Evidence<'a> {
+    history: &'a History,
+    id: TransactionId,
+    committee: Committee,
+    attempts: Vec<&'a AttemptEvent>,
+    is_recorded: bool,
+}
+
+impl Evidence<'_> {
+    fn report(&self, violations: &mut Violations, promise: Promise, finding: &str) {
+        let (id, round) = (self.id, self.committee.get_round());
+        violations.add(promise, format!("transaction {id:.16} of round {round} {finding}"));
+    }
+
+    fn has_fault(&self, attempt: &AttemptEvent, effect: FaultEffect) -> bool {
+        self.history.iterate_effects(attempt.gateway, attempt.time).any(|other| other == effect)
+    }
+
+    fn check_outcome(&self, call: &SubmissionEvent, violations: &mut Violations) {
+        let finding = match &call.outcome {
+            SubmissionOutcome::Saved(proof) => match self.verify_proof(proof) {
+                Ok(header) if header == call.header => return,
+                Ok(_) => "is reported as saved with another transaction's evidence".to_owned(),
+                Err(error) => format!("is reported as saved, but: {error}"),
+            },
+            SubmissionOutcome::Refused if call.attempts.iter().any(|a| !a.answer.is_refusal()) => {
+                "is reported as refused, but an attempt was not refused".to_owned()
+            }
+            SubmissionOutcome::Refused | SubmissionOutcome::Unknown => return,
+        };
+        self.report(violations, Promise::ProvenOutcome, &finding);
+    }
+
+    fn verify_proof(&self, proof: &AdmissionProof) -> Result<Header, zkpot_ledger::ChainError> {
+        let chain = ConfigurationChain::new(self.committee.get_configuration().clone(), &Ed25519);
+        Ok(match proof.clone() {
+            AdmissionProof::Receipt(receipt) => chain.verify_receipt(*receipt)?.into_inner().header,
+            AdmissionProof::Inclusion(proof) => {
+                chain.verify_inclusion(*proof)?.into_inner().entry.header
+            }
+        })
+    }
+
+    fn check_refusals(&self, is_authentic: bool, violations: &mut Violations) {
+        let is_correct = |attempt| !self.has_fault(attempt, FaultEffect::Byzantine);
+        if self.is_recorded && self.attempts.iter().all(|a| a.answer.is_refusal() && is_correct(a))
+        {
+            self.report(violations, Promise::RefusedIsAbsent, "was refused but is recorded");
+        }
+        let invalid_proof = AttemptAnswer::Error(ErrorCode::InvalidProof);
+        if is_authentic && self.attempts.iter().any(|a| a.answer == invalid_proof && is_correct(a))
+        {
+            self.report(violations, Promise::ValidProofs, "is valid but got invalid_proof");
+        }
+    }
+
+    fn check_lateness(&self, violations: &mut Violations) {
+        let Some(first_send_us) = self.attempts.iter().map(|a| a.time.start_us).min() else {
+            return;
+        };
+        let mut cutoff_us = self.history.get_deadline_us(self.committee.get_round())
+            + self.history.clock_tolerance_us;
+        let is_faulty = |effect| matches!(effect, FaultEffect::Byzantine | FaultEffect::ClockSkew);
+        let has_faulty_gateway = self.attempts.iter().any(|attempt| {
+            self.history.iterate_effects(attempt.gateway, attempt.time).any(is_faulty)
+        });
+        if has_faulty_gateway {
+            let time = TimeRange { start_us: cutoff_us, end_us: first_send_us.max(cutoff_us) };
+            let faulty_validators = (0..self.history.validator_keys.len())
+                .filter(|&index| self.history.iterate_effects(index, time).any(is_faulty));
+            if faulty_validators.count() > self.committee.get_fault_limit() {
+                return;
+            }
+            cutoff_us += FAULTY_GATEWAY_GRACE_US;
+        }
+        if first_send_us < cutoff_us {
+            return;
+        }
+        if self.is_recorded {
+            self.report(violations, Promise::LateIsRefused, "is late but recorded");
+        }
+        for attempt in &self.attempts {
+            self.check_explicit_refusal(attempt, Promise::LateIsRefused, violations);
+        }
+    }
+
+    fn check_minority(&self, violations: &mut Violations) {
+        for attempt in self.attempts.iter().filter(|attempt| self.is_on_minority_side(attempt)) {
+            // A gateway may know that another attempt got the transaction admitted.
+            let has_other_route = self.attempts.iter().any(|other| {
+                other.time.start_us <= attempt.time.end_us
+                    && !other.answer.is_refusal()
+                    && !self.is_on_minority_side(other)
+            });
+            if !has_other_route {
+                self.check_explicit_refusal(attempt, Promise::MinorityIsRefused, violations);
+            }
+        }
+    }
+
+    /// Returns whether one partition kept the gateway from a quorum throughout the attempt.
+    fn is_on_minority_side(&self, attempt: &AttemptEvent) -> bool {
+        let History { faults, validator_keys, clock_tolerance_us, .. } = self.history;
+        faults.iter().any(|fault| {
+            let is_targeted = |index| fault.validators.contains(&index);
+            let same_side = validator_keys.iter().enumerate().filter(|(index, key)| {
+                is_targeted(*index) == is_targeted(attempt.gateway)
+                    && self.committee.find_index(key).is_some()
+            });
+            fault.effect == FaultEffect::Partitioned
+                && fault.time.start_us + PARTITION_ONSET_US + clock_tolerance_us
+                    <= attempt.time.start_us
+                && attempt.time.end_us + clock_tolerance_us <= fault.time.end_us
+                && same_side.count() < self.committee.get_quorum_size()
+        })
+    }
+
+    fn check_explicit_refusal(
+        &self,
+        attempt: &AttemptEvent,
+        promise: Promise,
+        violations: &mut Violations,
+    ) {
+        let is_excused = match attempt.answer {
+            AttemptAnswer::Unanswered => {
+                attempt.time.get_duration_us() < REFUSAL_TIMEOUT_US
+                    || self.has_fault(attempt, FaultEffect::Stopped)
+            }
+            answer => answer.is_refusal(),
+        };
+        if !is_excused && !self.has_fault(attempt, FaultEffect::Byzantine) {
+            let AttemptEvent { gateway, answer, .. } = attempt;
+            let finding = format!("got {answer:?} from validator {gateway}, expected a refusal");
+            self.report(violations, promise, &finding);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The checks, grouped by the evidence that they read.
+
+mod admission;
+mod entries;
+mod reads;
+mod records;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zkpot_ledger::{Committee, Configuration, Ed25519, Record, Round, TransactionId};
+
+use crate::{History, Promise, SubmissionEvent, Violation};
+
+/// Returns every violation in `history`, grouped by promise.
+pub fn check_history(history: &History) -> Vec<Violation> {
+    let mut violations = Violations::default();
+    let ledger = records::reconstruct_ledger(history, &mut violations);
+    let mut transactions = Transactions::new();
+    for submission in &history.submissions {
+        transactions.entry(submission.header.compute_id()).or_default().push(submission);
+    }
+    reads::check_reads(history, &ledger, &mut violations);
+    entries::check_entries(history, &ledger, &transactions, &mut violations);
+    admission::check_admission(history, &ledger, &transactions, &mut violations);
+    for failure in &history.failures {
+        violations.add(Promise::Recovery, failure.clone());
+    }
+    violations.0.sort_by_key(|violation| violation.promise);
+    violations.0
+}
+
+/// The submit calls of each distinct transaction.
+type Transactions<'a> = BTreeMap<TransactionId, Vec<&'a SubmissionEvent>>;
+
+#[derive(Default)]
+struct Violations(Vec<Violation>);
+
+impl Violations {
+    fn add(&mut self, promise: Promise, message: String) {
+        self.0.push(Violation { promise, message });
+    }
+}
+
+/// The ledger as the reads showed it.
+struct Ledger {
+    /// The first complete record that was read for each round.
+    records: BTreeMap<Round, Record>,
+    /// The configurations that those records activated.
+    configurations: Vec<Arc<Configuration>>,
+}
+
+impl Ledger {
+    fn get_committee(&self, round: Round) -> Committee {
+        let active = self.configurations.iter().rfind(|entry| entry.activation_round <= round);
+        Committee::new(round, active.unwrap_or(&self.configurations[0]).clone(), &Ed25519)
+    }
+}

@@ -1,0 +1,49 @@
+//! What the system promises its members.
+
+use serde::Serialize;
+
+/// One promise that a history can break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Promise {
+    /// A client reports `saved` only with a quorum's signatures on that transaction, and `refused`
+    /// only if every attempt was refused.
+    ProvenOutcome,
+    /// Every saved transaction is in its round's record.
+    SavedIsRecorded,
+    /// Rounds finalize in order, with no gap, and not before their deadlines.
+    OrderedRounds,
+    /// All validators report the same record for a round, and never change it.
+    IdenticalRecords,
+    /// A record holds only transactions that members sent, with valid proofs. A valid proof is
+    /// never refused as invalid.
+    ValidProofs,
+    /// Ranks, rewards and balances follow from the scores.
+    CorrectRewards,
+    /// A validator's reads show a prefix of the final rounds, and that prefix never shrinks.
+    PrefixReads,
+    /// A late transaction is refused with an explicit error, and is not recorded.
+    LateIsRefused,
+    /// A transaction sent to the minority side of a partition is refused with an explicit error.
+    MinorityIsRefused,
+    /// A transaction of which correct gateways refused every attempt is not recorded.
+    RefusedIsAbsent,
+    /// The ledger serves the proof that a bank sent, and none of its weights.
+    PublicDataOnly,
+    /// Holdout rows are accepted only after the cut-off round, and only commitments that were
+    /// registered by then are scored on them.
+    HoldoutCutoff,
+    /// No validator exits by itself. Once the faults end, every validator reports every round, and
+    /// an audit passes.
+    Recovery,
+}
+
+/// Evidence that a promise was broken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// The evidence.
+    pub message: String,
+}

@@ -1,0 +1,378 @@
+//! Each test plants one violation in a correct history, and expects the checker to name its promise.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use zkpot_api::{AdmissionProof, ErrorCode};
+use zkpot_history::*;
+use zkpot_ledger::claims::Ack;
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{
+    BenchmarkDigest, Body, Committee, Digest, Ed25519, Evaluation, Header, LedgerState, Outcome,
+    Receipt, Record, Registration, Round, ScheduledBenchmark, Signer, Transaction,
+};
+
+const SECOND_US: u64 = 1_000_000;
+const HOLDOUT_DIGEST: BenchmarkDigest = BenchmarkDigest([3; 32]);
+
+/// Four validators and one-minute rounds from time 0. Round 3 is a holdout round.
+struct Fixture {
+    consortium: TestConsortium,
+    history: History,
+}
+
+fn create_time(start_second: u64, end_second: u64) -> TimeRange {
+    TimeRange { start_us: start_second * SECOND_US, end_us: end_second * SECOND_US }
+}
+
+impl Fixture {
+    /// Banks 0 and 1 are saved in round 1, and bank 0 registers its model.
+    fn new() -> Self {
+        let mut consortium = TestConsortium::new(1, 4, 4);
+        let curator = consortium.bank_keys[3].get_public_key();
+        consortium.settings.schedule.push(ScheduledBenchmark {
+            first_round: 3,
+            digest: HOLDOUT_DIGEST,
+            evaluation: Evaluation::Holdout { cutoff_round: 1, curator },
+        });
+        let mut fixture = Self { history: History::new(consortium.build_genesis(), 3), consortium };
+        fixture.submit(0, 1, 10, AttemptAnswer::Saved);
+        fixture.submit(1, 1, 20, AttemptAnswer::Saved);
+        let header = &fixture.history.submissions[0].header;
+        let commitment = header.get_submission().unwrap().commitment;
+        let body = Body::Registration(Registration { sequence_number: 1, commitment });
+        let key = &fixture.consortium.bank_keys[0];
+        let registration = Transaction::sign(key, header.chain_id, 1, body, Bytes::new());
+        fixture.add_call(registration.get_header().clone(), 30, AttemptAnswer::Saved);
+        fixture.submit(0, 3, 150, AttemptAnswer::Saved);
+        fixture
+    }
+
+    fn get_committee(&self, round: Round) -> Committee {
+        Committee::new(round, self.history.genesis.clone(), &Ed25519)
+    }
+
+    fn submit(
+        &mut self,
+        bank: usize,
+        round: Round,
+        second: u64,
+        answer: AttemptAnswer,
+    ) -> &mut SubmissionEvent {
+        let transaction =
+            self.consortium.sign_submission(bank, round, 50 + bank as u32, "proof".into());
+        self.add_call(transaction.get_header().clone(), second, answer)
+    }
+
+    fn add_call(
+        &mut self,
+        header: Header,
+        second: u64,
+        answer: AttemptAnswer,
+    ) -> &mut SubmissionEvent {
+        let ack = Ack { transaction_id: header.compute_id() };
+        let certificate = self.consortium.certify_claim(&self.get_committee(header.round), ack);
+        let receipt = Box::new(Receipt { header: header.clone(), certificate });
+        let outcome = match answer {
+            AttemptAnswer::Saved => SubmissionOutcome::Saved(AdmissionProof::Receipt(receipt)),
+            answer if answer.is_refusal() => SubmissionOutcome::Refused,
+            _ => SubmissionOutcome::Unknown,
+        };
+        let attempts =
+            vec![AttemptEvent { gateway: 0, time: create_time(second, second + 6), answer }];
+        self.history.submissions.push_mut(SubmissionEvent {
+            header,
+            is_authentic: true,
+            attempts,
+            outcome,
+        })
+    }
+
+    /// Returns the records of all transactions so far, whatever their outcomes.
+    fn build_records(&self) -> Vec<Record> {
+        let mut state = LedgerState::from_genesis(self.history.genesis.clone());
+        let records = (1..=3).map(|round| {
+            let headers = self.history.submissions.iter().map(|call| &call.header);
+            let (record, next) = state.build_record(headers.filter(|h| h.round == round)).unwrap();
+            state = next;
+            record
+        });
+        records.collect()
+    }
+
+    fn serve_record(&mut self, validator: usize, second: u64, record: &Record) {
+        let round = record.header.round;
+        let final_record =
+            self.consortium.finalize_record(&self.get_committee(round), record.clone());
+        let answer = self
+            .history
+            .intern_answer(final_record.to_final_header(), Some(record.entries.clone()));
+        let time = create_time(second, second);
+        self.history.reads.push(ReadEvent { validator, round: Some(round), time, answer });
+    }
+
+    fn serve_records(&mut self, records: &[Record]) {
+        for record in records {
+            (0..4)
+                .for_each(|index| self.serve_record(index, record.header.round * 60 + 10, record));
+        }
+    }
+
+    fn finalize_rounds(mut self) -> Self {
+        self.serve_records(&self.build_records());
+        self
+    }
+
+    fn add_fault(&mut self, effect: FaultEffect, validators: &[usize]) {
+        let time = create_time(0, 100);
+        self.history.faults.push(Fault { effect, validators: validators.to_vec(), time });
+    }
+
+    #[track_caller]
+    fn assert_broken(&self, expected: &[Promise]) {
+        let violations = check_history(&self.history);
+        let actual: BTreeSet<_> = violations.iter().map(|violation| violation.promise).collect();
+        assert_eq!(actual, expected.iter().copied().collect(), "{violations:#?}");
+    }
+}
+
+#[test]
+fn accepts_a_correct_history() {
+    let mut fixture = Fixture::new();
+    fixture.submit(2, 1, 40, AttemptAnswer::Unanswered);
+    let mut fixture = fixture.finalize_rounds();
+    fixture.submit(3, 1, 61, AttemptAnswer::Error(ErrorCode::Late));
+    fixture.submit(3, 2, 70, AttemptAnswer::Unanswered);
+    fixture.assert_broken(&[]);
+}
+
+#[test]
+fn detects_a_receipt_without_a_quorum() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    if let SubmissionOutcome::Saved(AdmissionProof::Receipt(receipt)) =
+        &mut fixture.history.submissions[0].outcome
+    {
+        receipt.certificate.signatures.pop();
+    }
+    fixture.assert_broken(&[Promise::ProvenOutcome]);
+}
+
+#[test]
+fn detects_the_receipt_of_another_transaction() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.submissions[0].outcome = fixture.history.submissions[1].outcome.clone();
+    fixture.assert_broken(&[Promise::ProvenOutcome]);
+}
+
+#[test]
+fn detects_a_refusal_reported_after_an_unanswered_attempt() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 40, AttemptAnswer::Unanswered).outcome = SubmissionOutcome::Refused;
+    fixture.assert_broken(&[Promise::ProvenOutcome]);
+}
+
+#[test]
+fn detects_a_lost_submission() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 40, AttemptAnswer::Saved);
+    fixture.assert_broken(&[Promise::SavedIsRecorded]);
+}
+
+#[test]
+fn detects_a_gap() {
+    let mut fixture = Fixture::new();
+    let mut records = fixture.build_records();
+    records.remove(1);
+    fixture.serve_records(&records);
+    fixture.assert_broken(&[Promise::OrderedRounds]);
+}
+
+#[test]
+fn detects_a_round_that_is_final_before_its_deadline() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.serve_record(0, 59, &fixture.build_records()[0]);
+    fixture.assert_broken(&[Promise::OrderedRounds]);
+}
+
+#[test]
+fn detects_a_fork() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 2, 70, AttemptAnswer::Unanswered);
+    fixture.serve_record(3, 200, &fixture.build_records()[1]);
+    fixture.assert_broken(&[Promise::IdenticalRecords]);
+}
+
+#[test]
+fn detects_a_broken_hash_link() {
+    let mut fixture = Fixture::new();
+    let mut records = fixture.build_records();
+    records[2].header.previous_hash = records[0].header.compute_hash();
+    fixture.serve_records(&records);
+    fixture.assert_broken(&[Promise::OrderedRounds, Promise::CorrectRewards]);
+}
+
+#[test]
+fn detects_a_recorded_forgery() {
+    let mut fixture = Fixture::new();
+    fixture.submit(2, 1, 40, AttemptAnswer::Saved).is_authentic = false;
+    fixture.finalize_rounds().assert_broken(&[Promise::ValidProofs]);
+}
+
+#[test]
+fn detects_an_entry_that_no_client_sent() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.submissions.remove(1);
+    fixture.assert_broken(&[Promise::ValidProofs]);
+}
+
+#[test]
+fn detects_a_valid_proof_refused_as_invalid() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 40, AttemptAnswer::Error(ErrorCode::InvalidProof));
+    fixture.assert_broken(&[Promise::ValidProofs]);
+}
+
+#[test]
+fn detects_a_wrong_rank_without_the_validators_code() {
+    let mut fixture = Fixture::new();
+    let mut records = fixture.build_records();
+    for entry in &mut records[0].entries {
+        if let Outcome::Scored { rank: Some(rank), .. } = &mut entry.outcome {
+            *rank = 3 - *rank;
+        }
+    }
+    fixture.serve_records(&records);
+    fixture.assert_broken(&[Promise::CorrectRewards]);
+    let violations = check_history(&fixture.history);
+    assert!(violations.iter().any(|v| v.message.ends_with("bank 1 has rank 2, expected 1")));
+}
+
+#[test]
+fn detects_a_prefix_that_shrinks() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    let stale_read =
+        ReadEvent { round: None, time: create_time(200, 200), ..fixture.history.reads[0] };
+    fixture.history.reads.push(stale_read);
+    fixture.assert_broken(&[Promise::PrefixReads]);
+}
+
+#[test]
+fn detects_a_hole_in_a_prefix_but_accepts_recovering() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    for (code, expected) in
+        [(ErrorCode::Recovering, &[][..]), (ErrorCode::NotFinal, &[Promise::PrefixReads])]
+    {
+        let (time, answer) = (create_time(200, 200), ReadAnswer::Error(code));
+        fixture.history.reads.push(ReadEvent { validator: 1, round: Some(2), time, answer });
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_a_record_without_a_finality_certificate() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.final_headers[0].certificate.signatures.pop();
+    fixture.assert_broken(&[Promise::PrefixReads]);
+}
+
+#[test]
+fn detects_a_late_submission_in_the_record() {
+    let mut fixture = Fixture::new();
+    fixture.submit(2, 1, 61, AttemptAnswer::Saved);
+    fixture.finalize_rounds().assert_broken(&[Promise::LateIsRefused]);
+}
+
+#[test]
+fn limits_the_lateness_that_a_byzantine_gateway_can_admit() {
+    for (second, expected) in [(63, &[][..]), (65, &[Promise::LateIsRefused])] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultEffect::Byzantine, &[0]);
+        fixture.submit(2, 1, second, AttemptAnswer::Saved);
+        fixture.finalize_rounds().assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_a_late_submission_without_an_answer_unless_the_gateway_is_stopped() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 61, AttemptAnswer::Unanswered);
+    fixture.assert_broken(&[Promise::LateIsRefused]);
+    fixture.add_fault(FaultEffect::Stopped, &[0]);
+    fixture.assert_broken(&[]);
+}
+
+#[test]
+fn detects_a_receipt_from_the_minority_side() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.add_fault(FaultEffect::Partitioned, &[1]);
+    fixture.assert_broken(&[]);
+    fixture.add_fault(FaultEffect::Partitioned, &[2, 3]);
+    fixture.assert_broken(&[Promise::MinorityIsRefused]);
+}
+
+#[test]
+fn detects_a_refused_submission_in_the_record() {
+    let mut fixture = Fixture::new();
+    fixture.submit(2, 1, 40, AttemptAnswer::Error(ErrorCode::NoQuorum));
+    fixture.finalize_rounds().assert_broken(&[Promise::RefusedIsAbsent]);
+}
+
+#[test]
+fn detects_other_bytes_or_a_secret_in_a_stored_proof() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    let header = &fixture.history.submissions[0].header;
+    let read = StoredProofEvent {
+        validator: 0,
+        transaction_id: header.compute_id(),
+        proof_hash: Some(header.get_submission().unwrap().proof_hash),
+        contains_secret: false,
+    };
+    for (read, expected) in [
+        (read, &[][..]),
+        (StoredProofEvent { contains_secret: true, ..read }, &[Promise::PublicDataOnly]),
+        (
+            StoredProofEvent { proof_hash: Some(Digest([0; 32])), ..read },
+            &[Promise::PublicDataOnly],
+        ),
+        (StoredProofEvent { proof_hash: None, ..read }, &[Promise::Recovery]),
+    ] {
+        fixture.history.stored_proofs = vec![read];
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_an_unregistered_model_in_a_holdout_round() {
+    let mut fixture = Fixture::new();
+    fixture.submit(1, 3, 150, AttemptAnswer::Saved);
+    fixture.finalize_rounds().assert_broken(&[Promise::HoldoutCutoff]);
+}
+
+#[test]
+fn detects_a_release_before_the_cutoff() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    for (second, expected) in [(61, &[][..]), (59, &[Promise::HoldoutCutoff])] {
+        let time = create_time(second, second);
+        fixture.history.releases.push(ReleaseEvent { digest: HOLDOUT_DIGEST, time });
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_a_validator_that_never_catches_up() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.reads.pop();
+    fixture.assert_broken(&[Promise::Recovery]);
+}
+
+#[test]
+fn reads_a_saved_history_and_refuses_a_damaged_one() {
+    let mut history = Fixture::new().finalize_rounds().history;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("history.json");
+    history.write_file(&path).unwrap();
+    assert_eq!(History::read_file(&path).unwrap(), history);
+    history.entry_lists.pop();
+    history.write_file(&path).unwrap();
+    assert!(matches!(History::read_file(&path), Err(HistoryFileError::DanglingIndex(_))));
+}
