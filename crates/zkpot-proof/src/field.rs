@@ -2,16 +2,11 @@
 
 #![allow(unexpected_cfgs, reason = "the `MontConfig` derive tests for a feature named `asm`")]
 
-use ark_ff::{AdditiveGroup, Field as _, Fp256, MontBackend, MontConfig, PrimeField};
+use ark_ff::{AdditiveGroup, Field as _, PrimeField};
 use curve25519_dalek::Scalar;
 
-#[derive(MontConfig)]
-#[modulus = "7237005577332262213973186563042994240857116359379907606001950938285454250989"]
-#[generator = "2"]
-pub(crate) struct FieldConfig;
-
 /// An integer modulo the group order.
-pub(crate) type Field = Fp256<MontBackend<FieldConfig, 4>>;
+pub(crate) type Field = ark_curve25519::Fr;
 
 pub(crate) const ZERO: Field = Field::ZERO;
 pub(crate) const ONE: Field = Field::ONE;

@@ -1,6 +1,7 @@
 //! Compares every group operation with curve25519-dalek, on each backend that the processor has.
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::{Identity, VartimeMultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::{RngExt, SeedableRng};
@@ -41,12 +42,16 @@ fn sample_scalar(rng: &mut ChaCha8Rng) -> Scalar {
     }
 }
 
+fn compress_points(points: &[RistrettoPoint]) -> Vec<CompressedRistretto> {
+    points.iter().map(RistrettoPoint::compress).collect()
+}
+
 fn to_limbs(scalar: &Scalar) -> ScalarLimbs {
     std::array::from_fn(|i| u64::from_le_bytes(scalar.as_bytes().as_chunks().0[i]))
 }
 
 fn build_base_list(point_count: usize) -> PointList {
-    PointList::from_points(Backend::detect(), &vec![RISTRETTO_BASEPOINT_POINT; point_count])
+    PointList::from_points(Backend::select(), &vec![RISTRETTO_BASEPOINT_POINT; point_count])
 }
 
 #[test]
@@ -68,7 +73,7 @@ fn hash_to_group_matches_dalek() {
     let expected: Vec<_> = seeds.iter().map(RistrettoPoint::from_uniform_bytes).collect();
     run_on_each_configuration(|backend| {
         let points = PointList::from_uniform_bytes(backend, seeds.len(), |index| seeds[index]);
-        assert_eq!(points.to_points(), expected);
+        assert_eq!(points.compress(), compress_points(&expected));
     });
 }
 
@@ -78,7 +83,7 @@ fn conversion_preserves_points() {
     run_on_each_configuration(|backend| {
         for count in [0, 1, 7, 8, 9, 100] {
             let list = PointList::from_points(backend, &points[..count]);
-            assert_eq!(list.to_points(), points[..count]);
+            assert_eq!(list.compress(), compress_points(&points[..count]));
         }
     });
 }
@@ -139,7 +144,7 @@ fn accepts_the_largest_scalar() {
     let bytes = limbs.map(u64::to_le_bytes).as_flattened().try_into().unwrap();
     let expected = RISTRETTO_BASEPOINT_POINT * Scalar::from_bytes_mod_order(bytes);
     assert_eq!(build_base_list(8).compute_msms([&[(0, limbs)]]), [expected]);
-    assert_eq!(build_base_list(8).fold(&[limbs]).to_points(), [expected; 8]);
+    assert_eq!(build_base_list(8).fold(8, &[limbs]).compress(), compress_points(&[expected; 8]));
 }
 
 #[test]
@@ -156,8 +161,8 @@ fn folding_matches_dalek() {
         let factors: Vec<_> = factors.iter().map(to_limbs).collect();
         run_on_each_configuration(|backend| {
             assert_eq!(
-                PointList::from_points(backend, &points).fold(&factors).to_points(),
-                expected
+                PointList::from_points(backend, &points).fold(block_length, &factors).compress(),
+                compress_points(&expected)
             );
         });
     }
@@ -166,7 +171,7 @@ fn folding_matches_dalek() {
 #[test]
 #[should_panic(expected = "digit 4 exceeds 3")]
 fn rejects_a_digit_above_three() {
-    let base = BlindingBase::new(Backend::detect(), &RISTRETTO_BASEPOINT_POINT);
+    let base = BlindingBase::new(Backend::select(), &RISTRETTO_BASEPOINT_POINT);
     build_base_list(2).commit_rows(&[&[0, 4]], &base, &[Scalar::ONE]);
 }
 

@@ -171,7 +171,7 @@ fn combines_integer_rows_up_to_the_largest_entry() {
 #[test]
 #[should_panic(expected = "row entries must be below 2^52")]
 fn rejects_an_oversized_integer() {
-    combine_integer_rows(Backend::detect(), &[(&Field::ONE, &[1u64 << 52; 8][..])], 8);
+    combine_integer_rows(Backend::select(), &[(&Field::ONE, &[1u64 << 52; 8][..])], 8);
 }
 
 #[test]

@@ -1,77 +1,124 @@
 //! The column generators and the prover's large group operations on them.
 
-use std::sync::OnceLock;
+use std::borrow::Cow;
+use std::sync::{LazyLock, OnceLock};
 
+use ark_ff::PrimeField;
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
 use rayon::prelude::*;
+use zkpot_simd::{Backend, BlindingBase, MsmTerm, PointList};
 
-use crate::field::{Field, to_scalar};
-use crate::generators::{BLINDING_GENERATOR, derive_column_generator};
-use crate::layout::MAX_COLUMN_BITS;
+use crate::field::{Field, ONE, to_scalar};
+use crate::generators::{BLINDING_GENERATOR, derive_column_generator, derive_column_seed};
+use crate::layout::{HINT_LENGTH, MAX_COLUMN_BITS};
+use crate::verifier::opening::build_folding_table;
 
-const BLOCK_LENGTH: usize = 512;
-const BLOCK_COUNT: usize = (1 << MAX_COLUMN_BITS) / BLOCK_LENGTH;
+/// Folding costs about twice as much per point as a round's cross terms, however many challenges it
+/// applies, so it is batched. See `journal/prover-performance.md`.
+const ROUNDS_PER_FOLD: usize = 3;
 
-/// Each block is derived on one thread. A parallel initializer could steal a job that waits for it.
-static BLOCKS: [OnceLock<Vec<RistrettoPoint>>; BLOCK_COUNT] =
-    [const { OnceLock::new() }; BLOCK_COUNT];
+/// The number of generators that are cached for hidden messages, which covers common shapes.
+const CACHED_MESSAGE_GENERATOR_COUNT: usize = 512;
 
-fn get_block(index: usize) -> &'static [RistrettoPoint] {
-    let columns = index * BLOCK_LENGTH..(index + 1) * BLOCK_LENGTH;
-    BLOCKS[index].get_or_init(|| columns.map(derive_column_generator).collect())
+/// Returns the value of `cell`, computing it first if necessary. Concurrent callers may each compute
+/// it: inside `get_or_init`, a parallel `compute` could steal a job that waits for the same cell.
+fn get_or_compute<T>(cell: &OnceLock<T>, compute: impl FnOnce() -> T) -> &T {
+    cell.get().unwrap_or_else(|| {
+        let value = compute();
+        cell.get_or_init(|| value)
+    })
+}
+
+/// Returns a prefix of `G` with at least `column_count` points.
+pub(crate) fn load_generators(column_count: usize) -> &'static PointList {
+    static PREFIXES: [OnceLock<PointList>; MAX_COLUMN_BITS + 1] =
+        [const { OnceLock::new() }; MAX_COLUMN_BITS + 1];
+    let column_bits = column_count.next_power_of_two().ilog2() as usize;
+    PREFIXES[column_bits..].iter().find_map(OnceLock::get).unwrap_or_else(|| {
+        get_or_compute(&PREFIXES[column_bits], || {
+            PointList::from_uniform_bytes(Backend::select(), 1 << column_bits, derive_column_seed)
+        })
+    })
 }
 
 /// Returns `G[column]` for a column that hidden messages use.
 pub(crate) fn get_message_generator(column: usize) -> RistrettoPoint {
-    get_block(column / BLOCK_LENGTH)[column % BLOCK_LENGTH]
+    static CACHE: LazyLock<Vec<OnceLock<RistrettoPoint>>> =
+        LazyLock::new(|| vec![OnceLock::new(); CACHED_MESSAGE_GENERATOR_COUNT]);
+    let derive = || derive_column_generator(column);
+    CACHE.get(column).map_or_else(derive, |cell| *cell.get_or_init(derive))
 }
 
-/// A prefix of the generators `G`, or a fold of one.
-pub(crate) struct ColumnGenerators(pub Vec<RistrettoPoint>);
+/// Returns the Pedersen commitments to `rows` of digits in `0..4`.
+pub(crate) fn commit_digit_rows(rows: &[&[u8]], blindings: &[Field]) -> Vec<CompressedRistretto> {
+    static BLINDING_BASE: OnceLock<BlindingBase> = OnceLock::new();
+    let blinding_base = get_or_compute(&BLINDING_BASE, || {
+        BlindingBase::new(Backend::select(), &BLINDING_GENERATOR)
+    });
+    let blindings: Vec<_> = blindings.iter().copied().map(to_scalar).collect();
+    let column_count = rows.iter().map(|row| row.len()).max().unwrap_or(0);
+    load_generators(column_count).commit_rows(rows, blinding_base, &blindings)
+}
 
-impl ColumnGenerators {
-    /// Returns `G[..column_count]`.
-    pub fn load(column_count: usize) -> Self {
-        let blocks = (0..column_count / BLOCK_LENGTH).into_par_iter().map(get_block);
-        Self(blocks.collect::<Vec<_>>().concat())
+/// The generator vector of the inner-product argument, which each challenge halves.
+pub(crate) struct FoldedGenerators {
+    /// Generator `i` is `sum_k factor_k * points[k * length + i]`, where the factors are the
+    /// folding table of `pending_challenges`.
+    points: Cow<'static, PointList>,
+    length: usize,
+    /// The latest first.
+    pending_challenges: Vec<Field>,
+}
+
+impl FoldedGenerators {
+    /// Starts from `G[..length]`.
+    pub fn new(length: usize) -> Self {
+        let points = Cow::Borrowed(load_generators(length));
+        Self { points, length, pending_challenges: Vec::new() }
     }
 
-    /// Returns the Pedersen commitments to `rows` of digits in `0..4`.
-    pub fn commit_rows(&self, rows: &[&[u8]], blindings: &[Field]) -> Vec<CompressedRistretto> {
-        let commit_row = |(row, &blinding): (&&[u8], &Field)| {
-            let mut buckets = [RistrettoPoint::default(); 3];
-            for (&digit, generator) in row.iter().zip(&self.0).filter(|(digit, _)| **digit != 0) {
-                buckets[usize::from(digit) - 1] += generator;
-            }
-            let sum: RistrettoPoint = (0..3).flat_map(|start| &buckets[start..]).sum();
-            (sum + *BLINDING_GENERATOR * to_scalar(blinding)).compress()
-        };
-        rows.par_iter().zip(blindings).map(commit_row).collect()
+    /// Returns `<high half of values, G_low>` and `<low half of values, G_high>`.
+    pub fn compute_cross_terms(&self, values: &[Field]) -> [RistrettoPoint; 2] {
+        let (low, high) = values.split_at(self.length / 2);
+        let terms =
+            rayon::join(|| self.expand_terms(high, 0), || self.expand_terms(low, low.len()));
+        self.points.compute_msms([&terms.0, &terms.1])
     }
 
-    /// Returns `sum_k weights[k] * self[start + k]`.
-    pub fn compute_msm(&self, start: usize, weights: &[Field]) -> RistrettoPoint {
-        const CHUNK_LENGTH: usize = 4096;
-        let chunks = weights.par_chunks(CHUNK_LENGTH).zip(self.0[start..].par_chunks(CHUNK_LENGTH));
-        let compute_chunk = |(weights, points): (&[Field], &[RistrettoPoint])| {
-            let scalars = weights.iter().copied().map(to_scalar);
-            RistrettoPoint::vartime_multiscalar_mul(scalars, &points[..weights.len()])
-        };
-        chunks.map(compute_chunk).sum()
+    /// Replaces the generators by `G_low + challenge * G_high`.
+    pub fn bind_challenge(&mut self, challenge: Field) {
+        self.pending_challenges.insert(0, challenge);
+        self.length /= 2;
+        // After the hint, a fold would cost more than the remaining rounds.
+        let is_batch_full = self.pending_challenges.len() == ROUNDS_PER_FOLD;
+        if self.length == HINT_LENGTH || (self.length > HINT_LENGTH && is_batch_full) {
+            let factors = build_folding_table(&std::mem::take(&mut self.pending_challenges));
+            let factors: Vec<_> = factors.iter().map(|factor| factor.into_bigint().0).collect();
+            self.points = Cow::Owned(self.points.fold(self.length, &factors));
+        }
     }
 
-    /// Splits the generators into `factors.len()` blocks and returns their weighted sum.
-    pub fn fold_blocks(&self, factors: &[Field]) -> Self {
-        let length = self.0.len() / factors.len();
-        let scalars: Vec<_> = factors.iter().copied().map(to_scalar).collect();
-        let fold_column = |index: usize| {
-            RistrettoPoint::vartime_multiscalar_mul(
-                &scalars,
-                self.0[index..].iter().step_by(length),
-            )
-        };
-        Self((0..length).into_par_iter().map(fold_column).collect())
+    /// Returns the generators when [`HINT_LENGTH`] of them remain.
+    pub fn get_hint(&self) -> Vec<CompressedRistretto> {
+        assert_eq!((self.length, self.points.get_point_count()), (HINT_LENGTH, HINT_LENGTH));
+        self.points.compress()
+    }
+
+    /// Returns the only generator that remains after the last round.
+    pub fn compute_final_generator(&self) -> RistrettoPoint {
+        let [generator] = self.points.compute_msms([&self.expand_terms(&[ONE], 0)]);
+        generator
+    }
+
+    /// Expresses `sum_i values[i] * generator(start + i)` in terms of `points`.
+    fn expand_terms(&self, values: &[Field], start: usize) -> Vec<MsmTerm> {
+        let factors = build_folding_table(&self.pending_challenges);
+        let positions = (0..factors.len() * values.len()).into_par_iter();
+        let terms = positions.with_min_len(super::MIN_TASK_LENGTH).map(|position| {
+            let (block, index) = (position / values.len(), position % values.len());
+            (block * self.length + start + index, (values[index] * factors[block]).into_bigint().0)
+        });
+        terms.collect()
     }
 }

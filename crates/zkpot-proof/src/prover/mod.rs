@@ -21,13 +21,16 @@ use zeroize::Zeroizing;
 use zkpot_model::{Benchmark, PrivateModel};
 
 use self::channel::{Channel, ProofWriter};
-use self::generators::ColumnGenerators;
+use self::generators::{commit_digit_rows, load_generators};
 use self::table::DigitTable;
 use self::witness::Witness;
 use crate::constraints::Constraints;
 use crate::field::{Field, reduce_wide_bytes};
-use crate::layout::{LANE_COUNT, Layout, SLOTS_PER_PLANE};
+use crate::layout::Layout;
 use crate::statement::{Instance, ProofContext, Statement, encode_value, hash_model_rows};
+
+/// The fewest field multiplications for which a parallel task pays.
+const MIN_TASK_LENGTH: usize = 1024;
 
 /// A model that cannot be proved on the prover's benchmark.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,6 +75,8 @@ impl Prover {
         self.check_model(model)?;
         let architecture = model.model.get_architecture();
         let layout = Layout::new(architecture, self.benchmark.get_row_count());
+        // The commitment to the model then finds its generators among these.
+        load_generators(layout.get_column_count());
         let witness = Witness::new(&layout, &model.model, &self.benchmark);
         let statement = Statement {
             context: context.clone(),
@@ -108,8 +113,7 @@ pub fn compute_commitment(model: &PrivateModel, bank_id: u32) -> [u8; 32] {
     let layout = Layout::new(architecture, 1);
     let planes = witness::encode_model(&layout, &model.model);
     let rows: Vec<&[u8]> = planes.iter().map(|plane| plane.as_flattened()).collect();
-    let generators = ColumnGenerators::load(SLOTS_PER_PLANE * LANE_COUNT);
-    let rows = generators.commit_rows(&rows, &derive_model_blindings(&layout, model, bank_id));
+    let rows = commit_digit_rows(&rows, &derive_model_blindings(&layout, model, bank_id));
     hash_model_rows(bank_id, architecture, &model.schema_digest, &rows)
 }
 

@@ -3,8 +3,9 @@
 use curve25519_dalek::RistrettoPoint;
 use rayon::prelude::*;
 
+use super::MIN_TASK_LENGTH;
 use super::channel::Channel;
-use super::generators::ColumnGenerators;
+use super::generators::FoldedGenerators;
 use super::table::DigitTable;
 use crate::constraints::add_scaled;
 use crate::field::{Field, ZERO, compute_inner_product, invert_challenge, to_scalar};
@@ -12,12 +13,8 @@ use crate::generators::VALUE_GENERATOR;
 use crate::layout::HINT_LENGTH;
 use crate::multilinear::build_eq_table;
 use crate::statement::Instance;
-use crate::verifier::opening::build_folding_table;
 use crate::verifier::reader::ProofReader;
 use crate::verifier::reduction::{OpeningClaim, reduce_to_opening};
-
-/// Folding the generators costs far more per point than a cross term, so it is batched.
-const ROUNDS_PER_FOLD: usize = 3;
 
 /// The opening of `<secret, G> + <secret, public> * value_generator + blinding * H`.
 pub(crate) struct InnerProduct {
@@ -80,38 +77,37 @@ pub(crate) fn merge_openings(
 /// Halves the vectors until one entry remains, then proves knowledge of it.
 pub(crate) fn prove_inner_product(opening: InnerProduct, channel: &mut dyn Channel) {
     let InnerProduct { mut secret, mut public, mut blinding, value_generator } = opening;
-    let mut generators = ColumnGenerators::load(secret.len());
-    // The challenges that `generators` does not reflect yet, the latest first.
-    let mut pending = Vec::new();
+    let mut generators = FoldedGenerators::new(secret.len());
     while secret.len() > 1 {
         if secret.len() == HINT_LENGTH {
-            channel.send_points(&generators.0.iter().map(|p| p.compress()).collect::<Vec<_>>());
+            channel.send_points(&generators.get_hint());
         }
         let half = secret.len() / 2;
-        let factors = build_folding_table(&pending);
-        let cross_blindings = [(half, 0), (0, half)].map(|(secret_start, start)| {
-            let values = &secret[secret_start..][..half];
-            let blocks = factors.par_iter().enumerate().map(|(block, factor)| {
-                let weights: Vec<Field> = values.iter().map(|value| *value * factor).collect();
-                generators.compute_msm(block * 2 * half + start, &weights)
-            });
-            let product = compute_inner_product(values, &public[start..]);
-            channel
-                .send_blinded(blocks.sum::<RistrettoPoint>() + value_generator * to_scalar(product))
-        });
+        let commit_product = |secret: &[Field], public: &[Field]| {
+            let blocks = secret.par_chunks(MIN_TASK_LENGTH).zip(public.par_chunks(MIN_TASK_LENGTH));
+            let product = blocks.map(|(left, right)| compute_inner_product(left, right)).sum();
+            value_generator * to_scalar(product)
+        };
+        let (cross_terms, products) = rayon::join(
+            || generators.compute_cross_terms(&secret),
+            || {
+                rayon::join(
+                    || commit_product(&secret[half..], &public[..half]),
+                    || commit_product(&secret[..half], &public[half..]),
+                )
+            },
+        );
+        let points = [cross_terms[0] + products.0, cross_terms[1] + products.1];
+        let cross_blindings = points.map(|point| channel.send_blinded(point));
         let challenge = channel.draw_challenge();
         let inverse = invert_challenge(challenge);
         blinding += compute_inner_product(&cross_blindings, &[inverse, challenge]);
         fold_halves(&mut secret, inverse);
         fold_halves(&mut public, challenge);
-        pending.insert(0, challenge);
-        if pending.len() == ROUNDS_PER_FOLD || half == HINT_LENGTH || half == 1 {
-            generators = generators.fold_blocks(&build_folding_table(&pending));
-            pending.clear();
-        }
+        generators.bind_challenge(challenge);
     }
     let nonce = channel.sample_mask();
-    let base = generators.0[0] + value_generator * to_scalar(public[0]);
+    let base = generators.compute_final_generator() + value_generator * to_scalar(public[0]);
     let nonce_blinding = channel.send_blinded(base * to_scalar(nonce));
     let zeta = channel.draw_challenge();
     channel.send_scalars(&[nonce + zeta * secret[0], nonce_blinding + zeta * blinding]);
@@ -119,6 +115,9 @@ pub(crate) fn prove_inner_product(opening: InnerProduct, channel: &mut dyn Chann
 
 /// Replaces `vector` by `low half + factor * high half`.
 fn fold_halves(vector: &mut Vec<Field>, factor: Field) {
-    let high = vector.split_off(vector.len() / 2);
-    add_scaled(vector, factor, high.into_iter());
+    let half = vector.len() / 2;
+    let (low, high) = vector.split_at_mut(half);
+    let pairs = low.par_iter_mut().zip(high).with_min_len(MIN_TASK_LENGTH);
+    pairs.for_each(|(low, high)| *low += factor * *high);
+    vector.truncate(half);
 }

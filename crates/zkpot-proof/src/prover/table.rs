@@ -5,7 +5,7 @@ use std::ops::Range;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rayon::prelude::*;
 
-use super::generators::ColumnGenerators;
+use super::generators::commit_digit_rows;
 use super::polynomial::{Polynomial, bind_variable, iter_pairs, sum_range_checks};
 use super::witness::Witness;
 use crate::constraints::{Gate, Lanes, add_scaled};
@@ -156,6 +156,6 @@ impl DigitTable for Witness {
     fn commit_rows(&self, layout: &Layout, blindings: &[Field]) -> Vec<CompressedRistretto> {
         let column_count = layout.get_column_count();
         let rows = self.planes.iter().flat_map(|plane| plane.as_flattened().chunks(column_count));
-        ColumnGenerators::load(column_count).commit_rows(&rows.collect::<Vec<_>>(), blindings)
+        commit_digit_rows(&rows.collect::<Vec<_>>(), blindings)
     }
 }

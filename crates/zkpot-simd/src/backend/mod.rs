@@ -5,6 +5,7 @@ pub(crate) mod ifma;
 pub(crate) mod portable;
 
 use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
+use std::sync::LazyLock;
 
 /// The number of independent values in a [`Word`].
 pub(crate) const LANE_COUNT: usize = 8;
@@ -131,7 +132,7 @@ pub(crate) use dispatch;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum InstructionSet {
-    /// Constructed only by [`Backend::detect`].
+    /// Constructed only by `Backend::detect`.
     #[cfg(target_arch = "x86_64")]
     Ifma,
     Portable,
@@ -145,8 +146,16 @@ impl Backend {
     /// Plain 64-bit arithmetic, for any processor.
     pub const PORTABLE: Self = Self(InstructionSet::Portable);
 
-    /// Returns the fastest backend that this processor supports.
-    pub fn detect() -> Self {
+    /// Returns the fastest backend that this processor supports, or the portable one if the
+    /// environment variable `ZKPOT_DISABLE_SIMD` was set at the first call. The variable exists to
+    /// test and measure the portable backend; see `journal/prover-performance.md`.
+    pub fn select() -> Self {
+        static IS_SIMD_DISABLED: LazyLock<bool> =
+            LazyLock::new(|| std::env::var_os("ZKPOT_DISABLE_SIMD").is_some());
+        if *IS_SIMD_DISABLED { Self::PORTABLE } else { Self::detect() }
+    }
+
+    fn detect() -> Self {
         #[cfg(target_arch = "x86_64")]
         if ifma::is_supported() {
             return Self(InstructionSet::Ifma);

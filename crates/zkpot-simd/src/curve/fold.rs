@@ -17,18 +17,18 @@ struct FoldStep {
 }
 
 impl PointList {
-    /// Splits the list into one block per factor and returns the sum of the scaled blocks: point
-    /// `i` of the result is `sum_k factors[k] * self[k * block_length + i]`.
+    /// Returns the `block_length` points `sum_k factors[k] * self[k * block_length + i]`.
     ///
     /// # Panics
     ///
-    /// If the block length is not a positive multiple of 8, or a factor is not below 2^253.
-    pub fn fold(&self, factors: &[ScalarLimbs]) -> Self {
+    /// If `block_length` is not a multiple of 8, the list has fewer blocks than `factors`, or a
+    /// factor is not below 2^253.
+    pub fn fold(&self, block_length: usize, factors: &[ScalarLimbs]) -> Self {
         assert!(
-            self.len > 0 && self.len.is_multiple_of(LANE_COUNT * factors.len()),
-            "{} points do not form {} blocks of a multiple of {LANE_COUNT} points",
-            self.len,
-            factors.len()
+            block_length.is_multiple_of(LANE_COUNT) && block_length * factors.len() <= self.len,
+            "cannot fold {} blocks of {block_length} points from {} points",
+            factors.len(),
+            self.len
         );
         let mut steps: Vec<_> = factors
             .iter()
@@ -40,9 +40,8 @@ impl PointList {
         for step in &steps {
             table_lengths[step.block] = table_lengths[step.block].max(step.get_table_index() + 1);
         }
-        let block_chunk_count = self.chunks.len() / factors.len();
-        dispatch!(self.backend, W => Self::build(self.backend, self.len / factors.len(), |chunk| {
-            let points = self.chunks[chunk..].iter().step_by(block_chunk_count);
+        dispatch!(self.backend, W => Self::build(self.backend, block_length, |chunk| {
+            let points = self.chunks[chunk..].iter().step_by(block_length / LANE_COUNT);
             let tables: Vec<_> = points
                 .zip(&table_lengths)
                 .map(|(points, &length)| compute_odd_multiples::<W>(points.load_point(), length))

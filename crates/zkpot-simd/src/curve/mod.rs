@@ -14,6 +14,7 @@ mod ristretto;
 use std::ops::RangeInclusive;
 
 use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use rayon::prelude::*;
 
 pub use self::commitment::BlindingBase;
@@ -66,18 +67,13 @@ impl PointList {
         }))
     }
 
-    /// Converts the points to curve25519-dalek.
-    pub fn to_points(&self) -> Vec<RistrettoPoint> {
+    /// Returns the canonical encodings of the points.
+    pub fn compress(&self) -> Vec<CompressedRistretto> {
         let compress_chunk =
             |chunk: &AffinePoints| dispatch!(self.backend, W => chunk.load_point::<W>().compress());
-        let mut points: Vec<_> = self
-            .chunks
-            .par_iter()
-            .flat_map_iter(compress_chunk)
-            .map(ristretto::convert_to_dalek)
-            .collect();
-        points.truncate(self.len);
-        points
+        let mut encodings: Vec<_> = self.chunks.par_iter().flat_map_iter(compress_chunk).collect();
+        encodings.truncate(self.len);
+        encodings
     }
 
     /// Returns the number of points.

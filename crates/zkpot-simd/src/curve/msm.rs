@@ -5,7 +5,6 @@ use rayon::prelude::*;
 
 use super::buckets::{BucketUpdate, Buckets};
 use super::point::{AffinePoints, Point};
-use super::ristretto::convert_to_dalek;
 use super::{PointList, ScalarLimbs, Schedule, assert_scalar_range};
 use crate::backend::{LANE_COUNT, Word, dispatch};
 
@@ -55,7 +54,8 @@ impl PointList {
             })
             .collect();
         let lane_sums = Point::recompose(group_sums.into_iter(), LANE_COUNT * window_bits);
-        convert_to_dalek(Point::recompose(lane_sums.split_lanes(), window_bits).compress()[0])
+        let [encoding, ..] = Point::recompose(lane_sums.split_lanes(), window_bits).compress();
+        encoding.decompress().expect("compress returns valid ristretto255 encodings")
     }
 }
 

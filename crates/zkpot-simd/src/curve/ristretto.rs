@@ -67,8 +67,3 @@ impl<W: Word> Point<W> {
         Self::from_coordinates([w0 * w3, w2 * w1, w1 * w3, w0 * w2])
     }
 }
-
-/// Converts an output of [`Point::compress`].
-pub(super) fn convert_to_dalek(encoding: CompressedRistretto) -> RistrettoPoint {
-    encoding.decompress().expect("compress returns valid ristretto255 encodings")
-}
