@@ -27,6 +27,12 @@ pub enum FloatModelError {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Threshold(f64);
 
+impl Default for Threshold {
+    fn default() -> Self {
+        Self(0.5)
+    }
+}
+
 impl FromStr for Threshold {
     type Err = &'static str;
 

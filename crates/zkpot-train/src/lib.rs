@@ -1,13 +1,15 @@
 //! From a bank's data or ONNX model to a provable integer model.
 //!
-//! [`csv`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] produces a
-//! [`FloatModel`], which [`ModelFile::create`] quantizes and blinds. [`SyntheticPopulation`] generates
-//! a benchmark and a private data set per bank from a seed.
+//! [`csv`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] or
+//! [`onnx::import_model`] produces a [`FloatModel`], which [`ModelFile::create`] quantizes and
+//! blinds. [`SyntheticPopulation`] generates a benchmark and a private data set per bank from a seed.
 
 pub mod csv;
 mod dataset;
 mod float_model;
 mod model_file;
+mod names;
+pub mod onnx;
 mod quantizer;
 mod synthetic;
 mod trainer;

@@ -57,12 +57,18 @@ pub(super) fn parse_feature(
 }
 
 /// Parses a trimmed label cell that is 1, 0 or a Boolean word.
-pub(super) fn parse_binary_label(cell: &str) -> Option<bool> {
+pub(crate) fn parse_binary_label(cell: &str) -> Option<bool> {
     match parse_feature(cell, None) {
         Ok(1.0) => Some(true),
         Ok(0.0) => Some(false),
         _ => None,
     }
+}
+
+/// Returns whether two labels are the same word, ignoring letter case, or the same number.
+pub(crate) fn is_same_label(first: &str, second: &str) -> bool {
+    first.to_lowercase() == second.to_lowercase()
+        || parse_feature(first, None).is_ok_and(|value| parse_feature(second, None) == Ok(value))
 }
 
 pub(super) fn is_missing(cell: &str) -> bool {

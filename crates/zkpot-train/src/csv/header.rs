@@ -8,6 +8,7 @@ use zkpot_model::MAX_FEATURE_COUNT;
 use super::cell::{DecimalMark, infer_decimal_mark, parse_feature, trim_cell};
 use super::error::abbreviate_text;
 use super::{ColumnSelection, CsvErrorKind};
+use crate::names::match_names;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many records at the top of the file.
@@ -34,17 +35,16 @@ impl Sample {
     /// Selects the delimiter and record with the most cells among those that name the label column.
     pub fn find_header(prefix: &[u8], label_name: &str) -> Result<Self, CsvErrorKind> {
         let splits = DELIMITERS.map(|delimiter| (delimiter, split_records(prefix, delimiter)));
-        let label_key = normalize_name(label_name);
+        let has_label = |cells: &[String]| !match_names(cells, label_name).is_empty();
         let candidates = splits.iter().flat_map(|(delimiter, records)| {
             records.iter().enumerate().map(move |candidate| (*delimiter, records, candidate))
         });
         let best = candidates.min_by_key(|(_, _, (index, cells))| {
             let width = cells.iter().filter(|cell| !cell.is_empty()).count();
-            let has_label = cells.iter().any(|cell| normalize_name(cell) == label_key);
-            (Reverse(has_label && width > 1), Reverse(width), *index)
+            (Reverse(has_label(cells) && width > 1), Reverse(width), *index)
         });
         let (delimiter, records, (header_index, cells)) = best.ok_or(CsvErrorKind::NoRows)?;
-        if cells.len() > 1 && cells.iter().any(|cell| normalize_name(cell) == label_key) {
+        if cells.len() > 1 && has_label(cells) {
             Ok(Self { delimiter, header_index, records: records.clone() })
         } else if prefix.contains(&0) {
             Err(CsvErrorKind::NotText)
@@ -141,19 +141,8 @@ fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {
         .collect()
 }
 
-/// Returns the form in which two names are compared if they are not identical.
-fn normalize_name(name: &str) -> String {
-    name.to_lowercase().replace(|c: char| c.is_whitespace() || c == '_' || c == '-', "")
-}
-
-/// Returns the columns that are named exactly `name` or, failing that, match it after normalization.
 fn match_columns(header: &[String], name: &str) -> Result<Vec<usize>, CsvErrorKind> {
-    let mut indexes: Vec<usize> =
-        (0..header.len()).filter(|&index| header[index] == name).collect();
-    if indexes.is_empty() {
-        let key = normalize_name(name);
-        indexes.extend((0..header.len()).filter(|&index| normalize_name(&header[index]) == key));
-    }
+    let indexes = match_names(header, name);
     if indexes.is_empty() {
         let columns = join_cells(header);
         return Err(CsvErrorKind::ColumnNotFound { name: name.to_owned(), columns });

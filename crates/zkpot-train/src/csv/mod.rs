@@ -16,6 +16,7 @@ use ndarray::Array2;
 use zkpot_model::FeatureSchema;
 
 pub use self::cell::DecimalMark;
+pub(crate) use self::cell::{is_same_label, parse_binary_label};
 pub use self::error::{CellError, CsvError, CsvErrorKind};
 use self::header::{Columns, Sample, create_parser};
 use self::rows::{RecordReader, RowParser};

@@ -6,7 +6,7 @@ use std::io::Read;
 use csv::ByteRecord;
 use rayon::prelude::*;
 
-use super::cell::{is_missing, parse_binary_label, parse_feature, trim_cell};
+use super::cell::{is_missing, is_same_label, parse_binary_label, parse_feature, trim_cell};
 use super::error::abbreviate_text;
 use super::header::{Columns, Sample};
 use super::{CellError, CsvErrorKind, CsvOptions, DecimalMark};
@@ -215,17 +215,12 @@ impl RowParser<'_> {
         cell: &str,
         negative_label: &mut Option<String>,
     ) -> Result<bool, CellError> {
-        let is_same_label = |label: &str| {
-            label.to_lowercase() == cell.to_lowercase()
-                || parse_feature(label, None)
-                    .is_ok_and(|value| parse_feature(cell, None) == Ok(value))
-        };
         match &self.options.positive_label {
-            Some(positive) if is_same_label(positive) => Ok(true),
+            Some(positive) if is_same_label(positive, cell) => Ok(true),
             _ if is_missing(cell) => Err(CellError::MissingLabel),
             None => parse_binary_label(cell).ok_or(CellError::UnknownLabel),
             Some(_) => match negative_label.get_or_insert_with(|| cell.to_owned()) {
-                negative if is_same_label(negative) => Ok(false),
+                negative if is_same_label(negative, cell) => Ok(false),
                 negative => Err(CellError::ThirdLabel { negative: abbreviate_text(negative, 60) }),
             },
         }

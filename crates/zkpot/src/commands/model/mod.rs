@@ -6,10 +6,12 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
 use zkpot_model::{Architecture, Benchmark};
 use zkpot_train::csv::read_quantized_dataset;
+use zkpot_train::onnx::{ImportOptions, import_model};
 use zkpot_train::{
     ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model, view_features,
 };
@@ -31,6 +33,8 @@ pub struct Arguments {
 enum Command {
     /// Train and quantize a model on a labelled CSV file.
     Train(TrainArguments),
+    /// Quantize a linear or ReLU classifier that was exported to ONNX.
+    Import(ImportArguments),
     /// Show the score that a proof of a model would state, next to the float model's score.
     Evaluate(EvaluateArguments),
 }
@@ -39,6 +43,7 @@ impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         output.print_report(&match self.command {
             Command::Train(arguments) => arguments.train_model()?,
+            Command::Import(arguments) => arguments.import_model()?,
             Command::Evaluate(arguments) => arguments.evaluate_model()?,
         })?;
         Ok(ExitCode::SUCCESS)
@@ -54,9 +59,9 @@ struct CreateArguments {
     /// The model file to create. It is secret, and has mode 0600.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// Predict the positive class from this probability up.
-    #[arg(long, value_name = "PROBABILITY", default_value = "0.5")]
-    threshold: Threshold,
+    /// Predict the positive class from this probability up [default: 0.5, or an imported model's own rule].
+    #[arg(long, value_name = "PROBABILITY")]
+    threshold: Option<Threshold>,
 }
 
 impl CreateArguments {
@@ -67,7 +72,6 @@ impl CreateArguments {
     }
 
     fn save_model(&self, model: FloatModel, benchmark: &Benchmark) -> anyhow::Result<ModelReport> {
-        let model = model.with_threshold(self.threshold);
         let model_file = ModelFile::create(model, benchmark.get_schema(), view_features(benchmark));
         let evaluation = model_file.evaluate_on(benchmark)?;
         model_file.write_file(&self.output, IfExists::Fail)?;
@@ -115,8 +119,39 @@ impl TrainArguments {
             epoch_count: self.epochs,
             seed: self.seed,
         };
-        let report = self.create.save_model(train_model(&rows, &options)?, &benchmark)?;
+        let model =
+            train_model(&rows, &options)?.with_threshold(self.create.threshold.unwrap_or_default());
+        let report = self.create.save_model(model, &benchmark)?;
         Ok(ModelReport { training_data: Some(CsvReport::new(&rows, summary)), ..report })
+    }
+}
+
+#[derive(Args)]
+struct ImportArguments {
+    /// The model, with its preprocessing. It takes the benchmark's columns in their original units.
+    onnx: PathBuf,
+    #[command(flatten)]
+    create: CreateArguments,
+    /// The columns that the model takes, in its order [default: all, in the benchmark's order, or by
+    /// name if the model has one input per column].
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    input_columns: Vec<String>,
+    /// The model's positive class, if its classes are not 1 and 0, true and false, or yes and no.
+    #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
+    positive_label: Option<String>,
+}
+
+impl ImportArguments {
+    fn import_model(self) -> anyhow::Result<ModelReport> {
+        let benchmark = self.create.read_benchmark()?;
+        let options = ImportOptions {
+            input_columns: self.input_columns,
+            positive_label: self.positive_label,
+            threshold: self.create.threshold,
+        };
+        let model = import_model(&self.onnx, benchmark.get_schema(), &options)
+            .with_context(|| self.onnx.display().to_string())?;
+        self.create.save_model(model, &benchmark)
     }
 }
 

@@ -1,0 +1,90 @@
+//! Decodes constant tensors, whose data is inline or in a file beside the model.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path};
+
+use super::error::NodeError;
+use super::proto::{TensorProto, data_type};
+use super::tensor::{Tensor, count_elements};
+
+const EXTERNAL_LOCATION: i32 = 1;
+
+/// Decodes a numeric tensor. `directory` is the canonical path of the model's directory.
+pub(super) fn decode_constant(proto: &TensorProto, directory: &Path) -> Result<Tensor, NodeError> {
+    let shape: Result<Vec<usize>, _> =
+        proto.dimensions.iter().map(|&length| length.try_into()).collect();
+    let shape = shape.map_err(|_| NodeError::Malformed { item: "shape of a constant" })?;
+    let source = RawSource { proto, directory, element_count: count_elements(&shape, 1)? };
+    let values = match proto.data_type {
+        data_type::FLOAT => source.read_values(&proto.float_data, f32::from_le_bytes, f64::from),
+        data_type::DOUBLE => source.read_values(&proto.double_data, f64::from_le_bytes, f64::from),
+        data_type::INT32 => source.read_values(&proto.int32_data, i32::from_le_bytes, f64::from),
+        data_type::INT64 => {
+            source.read_values(&proto.int64_data, i64::from_le_bytes, |value| value as f64)
+        }
+        data_type::BOOL => source.read_values(&proto.int32_data, |[byte]| byte.into(), f64::from),
+        data_type => Err(NodeError::DataType { name: proto.name.clone(), data_type }),
+    };
+    Tensor::from_values(shape, values?)
+}
+
+struct RawSource<'a> {
+    proto: &'a TensorProto,
+    directory: &'a Path,
+    element_count: usize,
+}
+
+impl RawSource<'_> {
+    /// Returns the values from the external file, the raw bytes or `typed_data`.
+    fn read_values<T: Copy, const SIZE: usize>(
+        &self,
+        typed_data: &[T],
+        decode_bytes: fn([u8; SIZE]) -> T,
+        convert_value: fn(T) -> f64,
+    ) -> Result<Vec<f64>, NodeError> {
+        let decode_all = |bytes: &[u8]| {
+            bytes.as_chunks().0.iter().map(|&chunk| convert_value(decode_bytes(chunk))).collect()
+        };
+        Ok(if self.proto.data_location == EXTERNAL_LOCATION {
+            decode_all(&self.read_external_bytes(self.element_count * SIZE)?)
+        } else if self.proto.raw_data.is_empty() {
+            typed_data.iter().copied().map(convert_value).collect()
+        } else {
+            decode_all(&self.proto.raw_data)
+        })
+    }
+
+    /// Reads only from a regular file inside the model's directory, after resolving symbolic links,
+    /// so that a model cannot take other files of the bank as its weights.
+    fn read_external_bytes(&self, length: usize) -> Result<Vec<u8>, NodeError> {
+        let get_entry = |key: &str| {
+            let entry = self.proto.external_data.iter().find(|entry| entry.key == key);
+            entry.map(|entry| entry.value.as_str())
+        };
+        let (Some(location), Ok(offset), true) = (
+            get_entry("location"),
+            get_entry("offset").map_or(Ok(0), str::parse::<u64>),
+            get_entry("length").is_none_or(|declared| declared.parse() == Ok(length)),
+        ) else {
+            return Err(NodeError::Malformed { item: "reference to external data" });
+        };
+        let describe_failure =
+            |cause| NodeError::ExternalFile { location: location.to_owned(), cause };
+        let is_descendant = |part| matches!(part, Component::Normal(_) | Component::CurDir);
+        let path = (Path::new(location).components().all(is_descendant))
+            .then(|| self.directory.join(location).canonicalize().map_err(describe_failure))
+            .transpose()?
+            .filter(|path| path.starts_with(self.directory))
+            .ok_or_else(|| NodeError::ExternalPath { location: location.to_owned() })?;
+        if !path.is_file() {
+            return Err(describe_failure(io::Error::other("not a regular file")));
+        }
+        let mut bytes = vec![0; length];
+        File::open(path)
+            .and_then(|file| file.read_exact_at(&mut bytes, offset))
+            .map_err(describe_failure)?;
+        Ok(bytes)
+    }
+}

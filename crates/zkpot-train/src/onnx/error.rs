@@ -1,0 +1,122 @@
+//! The errors of the ONNX importer. Text from the file is printed quoted and escaped.
+
+use std::io;
+
+use zkpot_model::ArchitectureError;
+
+use crate::FloatModelError;
+
+/// An ONNX file that cannot be imported.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum OnnxError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(
+        "the file exceeds the limit of {max_length} bytes; only logistic regression and small ReLU \
+         networks can be proven"
+    )]
+    TooLarge { max_length: u64 },
+    #[error("not an ONNX model; export one with skl2onnx.to_onnx or torch.onnx.export")]
+    NotOnnx,
+    #[error("the graph has {actual} nodes, inputs and outputs, above the limit of {max}")]
+    NodeCount { actual: usize, max: usize },
+    #[error(
+        "input {names:?} takes {actual} features, but {expected} are selected; train on the \
+         benchmark's columns, or list the model's columns in order with --input-columns"
+    )]
+    FeatureCount { names: String, expected: usize, actual: usize },
+    #[error(
+        "input {name:?} matches no single column of the benchmark, which has {columns:?}; rename \
+         the input, or list the model's columns in order with --input-columns"
+    )]
+    UnknownColumn { name: String, columns: String },
+    #[error("node {name:?} ({}): {cause}", operator.escape_debug())]
+    Node { name: String, operator: String, cause: NodeError },
+    #[error("tensor {name:?}: {cause}")]
+    Tensor { name: String, cause: NodeError },
+    #[error("the graph has no output that depends on its inputs")]
+    NoOutput,
+    #[error("outputs {first:?} and {second:?} disagree; export the model with one of them")]
+    AmbiguousOutputs { first: String, second: String },
+    #[error("--threshold needs a probability or logit output, but the model outputs only a label")]
+    LabelOnly,
+    #[error("the model's classes are {classes:?}; name the positive one with --positive-label")]
+    PositiveClass { classes: [String; 2] },
+    #[error(transparent)]
+    Model(#[from] FloatModelError),
+}
+
+/// Why a node cannot be folded into the model.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum NodeError {
+    #[error("{remedy}")]
+    Unsupported { remedy: &'static str },
+    #[error("{0}; train a network within these limits")]
+    Architecture(#[from] ArchitectureError),
+    #[error("found {actual} class scores; train a binary classifier, with 1 or 2 outputs")]
+    ClassCount { actual: usize },
+    #[error(
+        "a parameter is NaN or infinite; check for diverged training and for a scaler that divides \
+         by a variance of 0"
+    )]
+    NonFinite,
+    #[error("the tensors exceed the limit of {max} values; use narrower layers")]
+    TooLarge { max: usize },
+    #[error("the shapes {first:?} and {second:?} of one row's tensors are incompatible")]
+    ShapeMismatch { first: Vec<usize>, second: Vec<usize> },
+    #[error("the tensor {name:?} is not defined by an earlier node; export the model again")]
+    UndefinedTensor { name: String },
+    #[error("the {item} is missing or invalid; export the model again")]
+    Malformed { item: &'static str },
+    #[error(
+        "tensor {name:?} has the ONNX data type {data_type}; export the model in float32 or \
+         float64, without quantization"
+    )]
+    DataType { name: String, data_type: i32 },
+    #[error("the weights file {location:?} is outside the model's directory; move it there")]
+    ExternalPath { location: String },
+    #[error("cannot read the weights file {location:?}, which must be beside the model: {cause}")]
+    ExternalFile { location: String, cause: io::Error },
+}
+
+/// The unsupported constructs, each with its remedy.
+pub(super) mod unsupported {
+    use super::NodeError;
+
+    const fn describe(remedy: &'static str) -> NodeError {
+        NodeError::Unsupported { remedy }
+    }
+
+    pub const TREES: NodeError = describe(
+        "tree ensembles cannot be proven; train a logistic regression or a ReLU network, such as \
+         MLPClassifier",
+    );
+    pub const ACTIVATION: NodeError =
+        describe("this activation cannot be proven; use ReLU in every hidden layer");
+    pub const HIDDEN_SIGMOID: NodeError = describe(
+        "it takes the result of a sigmoid, softmax or comparison, which is supported only as the \
+         model's output; use ReLU in every hidden layer",
+    );
+    pub const SINGLE_SCORE: NodeError = describe(
+        "its axis does not hold two class scores; use the class axis, or a sigmoid on a single logit",
+    );
+    pub const QUANTIZED: NodeError =
+        describe("the model is already quantized; import the float model instead");
+    pub const TRAINING_MODE: NodeError =
+        describe("the model was exported in training mode; call model.eval() before exporting");
+    pub const BRANCHES: NodeError = describe(
+        "it joins different layers, as a skip connection does; use a single chain of layers",
+    );
+    pub const NONLINEAR: NodeError = describe(
+        "it is not an affine function of the features; compute such features before training, as \
+         columns of the benchmark",
+    );
+    pub const REGRESSOR: NodeError =
+        describe("a regressor has no classes; train a classifier, such as LogisticRegression");
+    pub const OPERATOR: NodeError = describe(
+        "this operator is not supported; use affine preprocessing (scalers, PCA, column \
+         selection), linear layers, batch normalization and ReLU",
+    );
+}

@@ -1,0 +1,93 @@
+//! Binds the inputs of a graph to the columns of a feature schema.
+
+use std::collections::HashSet;
+use std::rc::Rc;
+
+use ndarray::Array2;
+use zkpot_model::FeatureSchema;
+
+use super::error::OnnxError;
+use super::interpreter::Interpreter;
+use super::proto::{GraphProto, ValueInfoProto};
+use super::tensor::{Link, Tensor};
+use crate::names::match_names;
+
+/// Defines each input that a node reads as `centre + step * quantized feature`.
+///
+/// The inputs' elements take `input_columns` in order. Without that list, a single input takes all
+/// columns of the schema in order, and inputs of one element each are matched by name.
+pub(super) fn bind_inputs<'a>(
+    interpreter: &mut Interpreter<'a>,
+    graph: &'a GraphProto,
+    schema: &FeatureSchema,
+    input_columns: &[String],
+) -> Result<(), OnnxError> {
+    let used_names: HashSet<&String> = graph.nodes.iter().flat_map(|node| &node.inputs).collect();
+    let mut inputs: Vec<&ValueInfoProto> =
+        graph.inputs.iter().filter(|input| !interpreter.is_initializer(&input.name)).collect();
+    let is_single = inputs.len() == 1;
+    let is_matched_by_name = !is_single && input_columns.is_empty();
+    if is_matched_by_name {
+        inputs.retain(|input| used_names.contains(&input.name));
+    }
+    let columns: Vec<usize> = if is_matched_by_name {
+        inputs.iter().map(|input| find_column(schema, &input.name)).collect::<Result<_, _>>()?
+    } else if input_columns.is_empty() {
+        (0..schema.get_feature_count()).collect()
+    } else {
+        input_columns.iter().map(|name| find_column(schema, name)).collect::<Result<_, _>>()?
+    };
+
+    let default_width = if is_single { columns.len() } else { 1 };
+    let (shapes, batch_sizes): (Vec<_>, Vec<_>) =
+        inputs.iter().map(|input| get_row_shape(input, default_width)).unzip();
+    let count_row_elements =
+        |shape: &Vec<usize>| shape.iter().copied().fold(1, usize::saturating_mul);
+    let actual = shapes.iter().map(count_row_elements).fold(0, usize::saturating_add);
+    if actual != columns.len() {
+        let names = inputs.iter().map(|input| input.name.as_str()).collect::<Vec<_>>().join(", ");
+        return Err(OnnxError::FeatureCount { names, expected: columns.len(), actual });
+    }
+    interpreter.batch_size = batch_sizes.into_iter().flatten().next();
+
+    let hidden_layers = Rc::new(Vec::new());
+    let mut remaining_columns = columns.into_iter();
+    for (input, shape) in inputs.into_iter().zip(shapes) {
+        let mut terms = Array2::zeros((count_row_elements(&shape), 1 + schema.get_feature_count()));
+        for (mut element, index) in terms.rows_mut().into_iter().zip(&mut remaining_columns) {
+            element[0] = schema.get_columns()[index].centre;
+            element[1 + index] = schema.get_columns()[index].step;
+        }
+        let tensor = Tensor {
+            shape,
+            terms: terms.into(),
+            hidden_layers: hidden_layers.clone(),
+            link: Link::Identity,
+        };
+        interpreter
+            .define_tensor(&input.name, tensor)
+            .map_err(|cause| OnnxError::Tensor { name: input.name.clone(), cause })?;
+    }
+    Ok(())
+}
+
+/// Returns the input's shape for a batch of one row, and its declared batch size.
+fn get_row_shape(input: &ValueInfoProto, default_width: usize) -> (Vec<usize>, Option<usize>) {
+    match input.get_dimensions().as_deref() {
+        None | Some([]) => (vec![1, default_width], None),
+        // One row of several features, without a batch axis.
+        Some(&[width]) if default_width > 1 => (vec![width.unwrap_or(default_width)], None),
+        Some([batch_size, lengths @ ..]) => {
+            let lengths = lengths.iter().map(|length| length.unwrap_or(default_width));
+            ([1].into_iter().chain(lengths).collect(), *batch_size)
+        }
+    }
+}
+
+fn find_column(schema: &FeatureSchema, name: &str) -> Result<usize, OnnxError> {
+    let names: Vec<&str> = schema.get_columns().iter().map(|column| column.name.as_str()).collect();
+    match match_names(&names, name)[..] {
+        [index] => Ok(index),
+        _ => Err(OnnxError::UnknownColumn { name: name.to_owned(), columns: names.join(", ") }),
+    }
+}

@@ -1,0 +1,200 @@
+//! CSV files as people save them read like a clean file, or fail with the cause.
+
+use std::io::Write;
+
+use ndarray::array;
+use zkpot_train::csv::{
+    CsvError, CsvOptions, CsvSummary, DecimalMark, read_dataset, read_quantized_dataset,
+};
+use zkpot_train::{Dataset, SyntheticPopulation};
+
+const CLEAN: &str = "amount,age,label\n1234.5,-3,1\n0.25,40,0\n";
+
+fn write_file(bytes: &[u8]) -> tempfile::NamedTempFile {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(bytes).unwrap();
+    file
+}
+
+fn read_bytes(
+    bytes: impl AsRef<[u8]>,
+    options: &CsvOptions,
+) -> Result<(Dataset, CsvSummary), CsvError> {
+    read_dataset(write_file(bytes.as_ref()).path(), "label", options)
+}
+
+#[track_caller]
+fn assert_reads_as_clean(bytes: impl AsRef<[u8]>, options: &CsvOptions) -> CsvSummary {
+    let text = String::from_utf8_lossy(bytes.as_ref()).into_owned();
+    let (dataset, summary) =
+        read_bytes(bytes, options).unwrap_or_else(|error| panic!("{text:?}: {error}"));
+    assert_eq!(dataset.features, array![[1234.5, -3.0], [0.25, 40.0]], "{text:?}");
+    assert_eq!(dataset.labels, [true, false], "{text:?}");
+    summary
+}
+
+#[track_caller]
+fn assert_fails_with(bytes: impl AsRef<[u8]>, options: &CsvOptions, fragments: &[&str]) {
+    let message = read_bytes(bytes, options).unwrap_err().to_string();
+    assert!(
+        fragments.iter().all(|fragment| message.contains(fragment)),
+        "{fragments:?}: {message}"
+    );
+}
+
+fn compress_text(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn layouts_read_like_the_clean_file() {
+    for text in [
+        CLEAN.trim_end(),
+        &CLEAN.replace(',', ";"),
+        &CLEAN.replace(',', "\t"),
+        &CLEAN.replace(',', " | "),
+        &CLEAN.replace('\n', "\r\n"),
+        &CLEAN.replace('\n', "\r"),
+        &CLEAN.replace('\n', ",,\n"),
+        &CLEAN.replace('\n', "\n\n,,\n  \n"),
+        &format!("\u{feff}{CLEAN}"),
+        &format!("sep=,\n{CLEAN}"),
+        "LABEL , amount, age\n\"1\", 1234.5, \"-3\"\n\"0\", 0.25, \"40\"\n",
+        "amount,label,age\n1234.5,TRUE,-3\n0.25,False,40\n",
+        "amount,age,label\n1234.5,-3,1.0\n0.25,40,0.0\n",
+    ] {
+        assert_reads_as_clean(text, &CsvOptions::default());
+    }
+}
+
+#[test]
+fn number_formats_read_like_the_clean_file() {
+    for text in [
+        "amount;age;label\n1234,5;-3;1\n0,25;40;0\n",
+        "amount;age;label\n1.234,5;3-;1\n2,5E-1;40;0\n",
+        "amount;age;label\n1\u{a0}234,50;\u{2212}3;1\n,25;+40;0\n",
+        "amount,age,label\n\"1,234.50\",(3),yes\n.25,4e1,no\n",
+        "amount,age,label\n\"1234,5\",-3,1\n\"0,25\",40,0\n",
+    ] {
+        assert_reads_as_clean(text, &CsvOptions::default());
+    }
+}
+
+#[test]
+fn gzip_and_utf16_read_like_the_clean_file() {
+    let (first, second) = CLEAN.split_at(20);
+    assert_reads_as_clean(
+        [compress_text(first), compress_text(second)].concat(),
+        &CsvOptions::default(),
+    );
+    let utf16: Vec<u8> =
+        format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_reads_as_clean(utf16, &CsvOptions::default());
+}
+
+#[test]
+fn truncated_gzip_is_an_error() {
+    let bytes = compress_text(CLEAN);
+    assert!(read_bytes(&bytes[..bytes.len() - 4], &CsvOptions::default()).is_err());
+}
+
+#[test]
+fn title_lines_and_ignored_columns_are_reported() {
+    let text = b"Export; March\nTarget,label\n\n,note,amount,age,label\n0,\"caf\xe9,\nb\",1234.5,-3,1\n1,,0.25,40,0\n";
+    let options =
+        CsvOptions { ignored_names: vec!["".into(), "Note".into()], ..CsvOptions::default() };
+    let expected = CsvSummary {
+        unused_columns: vec!["note".into()],
+        title_line_count: 2,
+        filled_cell_count: 0,
+    };
+    assert_eq!(assert_reads_as_clean(text, &options), expected);
+}
+
+#[test]
+fn errors_name_the_line_the_column_and_the_remedy() {
+    let cases: [(&str, &[&str]); 15] = [
+        ("a,b,label\r\n\r\n1,2,0\r\n\r\n3,,1", &["line 5, column \"b\"", "--fill-missing"]),
+        ("a,b,label\n1,NaN,0\n", &["line 2, column \"b\"", "--fill-missing"]),
+        ("a,city,label\n1,Oslo,0\n", &["line 2, column \"city\": \"Oslo\"", "--ignore-column"]),
+        ("a,label\n1,0\n-inf,1\n", &["line 3", "infinite"]),
+        ("a,label\n1,fraud\n", &["line 2, column \"label\"", "--positive-label"]),
+        ("a,label\n1,0\n2,\n", &["line 3", "missing label"]),
+        ("a;label\n1.234;0\n", &["line 2", "\"1.234\" is ambiguous", "--decimal-mark"]),
+        ("a;label\n0,5;0\n0,7;0\n0.5;1\n", &["line 4", "file's decimal mark"]),
+        ("a,b,label\n1,5,2,0\n", &["line 2 has 4 cells, but the header has 3"]),
+        ("a,b,label\n1,0\n", &["line 2 has 2 cells"]),
+        (",a,label\n0,1,0\n", &["line 2", "column 1", "--ignore-column \"\""]),
+        ("a,a,label\n1,2,0\n", &["columns 1 and 2"]),
+        ("1,0\na,label\n2,1\n", &["line 1 is a data row above the header"]),
+        ("a,class\n1,0\n", &["label column \"label\"", "a, class"]),
+        ("a,label\n", &["no data rows"]),
+    ];
+    for (text, fragments) in cases {
+        assert_fails_with(text, &CsvOptions::default(), fragments);
+    }
+}
+
+#[test]
+fn unclosed_quote_does_not_drop_rows() {
+    let options = CsvOptions { ignored_names: vec!["note".into()], ..CsvOptions::default() };
+    assert_fails_with(
+        "a,label,note\n1,0,ok\n2,1,\"open\n3,0,x\n",
+        &options,
+        &["line 3 opens a quoted cell"],
+    );
+}
+
+#[test]
+fn limits_are_enforced() {
+    let options = CsvOptions { max_row_count: 1, ..CsvOptions::default() };
+    assert_fails_with(CLEAN, &options, &["limit of 1 rows"]);
+    let long_line = format!("{CLEAN}{}", "1".repeat(2 << 20));
+    assert_fails_with(long_line, &CsvOptions::default(), &["a line exceeds the limit"]);
+    let header: String = (0..129).map(|index| format!("f{index},")).collect();
+    assert_fails_with(header + "label\n", &CsvOptions::default(), &["129 feature columns"]);
+}
+
+#[test]
+fn decimal_mark_option_resolves_an_ambiguous_file() {
+    for (decimal_mark, expected) in [(DecimalMark::Point, 1.234), (DecimalMark::Comma, 1234.0)] {
+        let options = CsvOptions { decimal_mark: Some(decimal_mark), ..CsvOptions::default() };
+        assert_eq!(
+            read_bytes("a;label\n1.234;0\n", &options).unwrap().0.features,
+            array![[expected]]
+        );
+    }
+}
+
+#[test]
+fn positive_label_allows_one_other_class() {
+    let options = CsvOptions { positive_label: Some("fraud".into()), ..CsvOptions::default() };
+    assert_reads_as_clean("amount,age,label\n1234.5,-3,Fraud\n0.25,40,ok\n", &options);
+    assert_fails_with("a,label\n1,ok\n2,fraud\n3,frad\n", &options, &["line 4", "third class"]);
+    assert_fails_with("a,label\n1,ok\n", &options, &["no row has the label \"fraud\""]);
+}
+
+#[test]
+fn schema_columns_are_matched_by_name_and_missing_values_are_filled() {
+    let schema = read_bytes(CLEAN, &CsvOptions::default()).unwrap().0.fit_schema().unwrap();
+    let options = CsvOptions { fills_missing_values: true, ..CsvOptions::default() };
+    let file = write_file(b"id,Label,AGE,amount\nx,1,40,NA\n");
+    let (rows, summary) = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap();
+    assert_eq!(rows.features, array![[0, 256]]);
+    assert_eq!((summary.unused_columns, summary.filled_cell_count), (vec!["id".to_owned()], 1));
+
+    let file = write_file(b"label,amount\n1,2\n");
+    let error = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap_err();
+    assert!(error.to_string().contains("no column \"age\""), "{error}");
+}
+
+#[test]
+fn written_rows_read_back_across_batches() {
+    let dataset = SyntheticPopulation::new(0, 30).unwrap().generate_benchmark_rows(0, 6000);
+    let mut bytes = Vec::new();
+    dataset.write_csv(&mut bytes).unwrap();
+    let file = write_file(String::from_utf8(bytes).unwrap().replace('\n', "\r\n").as_bytes());
+    assert!(read_dataset(file.path(), "is_fraud", &CsvOptions::default()).unwrap().0 == dataset);
+}
