@@ -1,0 +1,215 @@
+//! Fetches and verifies the proofs of admitted transactions that this validator lacks (rule R6).
+//!
+//! Memory holds the missing proofs of at most four rounds: the two open ones, the last final one,
+//! and the oldest one that is incomplete. The disk is scanned for those in between, one at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use zkpot_ledger::{PublicKey, Round, TransactionId};
+
+use crate::context::Context;
+use crate::storage::Query;
+use crate::verification::ProofTask;
+use crate::{Effect, Message, Priority, Read};
+
+pub(crate) const MAX_PROOFS_PER_REQUEST: usize = 32;
+const MAX_REQUEST_COUNT: usize = 4;
+/// No request starts while this many fetched proofs await a verdict.
+const MAX_UNVERIFIED_COUNT: usize = 64;
+
+#[derive(Debug, Default)]
+struct MissingProofs {
+    tasks: BTreeMap<TransactionId, ProofTask>,
+    /// The ids that are in no request, with the time from which to request them.
+    queue: VecDeque<(Duration, TransactionId)>,
+}
+
+impl MissingProofs {
+    fn new(tasks: BTreeMap<TransactionId, ProofTask>) -> Self {
+        Self { queue: tasks.keys().map(|id| (Duration::ZERO, *id)).collect(), tasks }
+    }
+
+    /// Removes from the queue one request's worth of the ids that are due.
+    fn take_due_ids(&mut self, context: &mut Context) -> Vec<TransactionId> {
+        let mut ids = Vec::new();
+        while ids.len() < MAX_PROOFS_PER_REQUEST
+            && let Some(&(due_at, id)) = self.queue.front()
+            && (!self.tasks.contains_key(&id) || context.clock.has_reached(due_at))
+        {
+            self.queue.pop_front();
+            // The verdict of a pending proof removes its task.
+            if self.tasks.contains_key(&id) && !context.verifications.is_pending(&id) {
+                ids.push(id);
+            }
+        }
+        ids
+    }
+}
+
+#[derive(Debug)]
+struct Request {
+    round: Round,
+    ids: Vec<TransactionId>,
+    timeout_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Backfill {
+    backfilled_round: Round,
+    final_round: Round,
+    rounds: BTreeMap<Round, MissingProofs>,
+    requests: BTreeMap<PublicKey, Request>,
+    last_peer: Option<PublicKey>,
+    is_scanning: bool,
+    next_scan_at: Duration,
+}
+
+impl Backfill {
+    pub fn new(backfilled_round: Round, final_round: Round) -> Self {
+        Self { backfilled_round, final_round, ..Self::default() }
+    }
+
+    pub fn get_backfilled_round(&self) -> Round {
+        self.backfilled_round
+    }
+
+    pub fn count_missing_proofs(&self) -> usize {
+        self.rounds.values().map(|missing| missing.tasks.len()).sum()
+    }
+
+    pub fn is_missing(&self, round: Round, id: &TransactionId) -> bool {
+        self.rounds.get(&round).is_some_and(|missing| missing.tasks.contains_key(id))
+    }
+
+    /// Returns whether this validator has itself verified every proof of the final `round`.
+    pub fn is_verified(&self, round: Round) -> bool {
+        round <= self.backfilled_round
+            || self.rounds.get(&round).is_some_and(|missing| missing.tasks.is_empty())
+    }
+
+    /// Fetches the proof of an open round's admission from `due_at` on, unless it arrives first.
+    pub fn add_task(&mut self, id: TransactionId, task: ProofTask, due_at: Duration) {
+        let missing = self.rounds.entry(task.header.round).or_default();
+        missing.tasks.insert(id, task);
+        missing.queue.push_back((due_at, id));
+    }
+
+    /// Returns whether the proof was missing.
+    pub fn remove_task(&mut self, round: Round, id: &TransactionId) -> bool {
+        self.rounds.get_mut(&round).is_some_and(|missing| missing.tasks.remove(id).is_some())
+    }
+
+    /// Notes that `round` has become final, and that its record has these proofs missing.
+    pub fn handle_record(&mut self, round: Round, tasks: BTreeMap<TransactionId, ProofTask>) {
+        if self.final_round != self.backfilled_round + 1 {
+            self.rounds.remove(&self.final_round);
+        }
+        self.final_round = round;
+        self.rounds.insert(round, MissingProofs::new(tasks));
+        self.advance_backfilled_round();
+    }
+
+    pub fn handle_scan(
+        &mut self,
+        result: Option<(Round, BTreeMap<TransactionId, ProofTask>)>,
+        context: &Context,
+    ) {
+        self.is_scanning = false;
+        let Some((round, tasks)) = result else {
+            self.next_scan_at = context.clock.get_time() + 16 * context.get_request_timeout();
+            return;
+        };
+        self.backfilled_round = round - 1;
+        self.rounds.retain(|tracked_round, _| *tracked_round >= round);
+        self.rounds.entry(round).or_insert_with(|| MissingProofs::new(tasks));
+    }
+
+    pub fn handle_proofs(
+        &mut self,
+        peer: PublicKey,
+        round: Round,
+        proofs: Vec<(TransactionId, Bytes)>,
+        context: &mut Context,
+    ) {
+        for (id, proof) in proofs.into_iter().take(MAX_PROOFS_PER_REQUEST) {
+            if let Some(task) = self.rounds.get(&round).and_then(|missing| missing.tasks.get(&id))
+                && task.header.matches_proof(&proof)
+            {
+                let outbox = &mut context.outbox;
+                context.verifications.start_job(task, proof, Priority::Backfill, outbox);
+            }
+        }
+        self.end_request(peer, context);
+    }
+
+    /// `stored_round` is the last round whose record is durable, and so can be scanned.
+    pub fn advance(&mut self, stored_round: Round, context: &mut Context) {
+        self.advance_backfilled_round();
+        let first_round = self.backfilled_round + 1;
+        if first_round <= stored_round
+            && !self.is_scanning
+            && !self.rounds.contains_key(&first_round)
+            && context.clock.has_reached(self.next_scan_at)
+        {
+            self.is_scanning = true;
+            let query = Query::MissingProofs { first_round, last_round: stored_round };
+            context.outbox.emit(Effect::Read(Read(query)));
+        }
+
+        let has_failed = |(peer, request): &(&PublicKey, &Request)| {
+            !context.peers.is_reachable(peer) || context.clock.has_reached(request.timeout_at)
+        };
+        let failed_peers: Vec<_> =
+            self.requests.iter().filter(has_failed).map(|(k, _)| *k).collect();
+        for peer in failed_peers {
+            self.end_request(peer, context);
+        }
+        while self.requests.len() < MAX_REQUEST_COUNT && self.start_request(context).is_some() {}
+    }
+
+    fn advance_backfilled_round(&mut self) {
+        // A scan in progress will set the round itself.
+        while !self.is_scanning
+            && self.backfilled_round < self.final_round
+            && self.is_verified(self.backfilled_round + 1)
+        {
+            self.backfilled_round += 1;
+            self.rounds.remove(&self.backfilled_round);
+        }
+    }
+
+    fn start_request(&mut self, context: &mut Context) -> Option<()> {
+        if self.rounds.values().all(|missing| missing.queue.is_empty()) {
+            return None;
+        }
+        let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
+        // The last final round comes first, because its report waits for its proofs.
+        let recent_rounds = self.rounds.range(self.final_round..).map(|(round, _)| *round);
+        let mut rounds: Vec<_> = recent_rounds.collect();
+        if context.verifications.get_backfill_count() >= MAX_UNVERIFIED_COUNT {
+            return None;
+        }
+        rounds.extend(self.rounds.range(..self.final_round).map(|(round, _)| *round));
+        let (round, ids) = rounds.into_iter().find_map(|round| {
+            let ids = self.rounds.get_mut(&round)?.take_due_ids(context);
+            (!ids.is_empty()).then_some((round, ids))
+        })?;
+        let timeout_at = context.clock.get_time() + context.get_request_timeout();
+        context.clock.wake_at(timeout_at);
+        context.outbox.send([peer], Message::ProofRequest(round, ids.clone()));
+        self.requests.insert(peer, Request { round, ids, timeout_at });
+        self.last_peer = Some(peer);
+        Some(())
+    }
+
+    fn end_request(&mut self, peer: PublicKey, context: &Context) {
+        if let Some(request) = self.requests.remove(&peer)
+            && let Some(missing) = self.rounds.get_mut(&request.round)
+        {
+            let due_at = context.clock.get_time() + context.parameters.retry_interval;
+            missing.queue.extend(request.ids.into_iter().map(|id| (due_at, id)));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What follows finalization: reporting a round (rules P1 to P3) and retiring validators (rule V3).
+
+use std::collections::BTreeMap;
+
+use zkpot_ledger::{Committee, LedgerState, Round, TransactionId, Validator};
+
+use crate::backfill::Backfill;
+use crate::context::Context;
+use crate::outbox::LocalEvent;
+use crate::peers::Peer;
+use crate::{Checkpoint, Effect, Write};
+
+#[derive(Debug)]
+pub(crate) struct Checkpointer {
+    /// The last round whose record is durable.
+    pub stored_round: Round,
+    /// The last checkpoint that is durable.
+    pub stored: Checkpoint,
+    pub invalid_admission: Option<(Round, TransactionId)>,
+    /// The last checkpoint that was handed to the outbox.
+    written: Checkpoint,
+    current: Checkpoint,
+    /// The committee of the last round that became final since the start.
+    last_committee: Option<Committee>,
+    /// The last final round when recovery ended. It and all earlier rounds count as missed.
+    recovered_round: Round,
+}
+
+impl Checkpointer {
+    pub fn new(checkpoint: Checkpoint, stored_round: Round) -> Self {
+        Self {
+            stored_round,
+            stored: checkpoint.clone(),
+            invalid_admission: None,
+            written: checkpoint.clone(),
+            current: checkpoint,
+            last_committee: None,
+            recovered_round: 0,
+        }
+    }
+
+    /// Returns the validators of both open rounds and the retired ones, without this one.
+    pub fn list_peers(&self, ledger: &LedgerState, context: &Context) -> Vec<Validator> {
+        let retired = self.current.retired_validators.iter().map(|(_, validator)| validator);
+        // Of two entries for one key the later one wins, so an address changes on activation.
+        let validators = retired
+            .chain(&ledger.get_newest_configuration().validators)
+            .chain(&ledger.get_configuration().validators);
+        let mut peers: BTreeMap<_, _> = validators.map(|entry| (entry.public_key, entry)).collect();
+        peers.remove(&context.own_key);
+        peers.into_values().cloned().collect()
+    }
+
+    /// Notes that the round of `committee` has become final, and that `next` follows it.
+    pub fn handle_record(&mut self, committee: Committee, next: &Committee) {
+        if committee.get_configuration_hash() != next.get_configuration_hash() {
+            let validators = committee.get_configuration().validators.iter();
+            let leaving = validators.filter(|entry| next.find_index(&entry.public_key).is_none());
+            let retired = leaving.map(|validator| (committee.get_round(), validator.clone()));
+            self.current.retired_validators.extend(retired);
+        }
+        self.last_committee = Some(committee);
+    }
+
+    pub fn handle_recovery_ended(&mut self, final_round: Round) {
+        self.recovered_round = final_round;
+    }
+
+    pub fn handle_checkpoint_stored(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+        // Rule P3: a round is shown only once a restart cannot hide it again.
+        if checkpoint.reported_round > self.stored.reported_round {
+            context.outbox.emit(Effect::Report(checkpoint.reported_round));
+        }
+        self.stored = checkpoint;
+    }
+
+    /// `next` is the committee of the first open round. Returns whether a retired validator has
+    /// ceased to be a peer.
+    pub fn advance(
+        &mut self,
+        next: &Committee,
+        backfill: &Backfill,
+        context: &mut Context,
+    ) -> bool {
+        self.current.backfilled_round = backfill.get_backfilled_round();
+        if !context.is_recovering && self.current.reported_round < self.stored_round {
+            let round = self.find_reportable_round(next, backfill, context);
+            self.current.reported_round = self.current.reported_round.max(round);
+        }
+
+        let retired_count = self.current.retired_validators.len();
+        if retired_count > 0 {
+            let own_round = self.current.backfilled_round;
+            let held_round =
+                find_quorum_round(next, own_round, Peer::get_backfilled_round, context);
+            // The margin lets a retired validator learn that its last round is final.
+            self.current.retired_validators.retain(|(last_round, _)| held_round < last_round + 2);
+        }
+
+        if self.current != self.written {
+            self.written = self.current.clone();
+            context.outbox.write(Write::Checkpoint(self.current.clone()));
+            context.outbox.notify_when_durable(LocalEvent::CheckpointStored(self.current.clone()));
+        }
+        self.current.retired_validators.len() < retired_count
+    }
+
+    fn find_reportable_round(
+        &self,
+        next: &Committee,
+        backfill: &Backfill,
+        context: &Context,
+    ) -> Round {
+        // Rule P1 [M]: a quorum holds the finality certificate durably.
+        let round = self.last_committee.iter().chain([next]).fold(0, |round, committee| {
+            round.max(find_quorum_round(
+                committee,
+                self.stored_round,
+                Peer::get_final_round,
+                context,
+            ))
+        });
+        // Rule P2: it has verified the proofs itself, unless it missed the round.
+        let is_missed = round <= self.recovered_round || round + 1 < next.get_round();
+        let round = if is_missed || backfill.is_verified(round) { round } else { round - 1 };
+        self.invalid_admission.map_or(round, |(invalid_round, _)| round.min(invalid_round - 1))
+    }
+}
+
+/// Returns the highest round that both this validator and a quorum of `committee` have reached.
+fn find_quorum_round(
+    committee: &Committee,
+    own_round: Round,
+    get_peer_round: fn(&Peer) -> Round,
+    context: &Context,
+) -> Round {
+    let get_round = |validator: &Validator| match validator.public_key {
+        key if key == context.own_key => own_round,
+        key => context.peers.get(&key).map_or(0, get_peer_round),
+    };
+    let mut rounds: Vec<_> =
+        committee.get_configuration().validators.iter().map(get_round).collect();
+    rounds.sort_unstable();
+    rounds[committee.get_fault_limit()].min(own_round)
+}

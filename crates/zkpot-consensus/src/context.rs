@@ -1,0 +1,103 @@
+//! What every part of a replica shares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zkpot_ledger::{
+    BootId, CertificateError, Claim, Committee, HeaderError, PublicKey, RecordError,
+    SignatureScheme, Signed, Signer,
+};
+
+use crate::clock::Clock;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::verification::Verifications;
+use crate::{Parameters, Timestamp};
+
+/// Who a replica is during one run of its process.
+#[derive(Clone)]
+pub struct Identity {
+    /// The validator's key.
+    pub signer: Arc<dyn Signer>,
+    /// Verifies the signatures of all keys.
+    pub scheme: &'static dyn SignatureScheme,
+    /// A random value that no earlier run of this validator has used.
+    pub boot_id: BootId,
+}
+
+/// Why a peer's message was discarded. No correct validator sends such a message.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum InvalidMessage {
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error("the message is that of {actual}, but it came from {expected}")]
+    WrongSender { expected: PublicKey, actual: PublicKey },
+    #[error("the certificate is not about the {0} that it accompanies")]
+    MismatchedCertificate(&'static str),
+    #[error("the message has {actual} ids, over the limit of {max}")]
+    TooManyIds { actual: usize, max: usize },
+}
+
+impl InvalidMessage {
+    pub fn check_sender(expected: PublicKey, actual: PublicKey) -> Result<(), Self> {
+        (actual == expected).then_some(()).ok_or(Self::WrongSender { expected, actual })
+    }
+
+    pub fn check_id_count(actual: usize, max: usize) -> Result<(), Self> {
+        (actual <= max).then_some(()).ok_or(Self::TooManyIds { actual, max })
+    }
+}
+
+pub(crate) struct Context {
+    pub identity: Identity,
+    pub own_key: PublicKey,
+    pub parameters: Parameters,
+    pub clock: Clock,
+    pub outbox: Outbox,
+    pub peers: Peers,
+    pub verifications: Verifications,
+    pub is_recovering: bool,
+}
+
+impl Context {
+    pub fn new(identity: Identity, parameters: Parameters, now: Timestamp) -> Self {
+        let own_key = identity.signer.get_public_key();
+        Self {
+            own_key,
+            clock: Clock::new(now),
+            outbox: Outbox::new(own_key),
+            peers: Peers::new(own_key, identity.boot_id, &parameters),
+            verifications: Verifications::default(),
+            is_recovering: true,
+            identity,
+            parameters,
+        }
+    }
+
+    /// Signs `claim`, unless this validator is recovering (rule R3) or is not a member (rule V2).
+    pub fn sign_claim<C: Claim>(&self, committee: &Committee, claim: C) -> Option<Signed<C>> {
+        if self.is_recovering {
+            return None;
+        }
+        Some(committee.sign_claim(self.identity.signer.as_ref(), claim)?.into_inner())
+    }
+
+    /// Returns how long to wait for something that peers send unasked.
+    pub fn get_retry_interval(&self) -> Duration {
+        self.parameters.retry_interval + 4 * self.peers.get_quorum_round_trip()
+    }
+
+    /// Returns how long to wait for a reply that a peer reads from its disk.
+    pub fn get_request_timeout(&self) -> Duration {
+        self.parameters.request_timeout + 8 * self.peers.get_quorum_round_trip()
+    }
+
+    /// Charges `peer` for a request with a large reply, and returns whether to serve it (rule R7).
+    pub fn charge_request(&mut self, peer: PublicKey) -> bool {
+        self.peers.charge_request(peer, self.clock.get_time())
+    }
+}

@@ -1,0 +1,153 @@
+//! The inputs and outputs of a [`Replica`](crate::Replica).
+
+use bytes::Bytes;
+use zkpot_ledger::claims::Ack;
+use zkpot_ledger::{
+    BenchmarkDigest, BootId, Certificate, HeaderError, PublicKey, Round, SignedAttempt,
+    Transaction, TransactionId, Validator,
+};
+use zkpot_proof::Statement;
+
+use crate::{Message, Read, ReadResult, Write};
+
+/// The host's handle of one client request.
+pub type RequestId = u64;
+
+/// Something that happened to the validator.
+#[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
+pub enum Event {
+    /// A client sent a transaction. Exactly one [`Effect::Respond`] follows.
+    Submit {
+        /// Identifies the request in the response.
+        request_id: RequestId,
+        /// The sender's authorization for this gateway.
+        attempt: SignedAttempt,
+        /// The transaction, not yet checked in any way.
+        transaction: Transaction,
+    },
+    /// An authenticated peer sent a message.
+    Message(PublicKey, Message),
+    /// The link to a peer can carry messages, but earlier ones may have been lost in either
+    /// direction. The host reports this after every connect and after every queue overflow. It is
+    /// enough that the host at one end does.
+    PeerConnected(PublicKey),
+    /// The peer's control connection closed, so it is suspected without waiting for a timeout.
+    PeerDisconnected(PublicKey),
+    /// The last [`Effect::Write`] is durable. After a failed write the host must stop instead.
+    WriteCompleted,
+    /// The result of an [`Effect::Read`].
+    ReadCompleted(ReadResult),
+    /// The result of an [`Effect::Verify`].
+    ProofVerified(TransactionId, Verdict),
+    /// The host now holds this benchmark durably, so the proofs that waited for it are retried.
+    BenchmarkAvailable(BenchmarkDigest),
+}
+
+/// Something that the host must do.
+#[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
+pub enum Effect {
+    /// Send the message to each peer, on the connection of its class. The host may drop it if it
+    /// later reports [`Event::PeerConnected`].
+    Send(Vec<PublicKey>, Message),
+    /// Apply the writes in order and atomically, make them durable, and report
+    /// [`Event::WriteCompleted`]. At most one batch is outstanding; the next one collects the
+    /// writes that arise meanwhile.
+    Write(Vec<Write>),
+    /// Call [`Read::execute`] off the replica's thread, and report [`Event::ReadCompleted`].
+    Read(Read),
+    /// Verify a proof, and report [`Event::ProofVerified`].
+    Verify(VerificationJob),
+    /// Answer a client.
+    Respond(RequestId, Response),
+    /// Show the rounds up to this one to readers. The value only grows, even across restarts.
+    Report(Round),
+    /// Keep links to exactly these validators. The first effect of a replica is one of these.
+    SetPeers(Vec<Validator>),
+}
+
+/// One proof to verify.
+#[derive(Clone, Debug)]
+pub struct VerificationJob {
+    /// Identifies the job in the verdict.
+    pub transaction_id: TransactionId,
+    /// The benchmark to verify against.
+    pub benchmark_digest: BenchmarkDigest,
+    /// The public inputs, all taken from the signed header.
+    pub statement: Statement,
+    /// The proof.
+    pub proof: Bytes,
+    /// The job's queue.
+    pub priority: Priority,
+}
+
+/// The order in which the host verifies proofs: lower values first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// A client waits for a receipt.
+    Receipt,
+    /// A client waits, but its bank has sent an invalid proof or several proofs in this round.
+    Demoted,
+    /// The proof is already admitted, and is needed before its round is reported or for history.
+    Backfill,
+}
+
+/// The result of a [`VerificationJob`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The proof proves the statement.
+    Valid,
+    /// It does not.
+    Invalid,
+    /// The host does not hold the benchmark durably. It should obtain it, and then report
+    /// [`Event::BenchmarkAvailable`].
+    BenchmarkUnavailable,
+}
+
+/// A gateway's answer to an attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    /// The receipt: the transaction will be in its round's record.
+    Saved(Certificate<Ack>),
+    /// This attempt puts nothing in the record.
+    Refused(Refusal),
+    /// The transaction has an admission certificate, but no quorum has acknowledged it.
+    Unknown,
+    /// This round is final here, so its record settles the request. Once the round is reported,
+    /// the host answers with the inclusion proof if the record has the transaction, and otherwise
+    /// refuses it as late.
+    RoundFinal(Round),
+}
+
+/// Why a gateway refused an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum Refusal {
+    #[error("the validator is recovering after a start")]
+    Recovering,
+    #[error("the attempt names gateway {actual}, but this is {expected}")]
+    WrongGateway { expected: PublicKey, actual: PublicKey },
+    #[error("the attempt names an earlier boot of this gateway; the current boot id is {current}")]
+    StaleBootId { current: BootId },
+    #[error("this attempt has already been refused; send a new one with a fresh nonce")]
+    ReplayedAttempt,
+    #[error("this validator is not a member in round {round}")]
+    NotMember { round: Round },
+    #[error("round {round} is not open at this validator")]
+    RoundNotOpen { round: Round },
+    #[error("round {round} closed at Unix time {deadline_ms} ms")]
+    Late { round: Round, deadline_ms: u64 },
+    #[error("{actual} validators are reachable, expected at least {expected}")]
+    NoQuorum { expected: usize, actual: usize },
+    #[error(transparent)]
+    InvalidHeader(#[from] HeaderError),
+    #[error("the proof does not prove the stated score for this key, commitment and round")]
+    InvalidProof,
+    #[error("this validator does not hold the round's benchmark yet")]
+    BenchmarkUnavailable,
+    #[error("the sender has reached its limit of transactions or attempts in this round")]
+    SubmissionLimit,
+    #[error("the validators are overloaded")]
+    Overloaded,
+}

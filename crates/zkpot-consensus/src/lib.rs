@@ -1,0 +1,49 @@
+//! The validator protocol as a deterministic state machine with no I/O, clock or threads.
+//!
+//! A host feeds a [`Replica`] with [`Event`]s and the time, and carries out its [`Effect`]s. The
+//! validator process and the simulator drive the same code. Comments cite the numbered rules of
+//! `docs/protocol.md`; `[M]` marks a rule whose removal is known to break a promise.
+//!
+//! | Module | Rules |
+//! | --- | --- |
+//! | `round::gateway`, `round::voter` | A: admission, from a transaction to its receipt |
+//! | `round::sealing` | S: closing a round and fixing each validator's manifest |
+//! | [`Agreement`], `round::voting`, `round::proposals` | C: deciding the record |
+//! | `catch_up`, `recovery`, `backfill`, `round::contents` | R: obtaining what was missed |
+//! | `checkpoint` | P: reporting, and V: changes of the validator set |
+//! | `outbox` | D: nothing signed leaves before the writes that precede it are durable |
+
+mod agreement;
+mod backfill;
+mod catch_up;
+mod checkpoint;
+mod clock;
+mod context;
+mod event;
+mod id_set;
+mod message;
+mod outbox;
+mod parameters;
+mod peers;
+mod recovery;
+mod replica;
+mod round;
+mod status;
+mod storage;
+mod verification;
+
+pub use agreement::{Agreement, Ballot, Justification};
+pub use clock::Timestamp;
+pub use context::Identity;
+pub use event::{Effect, Event, Priority, Refusal, RequestId, Response, Verdict, VerificationJob};
+pub use id_set::IdSet;
+pub use message::{
+    Admission, BallotCertificate, DeclineReason, Heartbeat, Message, Proposal, RecoveryAnswer,
+    RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, TrafficClass, WIRE_VERSION,
+};
+pub use parameters::Parameters;
+pub use replica::Replica;
+pub use status::{PeerStatus, Phase, RoundStatus, Status};
+pub use storage::{
+    Checkpoint, DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, Write,
+};

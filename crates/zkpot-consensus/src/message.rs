@@ -1,0 +1,236 @@
+//! What validators send each other. The link authenticates the sender; nothing else is trusted.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
+use zkpot_ledger::{
+    AttemptId, BootId, Certificate, Digest, FinalRecord, Header, PublicKey, RecordHash, Round,
+    Signature, Signed, SignedAttempt, Transaction, TransactionId,
+};
+
+use crate::IdSet;
+
+/// The version of the encoding of [`Message`], which the host checks when a link opens.
+pub const WIRE_VERSION: u32 = 1;
+
+/// The connection that a message travels on. Each class is delivered in order, and never waits
+/// behind a later class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum TrafficClass {
+    /// Heartbeats, votes and certificates.
+    Control,
+    /// The proofs and id sets of open rounds.
+    Bulk,
+    /// History, and state for a peer that was absent.
+    CatchUp,
+}
+
+impl TrafficClass {
+    /// Every class, in descending order of priority.
+    pub const ALL: [Self; 3] = [Self::Control, Self::Bulk, Self::CatchUp];
+
+    /// Returns the length in bytes that no correct validator's encoded message exceeds.
+    pub fn get_max_message_length(self) -> usize {
+        match self {
+            Self::Control => 256 << 10,
+            Self::Bulk => 64 << 20,
+            Self::CatchUp => 256 << 20,
+        }
+    }
+}
+
+/// A message between two validators.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub enum Message {
+    /// The sender is alive.
+    Heartbeat(Heartbeat),
+    /// A message about one open round.
+    Round(Round, RoundMessage),
+    /// Asks for the final records from this round on.
+    RecordRequest(Round),
+    /// Consecutive final records; none if the sender lacks the first one.
+    Records(Vec<FinalRecord>),
+    /// Asks for stored proofs of one round.
+    ProofRequest(Round, Vec<TransactionId>),
+    /// Those of the requested proofs that the sender has.
+    Proofs(Round, Vec<(TransactionId, Bytes)>),
+    /// Asks `responder` for a [`RecoveryAnswer`]. Any other recipient relays it.
+    RecoveryRequest(RecoveryRequest),
+    /// A signed answer. A recipient other than the requester relays it.
+    RecoveryAnswer(Box<RecoveryAnswer>, Signature),
+}
+
+impl Message {
+    /// Returns the connection that the message travels on.
+    pub fn get_class(&self) -> TrafficClass {
+        match self {
+            Self::Round(_, message) => message.get_class(),
+            Self::Heartbeat(_)
+            | Self::RecordRequest(_)
+            | Self::ProofRequest(..)
+            | Self::RecoveryRequest(_) => TrafficClass::Control,
+            Self::Records(_) | Self::Proofs(..) | Self::RecoveryAnswer(..) => TrafficClass::CatchUp,
+        }
+    }
+}
+
+/// The sender's state, sent periodically and whenever it changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The sender's boot id.
+    pub boot_id: BootId,
+    /// Orders the heartbeats of one boot.
+    pub sequence_number: u64,
+    /// Changes whenever the sender may have lost messages to or from the recipient.
+    pub link_epoch: u64,
+    /// The highest round whose record the sender has stored durably.
+    pub final_round: Round,
+    /// The sender holds every proof up to this round.
+    pub backfilled_round: Round,
+    /// Whether the sender is still recovering, and therefore signs nothing.
+    pub is_recovering: bool,
+    /// Whether the sender has recently heard from the recipient.
+    pub is_receiving: bool,
+    /// The sender's monotonic clock, in microseconds.
+    pub sent_at_us: u64,
+    /// The recipient's latest boot id, and its latest `sent_at_us` plus the time that the sender
+    /// has held that value. The recipient's clock minus this sum is one round trip.
+    pub echo: Option<(BootId, u64)>,
+}
+
+/// A message about one open round.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RoundMessage {
+    /// A gateway asks for a vote.
+    Attempt(SignedAttempt, Transaction),
+    /// A validator's vote, for the gateway only.
+    Vote(Signed<Vote>),
+    /// The sender will not vote for the attempt.
+    Decline(TransactionId, AttemptId, DeclineReason),
+    /// A gateway asks for an ack.
+    Admission(Admission),
+    /// A validator's ack, for the gateway.
+    Ack(Signed<Ack>),
+    /// The sender's own attempts have ended, but it cannot send `Closed` yet.
+    Drained,
+    /// The sender has nothing left to wait for in this round.
+    Closed(Signed<Closed>),
+    /// A quorum has sent `Closed`.
+    ClosedCertificate(Certificate<Closed>),
+    /// The sender has sealed the round. It serves the id set and its admissions on request.
+    Manifest(Signed<Manifest>),
+    /// The proposal of a view, from its proposer.
+    Proposal(View, Proposal),
+    /// The sender's own vote in the agreement.
+    Ballot(SignedBallot),
+    /// A quorum's votes in the agreement.
+    BallotCertificate(BallotCertificate),
+    /// The hash of the id set of a notarized record, which the sender serves on request.
+    Candidate(Digest),
+    /// Everything that the sender has admitted, for a peer that may have missed some of it.
+    Inventory(IdSet),
+    /// Asks for the id set with this hash.
+    IdSetRequest(Digest),
+    /// A requested id set.
+    IdSet(IdSet),
+    /// Asks for the admissions of these transactions.
+    AdmissionRequest(Vec<TransactionId>),
+    /// Requested admissions.
+    Admissions(Vec<Admission>),
+}
+
+impl RoundMessage {
+    fn get_class(&self) -> TrafficClass {
+        match self {
+            Self::Attempt(..) | Self::IdSet(_) | Self::Admissions(_) => TrafficClass::Bulk,
+            Self::Inventory(_) => TrafficClass::CatchUp,
+            _ => TrafficClass::Control,
+        }
+    }
+}
+
+/// Why a validator will not vote for an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DeclineReason {
+    /// The attempt arrived after the deadline and the clock skew, or after sealing.
+    Late,
+    /// The sender has used up its transactions of the round.
+    SubmissionLimit,
+    /// Too many proofs await verification.
+    Overloaded,
+}
+
+/// A transaction's header with its admission certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Admission {
+    /// The header. It needs no signature, because the voters checked that.
+    pub header: Header,
+    /// A quorum's votes for one attempt of it.
+    pub certificate: Certificate<Vote>,
+}
+
+/// What a proposer asks the validators to notarize.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Proposal {
+    /// The record of the union of a quorum's manifests, which are in ascending order of signer.
+    Fresh(Vec<Signed<Manifest>>),
+    /// A record that an earlier view notarized.
+    Notarized(RecordHash),
+}
+
+/// One validator's vote in the agreement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant is named after its claim")]
+pub enum SignedBallot {
+    Notarize(Signed<Notarize>),
+    Nullify(Signed<Nullify>),
+    Finalize(Signed<Finalize>),
+}
+
+/// A quorum's votes in the agreement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant is named after its claim")]
+pub enum BallotCertificate {
+    Notarize(Certificate<Notarize>),
+    Nullify(Certificate<Nullify>),
+    Finalize(Certificate<Finalize>),
+}
+
+/// A starting validator's question to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryRequest {
+    /// The validator that is recovering.
+    pub requester: PublicKey,
+    /// Its boot id, which proves that the answer is newer than its start.
+    pub boot_id: BootId,
+    /// The validator that is asked.
+    pub responder: PublicKey,
+}
+
+/// What one peer knows that a starting validator may have forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryAnswer {
+    /// The question.
+    pub request: RecoveryRequest,
+    /// The responder's last final round.
+    pub final_round: Round,
+    /// The state of rounds `final_round + 1` and `final_round + 2`.
+    pub open_rounds: [RoundSummary; 2],
+}
+
+/// The part of a [`RecoveryAnswer`] about one open round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundSummary {
+    /// The transactions that the responder has admitted.
+    pub admitted_ids: IdSet,
+    /// The requester's own manifest, with its content.
+    pub manifest: Option<(Signed<Manifest>, IdSet)>,
+    /// The requester's own ballots.
+    pub ballots: Vec<SignedBallot>,
+    /// Every certificate of the agreement that the responder holds.
+    pub certificates: Vec<BallotCertificate>,
+    /// The content of the record that the agreement is most likely to decide.
+    pub candidate: Option<IdSet>,
+}

@@ -1,0 +1,132 @@
+//! The queue of effects, and the one place that holds outputs back until writes are durable.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use zkpot_ledger::{PublicKey, Round};
+
+use crate::{Checkpoint, Effect, Message, Write};
+
+/// An input that the replica gives itself.
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub(crate) enum LocalEvent {
+    /// A message to itself. Its own votes thus count no earlier than its peers can see them.
+    Message(Message),
+    /// The record of this round is durable.
+    RecordStored(Round),
+    /// This checkpoint is durable.
+    CheckpointStored(Checkpoint),
+    /// Everything that recovery obtained is durable.
+    RecoveryStored,
+}
+
+#[derive(Debug)]
+enum Output {
+    Effect(Effect),
+    Local(LocalEvent),
+}
+
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    own_key: PublicKey,
+    effects: VecDeque<Effect>,
+    local_events: VecDeque<LocalEvent>,
+    /// The outputs that wait for the batch that the host is writing, if there is one.
+    held_for_current_batch: Option<Vec<Output>>,
+    next_batch: Vec<Write>,
+    held_for_next_batch: Vec<Output>,
+}
+
+impl Outbox {
+    pub fn new(own_key: PublicKey) -> Self {
+        Self {
+            own_key,
+            effects: VecDeque::new(),
+            local_events: VecDeque::new(),
+            held_for_current_batch: None,
+            next_batch: Vec::new(),
+            held_for_next_batch: Vec::new(),
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+    }
+
+    pub fn write(&mut self, write: Write) {
+        self.next_batch.push(write);
+    }
+
+    /// Sends a message that promises nothing about this validator's disk.
+    pub fn send(&mut self, recipients: impl IntoIterator<Item = PublicKey>, message: Message) {
+        self.address(recipients, message).for_each(|output| self.release(output));
+    }
+
+    /// Sends a message once every earlier write is durable (rule D1).
+    pub fn send_when_durable(
+        &mut self,
+        recipients: impl IntoIterator<Item = PublicKey>,
+        message: Message,
+    ) {
+        self.address(recipients, message).for_each(|output| self.hold(output));
+    }
+
+    /// Delivers `event` to the replica once every earlier write is durable.
+    pub fn notify_when_durable(&mut self, event: LocalEvent) {
+        self.hold(Output::Local(event));
+    }
+
+    pub fn handle_write_completed(&mut self) {
+        for output in self.held_for_current_batch.take().into_iter().flatten() {
+            self.release(output);
+        }
+    }
+
+    pub fn has_local_event(&self) -> bool {
+        !self.local_events.is_empty()
+    }
+
+    pub fn poll_local_event(&mut self) -> Option<LocalEvent> {
+        self.local_events.pop_front()
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front().or_else(|| {
+            let can_write = self.held_for_current_batch.is_none() && !self.next_batch.is_empty();
+            can_write.then(|| {
+                self.held_for_current_batch = Some(mem::take(&mut self.held_for_next_batch));
+                Effect::Write(mem::take(&mut self.next_batch))
+            })
+        })
+    }
+
+    fn address<I: IntoIterator<Item = PublicKey>>(
+        &self,
+        recipients: I,
+        message: Message,
+    ) -> impl Iterator<Item = Output> + use<I> {
+        let (own, peers): (Vec<_>, Vec<_>) =
+            recipients.into_iter().partition(|key| *key == self.own_key);
+        let local = own.first().map(|_| Output::Local(LocalEvent::Message(message.clone())));
+        let remote = (!peers.is_empty()).then_some(Output::Effect(Effect::Send(peers, message)));
+        remote.into_iter().chain(local)
+    }
+
+    fn hold(&mut self, output: Output) {
+        if !self.next_batch.is_empty() {
+            self.held_for_next_batch.push(output);
+        } else if let Some(held) = &mut self.held_for_current_batch {
+            held.push(output);
+        } else {
+            self.release(output);
+        }
+    }
+
+    fn release(&mut self, output: Output) {
+        match output {
+            Output::Effect(effect) => self.effects.push_back(effect),
+            Output::Local(event) => self.local_events.push_back(event),
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! Heartbeats, the failure detector and the round-trip estimate (rules F1 to F3).
+//!
+//! Suspicion only decides whom a validator waits for. A wrong suspicion never affects safety.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
+
+use crate::clock::Clock;
+use crate::outbox::Outbox;
+use crate::{Heartbeat, Message, Parameters, PeerStatus};
+
+/// Above this many peers, the heartbeat interval grows in proportion.
+const FULL_RATE_PEER_COUNT: u32 = 50;
+/// A longer sample reflects a stalled process, not the network.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// A peer may make one costly request per this interval, and this burst of them.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+const REQUEST_BURST: u32 = 64;
+const MAX_PENDING_READS: usize = 4;
+
+/// The part of a heartbeat that is the same for every peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Announcement {
+    pub final_round: Round,
+    pub backfilled_round: Round,
+    pub is_recovering: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    /// When its last message arrived; `None` once it counts as silent.
+    last_heard_at: Option<Duration>,
+    /// Its latest heartbeat, and when that arrived.
+    heartbeat: Option<(Heartbeat, Duration)>,
+    suspected_since: Option<Duration>,
+    round_trip: Option<Duration>,
+    link_epoch: u64,
+    is_heartbeat_due: bool,
+    needs_resend: bool,
+    next_resend_at: Duration,
+    /// When its requests so far will have been paid off at the permitted rate.
+    requests_paid_at: Duration,
+    pending_read_count: usize,
+}
+
+impl Peer {
+    /// Returns whether messages flow in both directions.
+    pub fn is_reachable(&self) -> bool {
+        self.last_heard_at.is_some() && self.heartbeat.is_some_and(|(last, _)| last.is_receiving)
+    }
+
+    pub fn get_final_round(&self) -> Round {
+        self.heartbeat.map_or(0, |(last, _)| last.final_round)
+    }
+
+    pub fn get_backfilled_round(&self) -> Round {
+        self.heartbeat.map_or(0, |(last, _)| last.backfilled_round)
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.heartbeat.is_some_and(|(last, _)| last.is_recovering)
+    }
+
+    fn update_suspicion(&mut self, now: Duration) {
+        if !self.is_reachable() || self.is_recovering() {
+            self.suspected_since.get_or_insert(now);
+        } else if self.suspected_since.take().is_some() {
+            self.needs_resend = true;
+        }
+    }
+
+    /// Follows a shorter round trip quickly and a longer one slowly, so that a spike fades.
+    fn add_round_trip_sample(&mut self, sample: Duration) {
+        let previous = self.round_trip.unwrap_or(sample);
+        let weight = if sample < previous { 2 } else { 8 };
+        self.round_trip = Some((previous * (weight - 1) + sample) / weight);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    own_key: PublicKey,
+    boot_id: BootId,
+    base_interval: Duration,
+    missed_heartbeat_limit: u32,
+    peers: BTreeMap<PublicKey, Peer>,
+    /// The source of both sequence numbers and link epochs, so that neither ever repeats.
+    counter: u64,
+    announcement: Option<Announcement>,
+    next_heartbeat_at: Duration,
+    quorum_round_trip: Duration,
+}
+
+impl Peers {
+    pub fn new(own_key: PublicKey, boot_id: BootId, parameters: &Parameters) -> Self {
+        Self {
+            own_key,
+            boot_id,
+            base_interval: parameters.heartbeat_interval,
+            missed_heartbeat_limit: parameters.missed_heartbeat_limit,
+            peers: BTreeMap::new(),
+            counter: 0,
+            announcement: None,
+            next_heartbeat_at: Duration::ZERO,
+            quorum_round_trip: Duration::ZERO,
+        }
+    }
+
+    pub fn get(&self, key: &PublicKey) -> Option<&Peer> {
+        self.peers.get(key)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (PublicKey, &Peer)> + Clone {
+        self.peers.iter().map(|(key, peer)| (*key, peer))
+    }
+
+    /// Returns since when `key` has been suspected. A validator never suspects itself.
+    pub fn get_suspicion_start(&self, key: &PublicKey) -> Option<Duration> {
+        let default = (*key != self.own_key).then_some(Duration::ZERO);
+        self.get(key).map_or(default, |peer| peer.suspected_since)
+    }
+
+    pub fn is_suspected(&self, key: &PublicKey) -> bool {
+        self.get_suspicion_start(key).is_some()
+    }
+
+    pub fn is_reachable(&self, key: &PublicKey) -> bool {
+        self.get(key).is_some_and(Peer::is_reachable)
+    }
+
+    /// Returns whether, by its last heartbeat, `key` is too far behind to have opened `round`.
+    pub fn is_lagging(&self, key: &PublicKey, round: Round) -> bool {
+        self.get(key).is_some_and(|peer| peer.get_final_round().saturating_add(2) < round)
+    }
+
+    /// Returns the first reachable peer after `previous` that `is_eligible` accepts, cyclically.
+    pub fn select_next(
+        &self,
+        previous: Option<PublicKey>,
+        is_eligible: impl Fn(&PublicKey) -> bool,
+    ) -> Option<PublicKey> {
+        let previous = previous.unwrap_or(self.own_key);
+        let candidates = self.iter().filter(|(key, peer)| peer.is_reachable() && is_eligible(key));
+        candidates.map(|(key, _)| key).min_by_key(|key| (*key <= previous, *key))
+    }
+
+    pub fn get_quorum_round_trip(&self) -> Duration {
+        self.quorum_round_trip
+    }
+
+    pub fn get_statuses(&self) -> Vec<PeerStatus> {
+        let statuses = self.iter().map(|(public_key, peer)| PeerStatus {
+            public_key,
+            is_suspected: peer.suspected_since.is_some(),
+            is_recovering: peer.is_recovering(),
+            round_trip: peer.round_trip,
+            final_round: peer.get_final_round(),
+        });
+        statuses.collect()
+    }
+
+    /// Tracks `keys` and forgets the others. Any other peer that the host lets in is tracked again
+    /// from its next message on.
+    pub fn set_keys(&mut self, keys: &BTreeSet<PublicKey>, now: Duration) {
+        self.peers.retain(|key, _| keys.contains(key));
+        for key in keys {
+            self.get_or_insert(*key, now);
+        }
+    }
+
+    pub fn handle_connected(&mut self, key: PublicKey, now: Duration) {
+        self.counter += 1;
+        let link_epoch = self.counter;
+        let peer = self.get_or_insert(key, now);
+        peer.link_epoch = link_epoch;
+        peer.is_heartbeat_due = true;
+        peer.needs_resend = true;
+    }
+
+    pub fn handle_disconnected(&mut self, key: PublicKey, now: Duration) {
+        if let Some(peer) = self.peers.get_mut(&key) {
+            peer.last_heard_at = None;
+            peer.update_suspicion(now);
+        }
+    }
+
+    /// Notes that any message arrived from `key`.
+    pub fn record_arrival(&mut self, key: PublicKey, now: Duration) {
+        let peer = self.get_or_insert(key, now);
+        if peer.last_heard_at.replace(now).is_none() {
+            peer.is_heartbeat_due = true;
+            peer.update_suspicion(now);
+        }
+    }
+
+    /// Returns whether the peer has restarted or reports that messages may have been lost.
+    pub fn handle_heartbeat(
+        &mut self,
+        key: PublicKey,
+        heartbeat: Heartbeat,
+        now: Duration,
+    ) -> bool {
+        let own_boot_id = self.boot_id;
+        let peer = self.get_or_insert(key, now);
+        let previous = peer.heartbeat.map(|(previous, _)| previous);
+        let previous = previous.filter(|previous| previous.boot_id == heartbeat.boot_id);
+        if previous.is_some_and(|previous| previous.sequence_number >= heartbeat.sequence_number) {
+            return false;
+        }
+        peer.heartbeat = Some((heartbeat, now));
+        if let Some((boot_id, echo_us)) = heartbeat.echo
+            && boot_id == own_boot_id
+            && heartbeat.is_receiving
+        {
+            let sample = now.saturating_sub(Duration::from_micros(echo_us));
+            if sample <= MAX_ROUND_TRIP {
+                peer.add_round_trip_sample(sample);
+            }
+        }
+        let is_link_reset = previous.is_none_or(|last| last.link_epoch != heartbeat.link_epoch);
+        peer.needs_resend |= is_link_reset;
+        peer.update_suspicion(now);
+        is_link_reset
+    }
+
+    /// Does not count against the peers a period in which this process itself did not run.
+    pub fn discount_own_stall(&mut self, elapsed: Duration) {
+        let interval = self.get_heartbeat_interval();
+        if elapsed > 2 * interval {
+            for last_heard_at in self.peers.values_mut().flat_map(|peer| &mut peer.last_heard_at) {
+                *last_heard_at += elapsed - interval;
+            }
+        }
+    }
+
+    pub fn charge_request(&mut self, key: PublicKey, now: Duration) -> bool {
+        let peer = self.get_or_insert(key, now);
+        let paid_at = peer.requests_paid_at.max(now) + REQUEST_INTERVAL;
+        let is_allowed = paid_at <= now + REQUEST_INTERVAL * REQUEST_BURST;
+        if is_allowed {
+            peer.requests_paid_at = paid_at;
+        }
+        is_allowed
+    }
+
+    /// Returns whether `key` may have another read outstanding, and if so counts it.
+    pub fn reserve_read(&mut self, key: PublicKey, now: Duration) -> bool {
+        let is_allowed = self.get_or_insert(key, now).pending_read_count < MAX_PENDING_READS
+            && self.charge_request(key, now);
+        self.get_or_insert(key, now).pending_read_count += usize::from(is_allowed);
+        is_allowed
+    }
+
+    pub fn release_read(&mut self, key: &PublicKey) {
+        if let Some(peer) = self.peers.get_mut(key) {
+            peer.pending_read_count = peer.pending_read_count.saturating_sub(1);
+        }
+    }
+
+    /// Suspects the peers that have become silent (rule F2), and returns those to which the state
+    /// of the open rounds must be sent again (rule R1).
+    pub fn detect_changes(
+        &mut self,
+        clock: &mut Clock,
+        resend_interval: Duration,
+    ) -> Vec<PublicKey> {
+        let now = clock.get_time();
+        let base_timeout = self.get_heartbeat_interval() * self.missed_heartbeat_limit;
+        let mut resend_keys = Vec::new();
+        for (key, peer) in &mut self.peers {
+            // A retransmission after packet loss delays a heartbeat by more than a round trip.
+            let timeout = base_timeout + 2 * peer.round_trip.unwrap_or_default();
+            if peer.last_heard_at.is_some_and(|heard_at| clock.has_reached(heard_at + timeout)) {
+                peer.last_heard_at = None;
+                peer.is_heartbeat_due = true;
+                peer.update_suspicion(now);
+            }
+            if peer.needs_resend
+                && peer.suspected_since.is_none()
+                && clock.has_reached(peer.next_resend_at)
+            {
+                peer.needs_resend = false;
+                peer.next_resend_at = now + resend_interval;
+                resend_keys.push(*key);
+            }
+        }
+        resend_keys
+    }
+
+    /// Sends the heartbeats that are due: periodically, and at once after a change (rule F1).
+    pub fn send_heartbeats(&mut self, news: Announcement, clock: &mut Clock, outbox: &mut Outbox) {
+        let now = clock.get_time();
+        let has_changed = self.announcement.replace(news) != Some(news);
+        let is_due_for_all = has_changed || now >= self.next_heartbeat_at;
+        if is_due_for_all {
+            self.next_heartbeat_at = now + self.get_heartbeat_interval();
+            self.quorum_round_trip = self.compute_quorum_round_trip();
+        }
+        clock.wake_at(self.next_heartbeat_at);
+        let convert_to_us = |time: Duration| u64::try_from(time.as_micros()).unwrap_or(u64::MAX);
+        for (key, peer) in &mut self.peers {
+            if !(std::mem::take(&mut peer.is_heartbeat_due) || is_due_for_all) {
+                continue;
+            }
+            self.counter += 1;
+            let heartbeat = Heartbeat {
+                boot_id: self.boot_id,
+                sequence_number: self.counter,
+                link_epoch: peer.link_epoch,
+                final_round: news.final_round,
+                backfilled_round: news.backfilled_round,
+                is_recovering: news.is_recovering,
+                is_receiving: peer.last_heard_at.is_some(),
+                sent_at_us: convert_to_us(now),
+                echo: peer.heartbeat.map(|(last, arrived_at)| {
+                    (last.boot_id, last.sent_at_us.saturating_add(convert_to_us(now - arrived_at)))
+                }),
+            };
+            outbox.send([*key], Message::Heartbeat(heartbeat));
+        }
+    }
+
+    fn get_heartbeat_interval(&self) -> Duration {
+        let peer_count = u32::try_from(self.peers.len()).unwrap_or(u32::MAX);
+        self.base_interval * peer_count.max(FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT
+    }
+
+    /// Returns the round trip to the slowest of the fastest quorum, so that f slow or lying peers
+    /// cannot lengthen the timeouts while the others are up (rule F3).
+    fn compute_quorum_round_trip(&self) -> Duration {
+        let reachable_peers = self.peers.values().filter(|peer| peer.is_reachable());
+        let mut round_trips: Vec<_> = reachable_peers.filter_map(|peer| peer.round_trip).collect();
+        round_trips.sort_unstable();
+        round_trips.truncate(get_quorum_size(self.peers.len() + 1) - 1);
+        round_trips.pop().unwrap_or(self.quorum_round_trip)
+    }
+
+    fn get_or_insert(&mut self, key: PublicKey, now: Duration) -> &mut Peer {
+        let create_peer = || Peer { suspected_since: Some(now), ..Peer::default() };
+        self.peers.entry(key).or_insert_with(create_peer)
+    }
+}

@@ -1,0 +1,194 @@
+//! Recovery at every start, because a validator cannot tell an old disk from a current one
+//! (rules R3 to R5).
+
+use std::collections::BTreeMap;
+
+use zkpot_ledger::{
+    CertificateError, ChainId, Digest, Domain, PublicKey, Round, Signature, compute_hash,
+};
+
+use crate::clock::Backoff;
+use crate::context::{Context, InvalidMessage};
+use crate::round::{OpenRound, OpenRounds};
+use crate::{Message, RecoveryAnswer, RecoveryRequest};
+
+impl RecoveryAnswer {
+    /// Returns the digest that the responder signs.
+    pub fn compute_digest(&self, chain_id: ChainId) -> Digest {
+        compute_hash(Domain::RecoveryAnswer, &(chain_id, self))
+    }
+
+    fn list_rounds(&self) -> [Round; 2] {
+        [1, 2].map(|offset| self.final_round.saturating_add(offset))
+    }
+}
+
+#[derive(Debug)]
+struct ReceivedAnswer {
+    answer: RecoveryAnswer,
+    /// The peer that delivered it, which can serve the admissions that it lists.
+    source: PublicKey,
+    /// For each of its rounds that has been adopted, the hashes of the id sets to obtain.
+    content_hashes: BTreeMap<Round, Vec<Digest>>,
+}
+
+impl ReceivedAnswer {
+    /// Returns whether this validator now holds all that the answer lists. A false answer never
+    /// becomes complete, so it does not count, and blocks nothing.
+    fn is_complete(&self, rounds: &OpenRounds) -> bool {
+        let has_contents = |round: &OpenRound| {
+            let hashes = self.content_hashes.get(&round.get_round());
+            hashes.is_some_and(|hashes| hashes.iter().all(|hash| round.has_content(hash)))
+        };
+        self.answer.list_rounds().into_iter().all(|round| {
+            round < rounds.get_next().get_round() || rounds.get(round).is_some_and(has_contents)
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    answers: BTreeMap<PublicKey, ReceivedAnswer>,
+    retry: Backoff,
+    last_relay: Option<PublicKey>,
+}
+
+impl Recovery {
+    /// Asks `peer`, whose link has just become usable, unless it has answered.
+    pub fn handle_link_reset(&self, peer: PublicKey, context: &mut Context) {
+        if !self.answers.contains_key(&peer) {
+            send_request(peer, peer, context);
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        source: PublicKey,
+        (answer, signature): (RecoveryAnswer, Signature),
+        rounds: &OpenRounds,
+        context: &Context,
+    ) -> Result<(), InvalidMessage> {
+        let RecoveryRequest { boot_id, responder, .. } = answer.request;
+        // Rule R4: an answer to an earlier boot may predate what this validator has forgotten.
+        if boot_id != context.identity.boot_id
+            || context.peers.get(&responder).is_none()
+            || self.answers.get(&responder).is_some_and(|earlier| earlier.is_complete(rounds))
+        {
+            return Ok(());
+        }
+        let digest = answer.compute_digest(rounds.get_chain_id());
+        if !context.identity.scheme.is_valid(&digest, &responder, &signature) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        let content_hashes = BTreeMap::new();
+        self.answers.insert(responder, ReceivedAnswer { answer, source, content_hashes });
+        Ok(())
+    }
+
+    /// Adopts each part of an answer once its round is open here (rule R5).
+    pub fn adopt_answers(&mut self, rounds: &mut OpenRounds, context: &mut Context) {
+        for (responder, received) in &mut self.answers {
+            let ReceivedAnswer { answer, source, content_hashes } = received;
+            for (number, summary) in answer.list_rounds().into_iter().zip(&answer.open_rounds) {
+                if let Some(round) = rounds.get_mut(number)
+                    && !content_hashes.contains_key(&number)
+                {
+                    match round.adopt_summary(*responder, *source, summary, context) {
+                        Ok(hashes) => drop(content_hashes.insert(number, hashes)),
+                        Err(error) => {
+                            tracing::debug!(%responder, %error, "discarded a recovery answer");
+                            answer.final_round = Round::MAX;
+                            break;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Ends the recovery and returns true if, in both open rounds, this validator and the complete
+    /// answers make a quorum. Otherwise it repeats the requests that are due.
+    pub fn try_finish(&mut self, rounds: &mut OpenRounds, context: &mut Context) -> bool {
+        let complete_answers: BTreeMap<_, _> =
+            self.answers.iter().filter(|(_, received)| received.is_complete(rounds)).collect();
+        let has_answered = |key: &PublicKey| complete_answers.contains_key(key);
+        let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
+        if rounds.iter().all(|round| round.is_quorum(is_counted)) {
+            for ReceivedAnswer { answer, .. } in complete_answers.values() {
+                for (number, summary) in answer.list_rounds().into_iter().zip(&answer.open_rounds) {
+                    if let Some((round, manifest)) =
+                        rounds.get_mut(number).zip(summary.manifest.clone())
+                    {
+                        round.adopt_manifest(manifest, context);
+                    }
+                }
+            }
+            return true;
+        }
+
+        let retry_interval = context.get_retry_interval();
+        if self.retry.poll_due(&mut context.clock, retry_interval) {
+            self.last_relay = context.peers.select_next(self.last_relay, |_| true);
+            let peers = context.peers.iter().filter(|(key, _)| !has_answered(key));
+            let peers: Vec<_> = peers.map(|(key, peer)| (key, peer.is_reachable())).collect();
+            for (responder, is_reachable) in peers {
+                // Rule R4 [M]: with exactly a quorum up, one broken link must not block recovery.
+                let relay = self.last_relay.filter(|_| !is_reachable);
+                send_request(relay.unwrap_or(responder), responder, context);
+            }
+        }
+        false
+    }
+}
+
+fn send_request(recipient: PublicKey, responder: PublicKey, context: &mut Context) {
+    let (requester, boot_id) = (context.own_key, context.identity.boot_id);
+    let request = RecoveryRequest { requester, boot_id, responder };
+    context.outbox.send([recipient], Message::RecoveryRequest(request));
+}
+
+/// Answers or relays a request. A validator does so even while it recovers itself, or a restart of
+/// all validators would never end.
+pub(crate) fn serve_request(
+    peer: PublicKey,
+    request: RecoveryRequest,
+    rounds: &OpenRounds,
+    context: &mut Context,
+) {
+    if request.responder == context.own_key && context.charge_request(peer) {
+        let answer = RecoveryAnswer {
+            request,
+            final_round: rounds.get_next().get_round() - 1,
+            open_rounds: rounds.summarize(&request.requester),
+        };
+        let digest = answer.compute_digest(rounds.get_chain_id());
+        let signature = context.identity.signer.sign_digest(&digest);
+        context.outbox.send_when_durable([peer], Message::RecoveryAnswer(answer.into(), signature));
+    } else if request.requester == peer
+        && context.peers.is_reachable(&request.responder)
+        && context.charge_request(peer)
+    {
+        context.outbox.send([request.responder], Message::RecoveryRequest(request));
+    }
+}
+
+/// Passes the answer of `peer` on to its requester, and obtains the admissions that it lists, which
+/// the requester cannot fetch from `peer`.
+pub(crate) fn relay_answer(
+    peer: PublicKey,
+    (answer, signature): (RecoveryAnswer, Signature),
+    rounds: &mut OpenRounds,
+    context: &mut Context,
+) -> Result<(), InvalidMessage> {
+    let RecoveryRequest { requester, responder, .. } = answer.request;
+    InvalidMessage::check_sender(peer, responder)?;
+    if context.peers.is_reachable(&requester) && context.charge_request(peer) {
+        for (number, summary) in answer.list_rounds().into_iter().zip(&answer.open_rounds) {
+            if let Some(round) = rounds.get_mut(number) {
+                round.handle_inventory(peer, summary.admitted_ids.clone())?;
+            }
+        }
+        context.outbox.send([requester], Message::RecoveryAnswer(answer.into(), signature));
+    }
+    Ok(())
+}

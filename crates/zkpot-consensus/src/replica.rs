@@ -1,0 +1,443 @@
+//! The state machine of one validator: it routes each input, and then advances every part.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use zkpot_ledger::{
+    AttemptId, FinalRecord, LedgerState, PublicKey, Round, SignedAttempt, Transaction,
+    TransactionId,
+};
+
+use crate::backfill::{Backfill, MAX_PROOFS_PER_REQUEST};
+use crate::catch_up::CatchUp;
+use crate::checkpoint::Checkpointer;
+use crate::context::{Context, InvalidMessage};
+use crate::outbox::LocalEvent;
+use crate::peers::Announcement;
+use crate::recovery::{self, Recovery};
+use crate::round::{OpenRounds, Request};
+use crate::storage::{Query, QueryResult};
+use crate::verification::ProofTask;
+use crate::{
+    DurableState, Effect, Event, Identity, Message, Parameters, Read, ReadResult, Refusal,
+    RequestId, Response, Status, Timestamp, Verdict, Write,
+};
+
+/// How many attempts that were refused on arrival are remembered. No validator but the gateway has
+/// seen those; the attempts that it forwarded are remembered for their whole round.
+const MAX_REFUSED_ATTEMPTS: usize = 1 << 14;
+
+/// One validator's part in the protocol.
+///
+/// After each call of [`new`](Self::new), [`handle_event`](Self::handle_event) or
+/// [`handle_timeout`](Self::handle_timeout), or after a batch of them, the host drains
+/// [`poll_effect`](Self::poll_effect) and sets its timer to [`poll_timeout`](Self::poll_timeout).
+pub struct Replica {
+    context: Context,
+    ledger: LedgerState,
+    rounds: OpenRounds,
+    recovery: Option<Recovery>,
+    /// Whether recovery has ended and its results are durable.
+    is_serving: bool,
+    catch_up: CatchUp,
+    backfill: Backfill,
+    checkpointer: Checkpointer,
+    refused_attempts: BTreeSet<AttemptId>,
+    refusal_order: VecDeque<AttemptId>,
+}
+
+impl Replica {
+    /// Starts a validator on what its disk holds. Every start begins with a recovery.
+    pub fn new(
+        identity: Identity,
+        parameters: Parameters,
+        state: DurableState,
+        now: Timestamp,
+    ) -> Self {
+        let DurableState { ledger, checkpoint, journal, stored_proofs } = state;
+        let (final_round, reported_round) = (ledger.get_round(), checkpoint.reported_round);
+        let context = Context::new(identity, parameters, now);
+        let mut replica = Self {
+            rounds: OpenRounds::new(&ledger, &context),
+            recovery: Some(Recovery::default()),
+            is_serving: false,
+            catch_up: CatchUp::default(),
+            backfill: Backfill::new(checkpoint.backfilled_round, final_round),
+            checkpointer: Checkpointer::new(checkpoint, final_round),
+            refused_attempts: BTreeSet::new(),
+            refusal_order: VecDeque::new(),
+            context,
+            ledger,
+        };
+        replica.update_peers();
+        if reported_round > 0 {
+            replica.context.outbox.emit(Effect::Report(reported_round));
+        }
+        replica.rounds.restore(journal, stored_proofs, &mut replica.context);
+        replica.handle_timeout(now);
+        replica
+    }
+
+    /// Handles an event that arrived at the host at time `arrival`, before any queue.
+    ///
+    /// The replica takes that for the current time. If the host passes events in their order of
+    /// arrival, a backlog therefore makes no attempt late and no peer suspected.
+    pub fn handle_event(&mut self, arrival: Timestamp, event: Event) {
+        self.set_time(arrival);
+        let (now, context) = (self.context.clock.get_time(), &mut self.context);
+        match event {
+            Event::Submit { request_id, attempt, transaction } => {
+                self.handle_submit(request_id, attempt, transaction, arrival);
+            }
+            Event::Message(peer, _) | Event::PeerConnected(peer) if peer == context.own_key => {}
+            Event::Message(peer, message) => {
+                context.peers.record_arrival(peer, now);
+                self.handle_message(peer, message, arrival);
+            }
+            Event::PeerConnected(peer) => {
+                context.peers.handle_connected(peer, now);
+                self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
+            }
+            Event::PeerDisconnected(peer) => context.peers.handle_disconnected(peer, now),
+            Event::WriteCompleted => context.outbox.handle_write_completed(),
+            Event::ReadCompleted(ReadResult(QueryResult::Reply(peer, reply))) => {
+                context.peers.release_read(&peer);
+                context.outbox.send([peer], *reply);
+            }
+            Event::ReadCompleted(ReadResult(QueryResult::MissingProofs(result))) => {
+                self.backfill.handle_scan(result, context);
+            }
+            Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
+            Event::BenchmarkAvailable(digest) => {
+                context.verifications.handle_benchmark_available(digest, &mut context.outbox);
+            }
+        }
+        self.advance(arrival);
+    }
+
+    /// Handles the passing of time. The host first passes the events that arrived before `now`.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.set_time(now);
+        self.advance(now);
+    }
+
+    /// Returns the next thing that the host must do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.context.outbox.poll_effect()
+    }
+
+    /// Returns the monotonic time at which to call [`handle_timeout`](Self::handle_timeout).
+    pub fn poll_timeout(&self) -> Duration {
+        self.context.clock.get_next_wakeup()
+    }
+
+    /// Returns the state after the last final record, which may not be durable or reported yet.
+    pub fn get_ledger(&self) -> &LedgerState {
+        &self.ledger
+    }
+
+    /// Returns a snapshot for operators and clients.
+    pub fn get_status(&self) -> Status {
+        let (context, checkpointer) = (&self.context, &self.checkpointer);
+        let is_current = |deadline_ms| context.clock.get_wall_ms() < deadline_ms;
+        let current_round = self.rounds.iter().find(|round| is_current(round.get_deadline_ms()));
+        Status {
+            boot_id: context.identity.boot_id,
+            is_recovering: !self.is_serving,
+            has_quorum: self.is_serving && current_round.is_some_and(|r| r.has_quorum(context)),
+            quorum_round_trip: context.peers.get_quorum_round_trip(),
+            final_round: checkpointer.stored_round,
+            reported_round: checkpointer.stored.reported_round,
+            backfilled_round: checkpointer.stored.backfilled_round,
+            pending_verification_count: context.verifications.get_count(),
+            missing_proof_count: self.backfill.count_missing_proofs(),
+            invalid_admission: checkpointer.invalid_admission,
+            open_rounds: self.rounds.iter().map(|round| round.get_status(&self.ledger)).collect(),
+            peers: context.peers.get_statuses(),
+        }
+    }
+
+    /// Returns the number of entries in the collections that peers and clients can grow.
+    pub fn count_buffered_items(&self) -> usize {
+        self.rounds.iter().map(|round| round.count_buffered_items()).sum::<usize>()
+            + self.context.verifications.get_count()
+            + self.backfill.count_missing_proofs()
+            + self.refused_attempts.len()
+    }
+
+    fn set_time(&mut self, now: Timestamp) {
+        let elapsed = self.context.clock.advance_to(now);
+        self.context.peers.discount_own_stall(elapsed);
+    }
+
+    fn handle_submit(
+        &mut self,
+        request_id: RequestId,
+        attempt: SignedAttempt,
+        transaction: Transaction,
+        arrival: Timestamp,
+    ) {
+        let attempt_id = attempt.attempt.compute_id();
+        let request = Request { id: request_id, attempt, attempt_id, arrival };
+        let response = match self.route_attempt(request, transaction) {
+            Ok(None) => return,
+            Ok(Some(response)) => response,
+            Err(refusal) => {
+                if self.refused_attempts.insert(attempt_id) {
+                    self.refusal_order.push_back(attempt_id);
+                }
+                if self.refusal_order.len() > MAX_REFUSED_ATTEMPTS
+                    && let Some(oldest_id) = self.refusal_order.pop_front()
+                {
+                    self.refused_attempts.remove(&oldest_id);
+                }
+                Response::Refused(refusal)
+            }
+        };
+        self.context.outbox.emit(Effect::Respond(request_id, response));
+    }
+
+    /// Returns the response, or `None` if the round will respond later.
+    fn route_attempt(
+        &mut self,
+        request: Request,
+        transaction: Transaction,
+    ) -> Result<Option<Response>, Refusal> {
+        let (attempt, round) = (request.attempt.attempt, transaction.get_header().round);
+        let (own_key, current) = (self.context.own_key, self.context.identity.boot_id);
+        if !self.is_serving {
+            return Err(Refusal::Recovering);
+        }
+        if attempt.gateway != own_key {
+            return Err(Refusal::WrongGateway { expected: own_key, actual: attempt.gateway });
+        }
+        // Rule A2 [M]: an earlier boot may have refused this attempt.
+        if attempt.boot_id != current {
+            return Err(Refusal::StaleBootId { current });
+        }
+        if self.refused_attempts.contains(&request.attempt_id) {
+            return Err(Refusal::ReplayedAttempt);
+        }
+        if (1..=self.ledger.get_round()).contains(&round) {
+            return Ok(Some(Response::RoundFinal(round)));
+        }
+        match self.rounds.get_mut(round) {
+            Some(open_round) => open_round.handle_submit(request, transaction, &mut self.context),
+            None => {
+                self.rounds.get_next().check_quorum(&self.context)?;
+                Err(Refusal::RoundNotOpen { round })
+            }
+        }
+    }
+
+    fn handle_message(&mut self, peer: PublicKey, message: Message, arrival: Timestamp) {
+        if let Err(error) = self.route_message(peer, message, arrival) {
+            tracing::debug!(%peer, %error, "discarded an invalid message");
+        }
+    }
+
+    fn route_message(
+        &mut self,
+        peer: PublicKey,
+        message: Message,
+        arrival: Timestamp,
+    ) -> Result<(), InvalidMessage> {
+        let (now, context) = (self.context.clock.get_time(), &mut self.context);
+        match message {
+            Message::Heartbeat(heartbeat) => {
+                if context.peers.handle_heartbeat(peer, heartbeat, now) {
+                    self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
+                }
+                self.rounds.iter_mut().for_each(|round| round.handle_announcement(peer, context));
+            }
+            // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
+            Message::Round(round, message) => {
+                if let Some(round) = self.rounds.get_mut(round) {
+                    round.handle_message(peer, message, arrival, context)?;
+                }
+            }
+            Message::RecordRequest(first_round) => {
+                self.start_read(peer, Query::Records { peer, first_round });
+            }
+            Message::Records(records) => self.handle_records(peer, records)?,
+            Message::ProofRequest(round, ids) => {
+                InvalidMessage::check_id_count(ids.len(), MAX_PROOFS_PER_REQUEST)?;
+                self.start_read(peer, Query::Proofs { peer, round, ids });
+            }
+            Message::Proofs(round, proofs) => {
+                self.backfill.handle_proofs(peer, round, proofs, context);
+            }
+            Message::RecoveryRequest(request) => {
+                recovery::serve_request(peer, request, &self.rounds, context);
+            }
+            Message::RecoveryAnswer(answer, signature) => {
+                if answer.request.requester != context.own_key {
+                    recovery::relay_answer(peer, (*answer, signature), &mut self.rounds, context)?;
+                } else if let Some(recovery) = &mut self.recovery {
+                    recovery.handle_answer(peer, (*answer, signature), &self.rounds, context)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn start_read(&mut self, peer: PublicKey, query: Query) {
+        if self.context.peers.reserve_read(peer, self.context.clock.get_time()) {
+            self.context.outbox.emit(Effect::Read(Read(query)));
+        }
+    }
+
+    /// Applies the records that extend the ledger, checking each one (rule R2).
+    fn handle_records(
+        &mut self,
+        peer: PublicKey,
+        records: Vec<FinalRecord>,
+    ) -> Result<(), InvalidMessage> {
+        for FinalRecord { record, certificate } in records {
+            if record.header.round <= self.ledger.get_round() {
+                continue;
+            }
+            let committee = self.rounds.get_next().get_committee();
+            let certificate = committee.verify_certificate(certificate)?.into_inner();
+            if certificate.claim.record_hash != record.header.compute_hash() {
+                return Err(InvalidMessage::MismatchedCertificate("record"));
+            }
+            let state = self.ledger.apply_record(&record)?;
+            self.apply_record(FinalRecord { record, certificate }, state);
+            self.catch_up.record_progress(peer, self.context.clock.get_time());
+        }
+        Ok(())
+    }
+
+    fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict) {
+        let Context { verifications, outbox, .. } = &mut self.context;
+        let Some((round, proof)) = verifications.handle_verdict(id, verdict, outbox) else {
+            return;
+        };
+        let open_round = self.rounds.get_mut(round);
+        match verdict {
+            Verdict::Valid if self.backfill.remove_task(round, &id) || open_round.is_some() => {
+                outbox.write(Write::Proof(round, id, proof));
+            }
+            Verdict::Invalid if self.backfill.is_missing(round, &id) => {
+                tracing::error!(round, %id, "a quorum admitted an invalid proof");
+                let earliest = self.checkpointer.invalid_admission.get_or_insert((round, id));
+                *earliest = (round, id).min(*earliest);
+            }
+            _ => {}
+        }
+        if let Some(open_round) = open_round {
+            open_round.handle_verdict(id, verdict, &mut self.context);
+        }
+    }
+
+    /// Makes `record`, which leads to `state`, the last final one.
+    fn apply_record(&mut self, record: FinalRecord, state: LedgerState) {
+        let get_configuration_hashes = |state: &LedgerState| {
+            [state.get_configuration(), state.get_newest_configuration()].map(|c| c.get_hash())
+        };
+        let is_reconfigured =
+            get_configuration_hashes(&state) != get_configuration_hashes(&self.ledger);
+        self.ledger = state.clone();
+        let (round, context) = (state.get_round(), &mut self.context);
+        let final_round = self.rounds.open_next_round(&state, context);
+        let committee = final_round.get_committee().clone();
+        let stored_proofs = final_round.close(context);
+        tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
+
+        let ids = record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
+        let discarded_proofs = stored_proofs.difference(&ids).copied().collect();
+        let tasks = ProofTask::list_missing(&record.record, |id| stored_proofs.contains(&id));
+        self.backfill.handle_record(round, tasks);
+        context.verifications.retain_jobs(|job_round: Round, id| {
+            job_round > round || self.backfill.is_missing(job_round, id)
+        });
+        context.outbox.write(Write::Record { record: Arc::new(record), state, discarded_proofs });
+        context.outbox.notify_when_durable(LocalEvent::RecordStored(round));
+        self.checkpointer.handle_record(committee, self.rounds.get_next().get_committee());
+        if is_reconfigured {
+            self.update_peers();
+        }
+    }
+
+    fn update_peers(&mut self) {
+        let validators = self.checkpointer.list_peers(&self.ledger, &self.context);
+        let keys = validators.iter().map(|validator| validator.public_key).collect();
+        self.context.peers.set_keys(&keys, self.context.clock.get_time());
+        self.context.outbox.emit(Effect::SetPeers(validators));
+    }
+
+    /// Takes every step that has become possible, until none is left.
+    fn advance(&mut self, now: Timestamp) {
+        loop {
+            while let Some(event) = self.context.outbox.poll_local_event() {
+                self.handle_local_event(event, now);
+            }
+            if !self.advance_parts() && !self.context.outbox.has_local_event() {
+                break;
+            }
+        }
+        let Context { peers, clock, outbox, is_recovering, .. } = &mut self.context;
+        let announcement = Announcement {
+            final_round: self.checkpointer.stored_round,
+            backfilled_round: self.checkpointer.stored.backfilled_round,
+            is_recovering: *is_recovering,
+        };
+        peers.send_heartbeats(announcement, clock, outbox);
+    }
+
+    fn handle_local_event(&mut self, event: LocalEvent, now: Timestamp) {
+        match event {
+            LocalEvent::Message(message) => self.handle_message(self.context.own_key, message, now),
+            LocalEvent::RecordStored(round) => self.checkpointer.stored_round = round,
+            LocalEvent::CheckpointStored(checkpoint) => {
+                self.checkpointer.handle_checkpoint_stored(checkpoint, &mut self.context);
+            }
+            LocalEvent::RecoveryStored => self.is_serving = true,
+        }
+    }
+
+    /// Advances each part once, and returns whether that may enable an earlier part.
+    fn advance_parts(&mut self) -> bool {
+        let context = &mut self.context;
+        let resend_interval = context.parameters.retry_interval;
+        for peer in context.peers.detect_changes(&mut context.clock, resend_interval) {
+            self.rounds.iter_mut().for_each(|round| round.resend_state(peer, context));
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.adopt_answers(&mut self.rounds, context);
+        }
+        let decision = self.rounds.advance(&self.ledger, &mut self.backfill, context);
+        if let Some((record, state)) = decision {
+            self.apply_record(record, state);
+            return true;
+        }
+
+        let (final_round, stored_round) = (self.ledger.get_round(), self.checkpointer.stored_round);
+        // Waiting for the disk keeps a fast peer from filling the memory with records.
+        let is_stored = stored_round == final_round;
+        let rounds = &mut self.rounds;
+        let has_recovered =
+            self.recovery.take_if(|state| is_stored && state.try_finish(rounds, context)).is_some();
+        if has_recovered {
+            tracing::info!(final_round, "recovered");
+            context.is_recovering = false;
+            self.checkpointer.handle_recovery_ended(final_round);
+        }
+        let next_round = self.rounds.get_next();
+        if is_stored {
+            self.catch_up.advance(final_round, next_round.is_voting(context), context);
+        }
+        self.backfill.advance(stored_round, context);
+        let has_dropped_peer =
+            self.checkpointer.advance(next_round.get_committee(), &self.backfill, context);
+        if has_recovered {
+            context.outbox.notify_when_durable(LocalEvent::RecoveryStored);
+        }
+        if has_dropped_peer {
+            self.update_peers();
+        }
+        has_recovered
+    }
+}

@@ -1,0 +1,111 @@
+//! The two rounds after the last final one. No other round exists in memory, so a validator can
+//! sign nothing for round s before it holds record s - 2 (rule S5).
+
+use std::mem;
+
+use zkpot_ledger::{ChainId, FinalRecord, LedgerState, PublicKey, Round, TransactionId};
+
+use super::OpenRound;
+use crate::backfill::Backfill;
+use crate::context::Context;
+use crate::{JournalEntry, RoundSummary};
+
+pub(crate) struct OpenRounds([OpenRound; 2]);
+
+impl OpenRounds {
+    pub fn new(ledger: &LedgerState, context: &Context) -> Self {
+        Self([1, 2].map(|offset| open_round(ledger, offset, context)))
+    }
+
+    /// Returns the round that becomes final next.
+    pub fn get_next(&self) -> &OpenRound {
+        &self.0[0]
+    }
+
+    pub fn get(&self, round: Round) -> Option<&OpenRound> {
+        self.iter().find(|open_round| open_round.get_round() == round)
+    }
+
+    pub fn get_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
+        self.iter_mut().find(|open_round| open_round.get_round() == round)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &OpenRound> {
+        self.0.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
+        self.0.iter_mut()
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.get_next().rules.get_configuration().chain_id
+    }
+
+    pub fn summarize(&self, requester: &PublicKey) -> [RoundSummary; 2] {
+        self.0.each_ref().map(|round| round.summarize(requester))
+    }
+
+    /// Loads what this validator wrote before it stopped.
+    pub fn restore(
+        &mut self,
+        journal: Vec<(Round, JournalEntry)>,
+        stored_proofs: Vec<(Round, TransactionId)>,
+        context: &mut Context,
+    ) {
+        for (round, id) in stored_proofs {
+            self.get_mut(round).map(|round| round.stored_proofs.insert(id));
+        }
+        for (round, entry) in journal {
+            let Some(round) = self.get_mut(round) else { continue };
+            match entry {
+                JournalEntry::Admission(admission) => round.insert_admission(admission),
+                JournalEntry::IdSet(ids) => drop(round.contents.pin_id_set(ids)),
+                JournalEntry::Manifest(manifest) => round.restore_manifest(manifest),
+                JournalEntry::Candidate(record_hash, content_hash) => {
+                    round.proposals.insert_candidate(record_hash, content_hash);
+                }
+                JournalEntry::Ballot(ballot) => round.voting.insert_own_ballot(ballot),
+                JournalEntry::BallotCertificate(certificate) => {
+                    round.voting.insert_certificate(certificate);
+                }
+            }
+        }
+        // Its own manifest and ballots count again, as they do for any peer that receives them.
+        for round in self.iter() {
+            round.resend_closing_state(&[context.own_key], context);
+        }
+    }
+
+    /// Takes every step that has become possible. Returns the next round's record and the state
+    /// after it, once that is decided.
+    pub fn advance(
+        &mut self,
+        ledger: &LedgerState,
+        backfill: &mut Backfill,
+        context: &mut Context,
+    ) -> Option<(FinalRecord, LedgerState)> {
+        self.iter_mut().for_each(|round| round.advance_admission(context));
+        let decision = self.0[0].advance_agreement(ledger, context);
+        // The proof usually trails its certificate by no more than the time on the bulk connection.
+        let due_at = context.clock.get_time() + context.get_retry_interval();
+        for round in self.iter_mut() {
+            round.contents.send_requests(round.rules.get_round(), &round.admissions, context);
+            for (id, task) in round.new_proof_tasks.drain(..) {
+                backfill.add_task(id, task, due_at);
+            }
+        }
+        decision
+    }
+
+    /// Opens the second round after `ledger`'s, and returns the one that has become final.
+    pub fn open_next_round(&mut self, ledger: &LedgerState, context: &Context) -> OpenRound {
+        self.0.swap(0, 1);
+        mem::replace(&mut self.0[1], open_round(ledger, 2, context))
+    }
+}
+
+fn open_round(ledger: &LedgerState, offset: Round, context: &Context) -> OpenRound {
+    let rules = ledger.get_round_context(ledger.get_round() + offset, context.identity.scheme);
+    OpenRound::new(rules.expect("a ledger determines the rules of its next two rounds"), context)
+}

@@ -1,0 +1,90 @@
+//! A snapshot of a replica, for operators, metrics and the client's choice of gateway.
+
+use std::time::Duration;
+
+use zkpot_ledger::claims::View;
+use zkpot_ledger::{BootId, PublicKey, Round, TransactionId};
+
+/// The state of a replica. Building it takes time in proportion to the number of validators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The id that attempts must name.
+    pub boot_id: BootId,
+    /// Whether recovery is still under way. Until it ends the host answers no reads either.
+    pub is_recovering: bool,
+    /// Whether this validator has recovered, is a member of the round that its clock says is
+    /// open, and suspects few enough validators to obtain a receipt in it.
+    pub has_quorum: bool,
+    /// The round trip within which a quorum answers.
+    pub quorum_round_trip: Duration,
+    /// The last round whose record is stored durably.
+    pub final_round: Round,
+    /// The last round that readers may see.
+    pub reported_round: Round,
+    /// Every proof up to this round is verified and stored.
+    pub backfilled_round: Round,
+    /// The proofs that await a verdict or a benchmark.
+    pub pending_verification_count: usize,
+    /// The proofs that are being fetched, in the open rounds, the last final one and the oldest
+    /// incomplete one.
+    pub missing_proof_count: usize,
+    /// A transaction that a quorum admitted although its proof is invalid. This needs more than f
+    /// faulty validators or a faulty verifier, so the replica stops reporting at that round.
+    pub invalid_admission: Option<(Round, TransactionId)>,
+    /// The two rounds after the last final one.
+    pub open_rounds: Vec<RoundStatus>,
+    /// The other validators.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// The state of one open round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RoundStatus {
+    /// The round.
+    pub round: Round,
+    /// Its deadline, in Unix milliseconds.
+    pub deadline_ms: u64,
+    /// Whether this validator is a member of its committee.
+    pub is_member: bool,
+    /// The transactions whose admission certificates are held.
+    pub admitted_count: usize,
+    /// The transactions for which clients wait at this gateway.
+    pub in_flight_count: usize,
+    /// What the round waits for.
+    pub phase: Phase,
+}
+
+/// What an open round waits for. The `Display` text explains a stall.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum Phase {
+    #[error("admitting transactions until the deadline")]
+    Admitting,
+    #[error("waiting for on-time attempts to end")]
+    Draining,
+    #[error("{actual} validators have closed the round, and sealing needs {expected}")]
+    Closing { expected: usize, actual: usize },
+    #[error("sealed, and waiting for the previous round to become final")]
+    AwaitingPreviousRound,
+    #[error("{actual} manifests are complete, and a proposal needs {expected}")]
+    CollectingManifests { expected: usize, actual: usize },
+    #[error("voting in view {view}, whose proposer is {proposer:.8}")]
+    Voting { view: View, proposer: PublicKey },
+    #[error("decided, and fetching the record")]
+    FetchingRecord,
+}
+
+/// What a replica knows about one peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerStatus {
+    /// The peer.
+    pub public_key: PublicKey,
+    /// Whether it is silent, does not hear this validator, or is recovering.
+    pub is_suspected: bool,
+    /// Whether its last heartbeat said that it is recovering.
+    pub is_recovering: bool,
+    /// The smoothed round trip, once measured.
+    pub round_trip: Option<Duration>,
+    /// The last durable round that it announced.
+    pub final_round: Round,
+}
