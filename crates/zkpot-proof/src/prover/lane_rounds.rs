@@ -3,20 +3,24 @@
 //! Every term but the range check is first summed over the samples, which leaves 16 values for a
 //! linear term and a 16 by 16 matrix for a gate.
 
+use rayon::prelude::*;
+use zkpot_simd::FieldVector;
+
+use super::MIN_TASK_LENGTH;
 use super::channel::Channel;
-use super::polynomial::{Polynomial, bind_variable, iter_pairs, sum_products};
+use super::polynomial::{Polynomial, bind_variable, build_long_eq_table, iter_pairs, sum_products};
 use super::table::DigitTable;
-use crate::constraints::{Constraints, Lanes, SlotSum, add_scaled};
+use crate::constraints::{Constraints, Gate, Lanes, SlotSum, add_scaled};
 use crate::field::{Field, ONE};
 use crate::layout::{LANE_BITS, SLOTS_PER_PLANE};
-use crate::multilinear::{build_eq_table, evaluate_eq};
+use crate::multilinear::evaluate_eq;
 use crate::statement::Instance;
 
 /// The state after the lane rounds.
 pub(crate) struct BoundLanes {
     pub point: Vec<Field>,
     /// `D(point, ., plane)` for each plane.
-    pub planes: Vec<Vec<Field>>,
+    pub planes: Vec<FieldVector>,
     /// `w(point)` for each gate.
     pub gate_weights: Vec<Field>,
     pub beta: Field,
@@ -30,26 +34,21 @@ pub(crate) fn run_lane_rounds(
     channel: &mut dyn Channel,
 ) -> BoundLanes {
     let (tau_lane, tau_sample, _) = instance.layout.split_point(&constraints.tau);
-    let sample_weights = build_eq_table(tau_sample);
+    let sample_weights = build_long_eq_table(tau_sample, instance.layout.sample_count);
     let mut linear_terms = sum_linear_terms(instance, constraints, table, &sample_weights);
-    let mut gates: Vec<GateSums> = Vec::new();
-    for gate in &constraints.gates {
-        let weights = sum_slots(table, &gate.weight_slots).map(|sum| sum - gate.weight_offset);
-        let products = table.sum_gate_products(gate, &sample_weights).map(Vec::from);
-        gates.push(GateSums { weights: weights.into(), products: products.into() });
-    }
-    let mut range_rounds = table.start_range_rounds(instance.layout, &constraints.tau);
+    let gates = constraints.gates.par_iter();
+    let mut gates: Vec<_> = gates.map(|gate| GateSums::new(gate, table, &sample_weights)).collect();
+    let range_rounds = table.start_range_rounds(instance.layout, &constraints.tau);
 
     let mut point = Vec::new();
     for round in 0..LANE_BITS {
         let eq_line =
             Polynomial::build_eq_line(tau_lane[round]) * evaluate_eq(&tau_lane[..round], &point);
         let linear = linear_terms.iter().map(|[weights, sums]| sum_products(weights, sums));
-        let polynomial = eq_line * range_rounds.compute_round()
+        let polynomial = eq_line * range_rounds.compute_round(&point)
             + linear.sum()
             + gates.iter().map(GateSums::compute_round).sum::<Polynomial>() * -ONE;
         let challenge = channel.exchange_round(polynomial);
-        range_rounds.bind_challenge(challenge);
         for factor in linear_terms.as_flattened_mut() {
             *factor = bind_variable(factor, challenge);
         }
@@ -60,13 +59,13 @@ pub(crate) fn run_lane_rounds(
     let gate_weights: Vec<Field> = gates.iter().map(|gate| gate.weights[0]).collect();
     channel.send_hidden(&gate_weights);
     let beta = channel.draw_challenge();
-    BoundLanes { point, planes: range_rounds.take_planes(), gate_weights, beta }
+    BoundLanes { planes: range_rounds.bind_lanes(&point), point, gate_weights, beta }
 }
 
-/// Returns the weight of each benchmark row in the score term.
-pub(crate) fn list_label_weights(instance: &Instance, constraints: &Constraints) -> Vec<Field> {
-    let labels = instance.benchmark.get_labels().iter();
-    labels.map(|&label| constraints.score_term.label_weights[usize::from(label)]).collect()
+/// Returns the weight of each benchmark row, given those of a negative and of a positive row.
+pub(crate) fn list_label_weights(instance: &Instance, label_weights: [Field; 2]) -> Vec<Field> {
+    let labels = instance.benchmark.get_labels().par_iter().with_min_len(8 * MIN_TASK_LENGTH);
+    labels.map(|&label| label_weights[usize::from(label)]).collect()
 }
 
 /// Returns the lane weights and the sums over the samples of each linear term.
@@ -81,7 +80,7 @@ fn sum_linear_terms(
         values.map(|t| [t.lane_weights, table.sum_values(t.planes.clone(), sample_weights)]);
     let slots = constraints.slot_terms.iter().map(|t| [t.lane_weights, sum_slots(table, &t.slots)]);
     let score = &constraints.score_term;
-    let label_weights = list_label_weights(instance, constraints);
+    let label_weights = list_label_weights(instance, score.label_weights);
     let score =
         [score.lane_weights, table.sum_values(score.plane..score.plane + 1, &label_weights)];
     values.chain(slots).chain([score]).map(|term| term.map(Vec::from)).collect()
@@ -103,6 +102,11 @@ struct GateSums {
 }
 
 impl GateSums {
+    fn new(gate: &Gate, table: &dyn DigitTable, sample_weights: &[Field]) -> Self {
+        let weights = sum_slots(table, &gate.weight_slots).map(|sum| sum - gate.weight_offset);
+        Self { weights: weights.into(), products: table.sum_gate_products(gate, sample_weights) }
+    }
+
     fn compute_round(&self) -> Polynomial {
         let compute_pair = |(index, weights): (usize, _)| {
             let (low, high) = (2 * index, 2 * index + 1);

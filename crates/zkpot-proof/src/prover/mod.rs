@@ -4,11 +4,14 @@
 //! through [`Channel`], so a test can replace either one to build a cheating prover.
 
 pub(crate) mod channel;
+#[cfg(test)]
+pub(crate) mod field_table;
 pub(crate) mod generators;
 pub(crate) mod lane_rounds;
 pub(crate) mod opening;
 pub(crate) mod plane_rounds;
 pub(crate) mod polynomial;
+mod range_rounds;
 pub(crate) mod sample_rounds;
 pub(crate) mod table;
 pub(crate) mod witness;

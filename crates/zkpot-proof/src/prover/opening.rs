@@ -6,12 +6,12 @@ use rayon::prelude::*;
 use super::MIN_TASK_LENGTH;
 use super::channel::Channel;
 use super::generators::FoldedGenerators;
+use super::polynomial::build_long_eq_table;
 use super::table::DigitTable;
 use crate::constraints::add_scaled;
 use crate::field::{Field, ZERO, compute_inner_product, invert_challenge, to_scalar};
 use crate::generators::VALUE_GENERATOR;
 use crate::layout::HINT_LENGTH;
-use crate::multilinear::build_eq_table;
 use crate::statement::Instance;
 use crate::verifier::reader::ProofReader;
 use crate::verifier::reduction::{OpeningClaim, reduce_to_opening};
@@ -59,7 +59,7 @@ pub(crate) fn merge_openings(
         messages.extend(opening.values.iter().map(|value| *value * weight));
         message_blinding += opening.blinding * weight;
     }
-    let mut public = build_eq_table(&claim.column_point);
+    let mut public = build_long_eq_table(&claim.column_point, secret.len());
     let cross_terms = [(&secret, &claim.coefficients), (&messages, &public)];
     let cross_blindings = cross_terms.map(|(left, right)| {
         channel.send_blinded(*VALUE_GENERATOR * to_scalar(compute_inner_product(left, right)))

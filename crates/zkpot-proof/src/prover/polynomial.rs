@@ -4,9 +4,13 @@ use std::iter::Sum;
 use std::ops::{Add, Mul};
 
 use ark_ff::Field as _;
+use rayon::prelude::*;
+use zkpot_simd::{Backend, FieldVector};
 
+use super::MIN_TASK_LENGTH;
 use crate::field::{Field, ONE, ZERO};
 use crate::layout::COEFFICIENT_COUNT;
+use crate::multilinear::build_eq_table;
 
 /// Coefficients in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,6 +70,27 @@ impl Mul for Polynomial {
     }
 }
 
+/// Returns two short tables whose outer product covers the first `length` entries of `eq(point, .)`.
+fn factor_eq_table(point: &[Field], length: usize) -> (Vec<Field>, Vec<Field>) {
+    let (low_point, high_point) = point.split_at(point.len().min(8));
+    let (low, mut high) = (build_eq_table(low_point), build_eq_table(high_point));
+    high.truncate(length.div_ceil(low.len()));
+    (low, high)
+}
+
+/// Returns the first `length` entries of `eq(point, .)`, computed in parallel.
+pub(crate) fn build_long_eq_table(point: &[Field], length: usize) -> Vec<Field> {
+    let (low, high) = factor_eq_table(point, length);
+    let indices = (0..length).into_par_iter().with_min_len(MIN_TASK_LENGTH);
+    indices.map(|index| low[index % low.len()] * high[index / low.len()]).collect()
+}
+
+/// Returns at least the first `length` entries of `eq(point, .)`.
+pub(crate) fn build_packed_eq_table(point: &[Field], length: usize) -> FieldVector {
+    let (low, high) = factor_eq_table(point, length);
+    FieldVector::from_outer_product(Backend::select(), &low, &high)
+}
+
 /// Iterates over the entries that differ in variable 0, padding `table` with a zero.
 pub(crate) fn iter_pairs(table: &[Field]) -> impl Iterator<Item = (Field, Field)> {
     table.chunks(2).map(|pair| (pair[0], pair.get(1).copied().unwrap_or(ZERO)))
@@ -78,21 +103,11 @@ pub(crate) fn bind_variable(table: &[Field], challenge: Field) -> Vec<Field> {
 
 /// Returns the round polynomial of `sum left * right`.
 pub(crate) fn sum_products(left: &[Field], right: &[Field]) -> Polynomial {
-    sum_weighted_products(left, right, std::iter::repeat(ONE))
-}
-
-/// Returns `sum_k weights[k] * left(t, k) * right(t, k)`.
-pub(crate) fn sum_weighted_products(
-    left: &[Field],
-    right: &[Field],
-    weights: impl Iterator<Item = Field>,
-) -> Polynomial {
     let mut sums = [ZERO; 3];
-    for ((left, right), weight) in iter_pairs(left).zip(iter_pairs(right)).zip(weights) {
-        let (low, high) = (weight * left.0, weight * left.1);
-        sums[0] += low * right.0;
-        sums[1] += high * right.1;
-        sums[2] += (high - low) * (right.1 - right.0);
+    for (left, right) in iter_pairs(left).zip(iter_pairs(right)) {
+        sums[0] += left.0 * right.0;
+        sums[1] += left.1 * right.1;
+        sums[2] += (left.1 - left.0) * (right.1 - right.0);
     }
     Polynomial::interpolate_quadratic(sums)
 }

@@ -1,14 +1,13 @@
 //! The sumcheck's middle rounds, which bind the sample.
 
 use rayon::prelude::*;
+use zkpot_simd::{Backend, FieldVector};
 
 use super::channel::Channel;
 use super::lane_rounds::{BoundLanes, list_label_weights};
-use super::polynomial::{
-    Polynomial, bind_variable, iter_pairs, sum_products, sum_range_checks, sum_weighted_products,
-};
-use crate::constraints::{Constraints, add_scaled};
-use crate::field::{Field, ZERO, compute_inner_product, iter_digit_weights};
+use super::polynomial::{Polynomial, build_packed_eq_table};
+use crate::constraints::{Constraints, Gate};
+use crate::field::{Field, iter_digit_weights};
 use crate::layout::SLOTS_PER_PLANE;
 use crate::multilinear::{build_eq_table, evaluate_eq, evaluate_table};
 use crate::statement::Instance;
@@ -40,17 +39,22 @@ pub(crate) fn run_sample_rounds(
     for (round, &coordinate) in tau_sample.iter().enumerate() {
         let eq_line = Polynomial::build_eq_line(coordinate)
             * evaluate_eq(&tau_sample[..round], &sample_point);
-        let weighted = tables.sum_weighted_terms(&build_eq_table(&tau_sample[round + 1..]));
-        let challenge = channel.exchange_round(eq_line * weighted + tables.sum_plain_terms());
+        let pair_count = instance.layout.sample_count.max(SLOTS_PER_PLANE).div_ceil(2 << round);
+        let weights = build_packed_eq_table(&tau_sample[round + 1..], pair_count);
+        let (weighted, plain) =
+            rayon::join(|| tables.sum_weighted_terms(&weights), || tables.sum_plain_terms());
+        let challenge = channel.exchange_round(eq_line * weighted + plain);
         tables.bind_challenge(challenge);
         sample_point.push(challenge);
     }
     point.extend(sample_point);
 
-    let plane_values: Vec<Field> = tables.planes.iter().map(|plane| plane[0]).collect();
+    let plane_values: Vec<Field> = tables.planes.iter().map(|plane| plane.get_element(0)).collect();
     let gates = tables.gates.iter().zip(gate_weights);
     let gate_factors: Vec<[Field; 3]> = gates
-        .map(|(gate, weight)| [plane_values[gate.sign_plane], gate.magnitudes[0], weight])
+        .map(|(gate, weight)| {
+            [plane_values[gate.sign_plane], gate.magnitudes.get_element(0), weight]
+        })
         .collect();
     let mut message: Vec<Field> = gate_factors.iter().flat_map(|&[s, h, _]| [s, h]).collect();
     message.push(gate_factors.iter().map(|[s, h, w]| *s * h * w).sum());
@@ -60,19 +64,19 @@ pub(crate) fn run_sample_rounds(
 
 /// The terms of the sum as tables over the unbound sample variables.
 struct SampleTables {
-    planes: Vec<Vec<Field>>,
+    planes: Vec<FieldVector>,
     /// The weight of each plane's range check.
     range_weights: Vec<Field>,
     /// The value terms, summed over the planes.
-    values: Vec<Field>,
+    values: FieldVector,
     gates: Vec<GateTable>,
     /// The terms without the factor `e(i)`: each is a plane and the weights of its samples.
-    plain_terms: Vec<(usize, Vec<Field>)>,
+    plain_terms: Vec<(usize, FieldVector)>,
 }
 
 struct GateTable {
     sign_plane: usize,
-    magnitudes: Vec<Field>,
+    magnitudes: FieldVector,
     weight: Field,
 }
 
@@ -84,42 +88,49 @@ impl SampleTables {
         let lane_eq = evaluate_eq(tau_lane, &point);
         let range_weights = build_eq_table(tau_plane).into_iter().map(|eq| eq * lane_eq).collect();
         let value_weights = constraints.compute_value_weights(layout, &point);
-        let values = combine_planes(&planes, value_weights.into_iter());
+        let backend = Backend::select();
+        let values = FieldVector::combine(backend, &planes, &value_weights);
 
-        let mut gates = Vec::new();
-        for (gate, weight) in constraints.gates.iter().zip(gate_weights) {
-            let magnitudes =
-                combine_planes(&planes[gate.magnitude_planes.clone()], iter_digit_weights());
-            gates.push(GateTable { sign_plane: gate.sign_plane, magnitudes, weight });
-        }
+        let build_gate_table = |(gate, weight): (&Gate, Field)| {
+            let digits = &planes[gate.magnitude_planes.clone()];
+            let digit_weights: Vec<Field> = iter_digit_weights().take(digits.len()).collect();
+            let magnitudes = FieldVector::combine(backend, digits, &digit_weights);
+            GateTable { sign_plane: gate.sign_plane, magnitudes, weight }
+        };
+        let gates = constraints.gates.iter().zip(gate_weights).map(build_gate_table).collect();
 
         let slot_weights = constraints.compute_slot_weights(layout, &point, beta);
-        let mut plain_terms: Vec<_> =
-            slot_weights.chunks(SLOTS_PER_PLANE).map(<[_]>::to_vec).enumerate().collect();
-        let lane_weight = evaluate_table(&constraints.score_term.lane_weights, &point);
-        let mut label_weights = list_label_weights(instance, constraints);
-        label_weights.iter_mut().for_each(|weight| *weight *= lane_weight);
-        plain_terms.push((constraints.score_term.plane, label_weights));
+        let score = &constraints.score_term;
+        let lane_weight = evaluate_table(&score.lane_weights, &point);
+        let label_weights =
+            list_label_weights(instance, score.label_weights.map(|w| w * lane_weight));
+        let plain_terms = (slot_weights.chunks(SLOTS_PER_PLANE).enumerate())
+            .chain([(score.plane, &label_weights[..])])
+            .map(|(plane, weights)| (plane, FieldVector::from_fields(backend, weights)))
+            .collect();
         Self { planes, range_weights, values, gates, plain_terms }
     }
 
     /// Returns the terms that have the factor `e(i)`, with `weights` in its place.
-    fn sum_weighted_terms(&self, weights: &[Field]) -> Polynomial {
+    fn sum_weighted_terms(&self, weights: &FieldVector) -> Polynomial {
         let planes = self.planes.par_iter().zip(&self.range_weights);
-        let range =
-            planes.map(|(plane, &scale)| sum_range_checks(iter_pairs(plane), weights) * scale);
+        let range = planes
+            .map(|(plane, &scale)| Polynomial::new(&plane.compute_range_round(weights)) * scale);
         let gates = self.gates.par_iter().map(|gate| {
             let signs = &self.planes[gate.sign_plane];
-            sum_weighted_products(signs, &gate.magnitudes, weights.iter().copied()) * -gate.weight
+            Polynomial::new(&signs.compute_product_round(&gate.magnitudes, Some(weights)))
+                * -gate.weight
         });
-        let (low, high): (Vec<_>, Vec<_>) = iter_pairs(&self.values).unzip();
-        let values = (compute_inner_product(&low, weights), compute_inner_product(&high, weights));
-        range.chain(gates).sum::<Polynomial>() + Polynomial::interpolate_line(values)
+        let values = rayon::iter::once(&self.values)
+            .map(|values| Polynomial::new(&values.compute_linear_round(weights)));
+        range.chain(gates).chain(values).sum()
     }
 
     fn sum_plain_terms(&self) -> Polynomial {
-        let terms = self.plain_terms.par_iter();
-        terms.map(|(plane, weights)| sum_products(&self.planes[*plane], weights)).sum()
+        let sum_term = |(plane, weights): &(usize, FieldVector)| {
+            Polynomial::new(&self.planes[*plane].compute_product_round(weights, None))
+        };
+        self.plain_terms.par_iter().map(sum_term).sum()
     }
 
     fn bind_challenge(&mut self, challenge: Field) {
@@ -127,14 +138,6 @@ impl SampleTables {
         tables
             .chain(self.gates.par_iter_mut().map(|gate| &mut gate.magnitudes))
             .chain(self.plain_terms.par_iter_mut().map(|(_, weights)| weights))
-            .for_each(|table| *table = bind_variable(table, challenge));
+            .for_each(|table| table.bind_variable(challenge));
     }
-}
-
-fn combine_planes(planes: &[Vec<Field>], weights: impl Iterator<Item = Field>) -> Vec<Field> {
-    let mut sums = vec![ZERO; planes.iter().map(Vec::len).max().unwrap_or(0)];
-    for (plane, weight) in planes.iter().zip(weights) {
-        add_scaled(&mut sums, weight, plane.iter().copied());
-    }
-    sums
 }
