@@ -1,4 +1,5 @@
 //! The random linear combination of all constraints, as one sum over the digit table.
+//! Section 7 of the specification.
 //!
 //! With `e(i) = eq(tau_sample, i)`, the sumcheck proves that [`Constraints::target`] equals
 //!

@@ -27,3 +27,17 @@ fn derive_seed(name: u8, index: u32) -> [u8; 64] {
     let hasher = Sha512::new_with_prefix(b"zkpot/generator/v1").chain_update([name]);
     hasher.chain_update(index.to_le_bytes()).finalize().into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn generators_match_the_specification() {
+        let specification = include_str!("../../../docs/proof.md");
+        for point in [derive_column_generator(1), *VALUE_GENERATOR, *BLINDING_GENERATOR] {
+            let encoding = hex::encode(point.compress().as_bytes());
+            assert!(specification.contains(&encoding), "{encoding}");
+        }
+    }
+}

@@ -1,4 +1,5 @@
 //! The positions of all values in the digit table `D(lane, sample, plane)`.
+//! Section 4 of the specification.
 //!
 //! The first planes hold the model, in 256 samples each, which are called slots. The other planes
 //! hold pre-activations, with one sample per benchmark row. For the commitment, the table is read

@@ -3,7 +3,7 @@
 //! The prover writes every parameter and pre-activation as base-4 digits in one table, commits to
 //! the table with Hyrax over ristretto255, proves all constraints with one sumcheck whose messages
 //! are committed, and opens everything with one inner-product argument. There is no trusted setup.
-//! `docs/proof.md` is the specification, and comments cite its sections.
+//! `docs/proof.md` is the specification.
 //!
 //! Use [`Prover`] and [`Verifier`]. Soundness depends on no code under `prover/`.
 

@@ -1,4 +1,5 @@
 //! The zero-knowledge inner-product argument, expanded into one group equation.
+//! Sections 8.3 and 8.4 of the specification.
 
 use ark_ff::batch_inversion;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -24,7 +25,7 @@ struct Folding {
 }
 
 /// Reads the rest of the proof and checks
-/// `zeta Q + S = f1 (G_final + b_final xi U) + f2 H`, together with the hint.
+/// `zeta Q + Nonce = f1 (G_final + b_final xi U) + f2 H`, together with the hint.
 pub(super) fn check_opening(
     claim: &OpeningClaim,
     mut reader: ProofReader,

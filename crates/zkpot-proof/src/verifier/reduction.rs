@@ -1,4 +1,5 @@
 //! The sumcheck, which reduces all constraints to one claim about an inner product.
+//! Section 8.2 of the specification.
 
 use curve25519_dalek::ristretto::CompressedRistretto;
 

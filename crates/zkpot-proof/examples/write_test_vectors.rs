@@ -1,0 +1,106 @@
+//! Writes valid and invalid proofs for testing another verifier. See `docs/proof.md`.
+//!
+//! Usage: `write_test_vectors OUTPUT_DIRECTORY`
+
+use std::error::Error;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use zkpot_files::FileFormat;
+use zkpot_model::{Architecture, Benchmark};
+use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::{ProofContext, Prover, Statement, Verifier};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// The name, row count, feature count, hidden widths and values of each valid vector.
+const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 7] = [
+    ("one-row", 1, 1, &[], ValueDistribution::Zero),
+    ("logistic", 600, 70, &[], ValueDistribution::Uniform),
+    ("one-layer", 256, 30, &[16], ValueDistribution::Uniform),
+    ("padding-lanes", 100, 5, &[12], ValueDistribution::Uniform),
+    ("two-rows-per-plane", 1025, 3, &[17], ValueDistribution::Uniform),
+    ("two-layers", 257, 17, &[33, 5], ValueDistribution::Extremes),
+    ("three-layers", 40, 4, &[3, 18, 2], ValueDistribution::Uniform),
+];
+
+/// The valid vector from which the invalid ones are derived.
+const MUTATED_SHAPE: &str = "padding-lanes";
+
+#[derive(Clone)]
+struct Vector {
+    benchmark: Arc<Benchmark>,
+    statement: Statement,
+    proof: Vec<u8>,
+}
+
+type Mutation = fn(&mut Vector);
+
+const MUTATIONS: [(&str, Mutation); 16] = [
+    ("chain-id", |vector| vector.statement.context.chain_id[0] ^= 1),
+    ("round", |vector| vector.statement.context.round += 1),
+    ("bank-id", |vector| vector.statement.context.bank_id += 1),
+    ("bank-key", |vector| vector.statement.context.bank_key[0] ^= 1),
+    ("commitment", |vector| vector.statement.commitment[0] ^= 1),
+    ("architecture", |vector| {
+        vector.statement.architecture = Architecture::new(5, &[13]).expect("a valid shape");
+    }),
+    ("inflated-score", |vector| {
+        vector.statement.score.true_positives += 1;
+        vector.statement.score.false_negatives -= 1;
+    }),
+    ("class-totals", |vector| vector.statement.score.true_negatives += 1),
+    ("benchmark-feature", |vector| {
+        let benchmark = &vector.benchmark;
+        let mut features = benchmark.get_features().to_vec();
+        features[0] -= features[0].signum();
+        let (schema, labels) = (benchmark.get_schema().clone(), benchmark.get_labels().to_vec());
+        let changed = Benchmark::new(schema, Benchmark::PUBLIC_SALT, features, labels);
+        vector.benchmark = Arc::new(changed.expect("the feature moved towards zero"));
+    }),
+    ("truncated", |vector| vector.proof.truncate(vector.proof.len() - 32)),
+    ("trailing-byte", |vector| vector.proof.push(0)),
+    ("all-zero", |vector| vector.proof.fill(0)),
+    ("point-encoding", |vector| vector.proof[32] |= 1),
+    ("scalar-encoding", |vector| get_element_from_end(vector, 1)[31] = 0xff),
+    ("last-scalar", |vector| get_element_from_end(vector, 1)[0] ^= 1),
+    ("hint", |vector| get_element_from_end(vector, 18).fill(0)),
+];
+
+fn get_element_from_end(vector: &mut Vector, position: usize) -> &mut [u8] {
+    let start = vector.proof.len() - 32 * position;
+    &mut vector.proof[start..start + 32]
+}
+
+fn main() -> Result<()> {
+    let output_directory = std::env::args_os().nth(1).map(PathBuf::from);
+    let output_directory = output_directory.ok_or("usage: write_test_vectors OUTPUT_DIRECTORY")?;
+    let context = ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+    for (name, row_count, feature_count, hidden_widths, distribution) in SHAPES {
+        let benchmark = Arc::new(generate_benchmark(row_count, feature_count, distribution, 1));
+        let model = generate_model(benchmark.get_schema(), hidden_widths, distribution, 2);
+        let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model)?;
+        let vector = Vector { benchmark, statement, proof };
+        write_vector(&output_directory.join("valid").join(name), &vector, true)?;
+        if name == MUTATED_SHAPE {
+            for (name, mutate) in MUTATIONS {
+                let mut vector = vector.clone();
+                mutate(&mut vector);
+                write_vector(&output_directory.join("invalid").join(name), &vector, false)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn write_vector(directory: &Path, vector: &Vector, is_valid: bool) -> Result<()> {
+    let verdict = Verifier::new(vector.benchmark.clone()).verify(&vector.statement, &vector.proof);
+    if verdict.is_ok() != is_valid {
+        return Err(format!("unexpected verdict {verdict:?} for {}", directory.display()).into());
+    }
+    fs::create_dir_all(directory)?;
+    fs::write(directory.join("benchmark.bin"), vector.benchmark.encode_file())?;
+    fs::write(directory.join("statement.json"), serde_json::to_vec_pretty(&vector.statement)?)?;
+    Ok(fs::write(directory.join("proof.bin"), &vector.proof)?)
+}
