@@ -76,6 +76,15 @@ impl Prover {
         model: &PrivateModel,
     ) -> Result<(Statement, Vec<u8>), ProveError> {
         self.check_model(model)?;
+        // On a worker, a parallel step starts at once instead of waiting for another thread to wake.
+        Ok(rayon::scope(|_| self.prove_checked_model(context, model)))
+    }
+
+    fn prove_checked_model(
+        &self,
+        context: &ProofContext,
+        model: &PrivateModel,
+    ) -> (Statement, Vec<u8>) {
         let architecture = model.model.get_architecture();
         let layout = Layout::new(architecture, self.benchmark.get_row_count());
         // The commitment to the model then finds its generators among these.
@@ -92,7 +101,7 @@ impl Prover {
         let model_blindings = derive_model_blindings(&layout, model, context.bank_id);
         let mut writer = ProofWriter::new(&instance, rand::make_rng());
         prove_table(&instance, &witness, &model_blindings, &mut writer);
-        Ok((statement, writer.bytes))
+        (statement, writer.bytes)
     }
 
     fn check_model(&self, model: &PrivateModel) -> Result<(), ProveError> {

@@ -7,6 +7,9 @@ use crate::layout::{
     DIGITS_PER_WEIGHT, LANE_COUNT, LayerLayout, Layout, SLOTS_PER_PLANE, WEIGHT_OFFSET,
 };
 
+/// The number of rows that one task evaluates.
+const BLOCK_LENGTH: usize = 256;
+
 /// The digits of each sample, by lane.
 pub(crate) type Plane = Vec<[u8; LANE_COUNT]>;
 
@@ -17,22 +20,21 @@ pub(crate) struct Witness {
 
 impl Witness {
     pub fn new(layout: &Layout, model: &IntegerModel, benchmark: &Benchmark) -> Self {
-        const CHUNK_LENGTH: usize = 512;
         let mut planes = encode_model(layout, model);
         planes.resize_with(layout.plane_count, || vec![[0; LANE_COUNT]; layout.sample_count]);
-        let mut chunks: Vec<Vec<_>> = Vec::new();
-        chunks.resize_with(layout.sample_count.div_ceil(CHUNK_LENGTH), Vec::new);
+        let mut blocks: Vec<Vec<_>> = Vec::new();
+        blocks.resize_with(layout.sample_count.div_ceil(BLOCK_LENGTH), Vec::new);
         for plane in &mut planes[layout.model_plane_count..] {
-            chunks.iter_mut().zip(plane.chunks_mut(CHUNK_LENGTH)).for_each(|(c, p)| c.push(p));
+            blocks.iter_mut().zip(plane.chunks_mut(BLOCK_LENGTH)).for_each(|(b, p)| b.push(p));
         }
-        let feature_count = benchmark.get_feature_count();
-        let features = benchmark.get_features().par_chunks(CHUNK_LENGTH * feature_count);
-        chunks.into_par_iter().zip(features).for_each(|(mut chunk, features)| {
-            for (sample, row) in features.chunks(feature_count).enumerate() {
-                encode_inference(layout, model, row, |plane, lane, digit| {
-                    chunk[plane - layout.model_plane_count][sample][lane] = digit;
-                });
-            }
+        let inference = BlockInference::new(layout, model);
+        let features =
+            benchmark.get_features().par_chunks(BLOCK_LENGTH * benchmark.get_feature_count());
+        blocks.into_par_iter().zip(features).for_each(|(mut planes, features)| {
+            pulp::Arch::new().dispatch(
+                #[inline(always)]
+                || inference.encode_block(features, &mut planes),
+            );
         });
         Self { planes }
     }
@@ -67,44 +69,103 @@ pub(crate) fn encode_model(layout: &Layout, model: &IntegerModel) -> Vec<Plane> 
     slots.chunks(SLOTS_PER_PLANE).map(<[_]>::to_vec).collect()
 }
 
-/// Calls `set_digit(plane, lane, digit)` for the pre-activations of one row.
-fn encode_inference(
-    layout: &Layout,
-    model: &IntegerModel,
-    row: &[i16],
-    mut set_digit: impl FnMut(usize, usize, u8),
-) {
-    let mut inputs: Vec<i64> = row.iter().map(|&feature| feature.into()).collect();
-    for (index, (layer, parameters)) in layout.layers.iter().zip(model.get_layers()).enumerate() {
-        let values = compute_pre_activations(layer, parameters, &inputs);
-        for (unit, value) in values.iter().enumerate() {
-            let shifted = value + 2 * layer.shape.get_bias_bound();
-            for digit in 0..=layer.get_bias_digit_count() {
-                let (plane, lane) = if index < layout.get_hidden_layers().len() {
-                    (layer.get_group_planes(unit / LANE_COUNT).start + digit, unit % LANE_COUNT)
-                } else {
-                    (layer.get_logit_planes().start + digit / LANE_COUNT, digit % LANE_COUNT)
-                };
-                set_digit(plane, lane, extract_digit(shifted, digit));
+/// The parameters of 16 units of one layer, with one unit in each lane. Padding lanes are zero.
+struct UnitGroup {
+    /// The weights from each input.
+    weights: Vec<[i8; LANE_COUNT]>,
+    /// `bias + 2^(sum_bits + 1)`.
+    shifted_biases: [i64; LANE_COUNT],
+}
+
+impl UnitGroup {
+    fn new(layer: &LayerLayout, parameters: &IntegerLayer, group: usize) -> Self {
+        let input_count = layer.shape.input_count;
+        let mut weights = vec![[0; LANE_COUNT]; input_count];
+        let mut shifted_biases = [0; LANE_COUNT];
+        let units = parameters.weights.chunks(input_count).zip(&parameters.biases);
+        for (lane, (unit_weights, bias)) in
+            units.skip(group * LANE_COUNT).take(LANE_COUNT).enumerate()
+        {
+            weights.iter_mut().zip(unit_weights).for_each(|(lanes, &weight)| lanes[lane] = weight);
+            shifted_biases[lane] = bias + 2 * layer.shape.get_bias_bound();
+        }
+        Self { weights, shifted_biases }
+    }
+
+    /// Returns the shifted pre-activations `z + 2^(sum_bits + 1)`. The wrapping operations cannot
+    /// wrap; they omit the overflow checks that prevent vectorization.
+    #[inline(always)]
+    fn compute_values(&self, inputs: &[i64]) -> [i64; LANE_COUNT] {
+        let mut sums = self.shifted_biases;
+        for (weights, input) in self.weights.iter().zip(inputs) {
+            for (sum, &weight) in sums.iter_mut().zip(weights) {
+                *sum = sum.wrapping_add(input.wrapping_mul(weight.into()));
             }
         }
-        inputs = values.into_iter().map(|value| value.max(0) >> layer.shape.shift).collect();
+        sums
     }
 }
 
-fn compute_pre_activations(
-    layer: &LayerLayout,
-    parameters: &IntegerLayer,
-    inputs: &[i64],
-) -> Vec<i64> {
-    let units = parameters.weights.chunks(layer.shape.input_count).zip(&parameters.biases);
-    units
-        .map(|(weights, bias)| {
-            bias + weights.iter().zip(inputs).map(|(&w, x)| i64::from(w) * x).sum::<i64>()
-        })
-        .collect()
+/// Inference on a block of rows, one layer at a time.
+struct BlockInference<'a> {
+    layout: &'a Layout,
+    /// The groups of each layer.
+    groups: Vec<Vec<UnitGroup>>,
 }
 
+impl<'a> BlockInference<'a> {
+    fn new(layout: &'a Layout, model: &IntegerModel) -> Self {
+        let build_groups = |(layer, parameters): (&LayerLayout, _)| {
+            let groups = 0..layer.get_output_group_count();
+            groups.map(|group| UnitGroup::new(layer, parameters, group)).collect()
+        };
+        let groups = layout.layers.iter().zip(model.get_layers()).map(build_groups).collect();
+        Self { layout, groups }
+    }
+
+    /// Writes the digits of the rows in `features` to `planes`, which follow the model's planes.
+    #[inline(always)]
+    fn encode_block(&self, features: &[i16], planes: &mut [&mut [[u8; LANE_COUNT]]]) {
+        let first_plane = self.layout.model_plane_count;
+        let mut inputs: Vec<i64> = features.iter().map(|&feature| feature.into()).collect();
+        let mut input_stride = self.layout.layers[0].shape.input_count;
+        let row_count = inputs.len() / input_stride;
+        for (layer, groups) in self.layout.get_hidden_layers().iter().zip(&self.groups) {
+            let mut activations = vec![[0; LANE_COUNT]; row_count * groups.len()];
+            let mut values = vec![[0; LANE_COUNT]; row_count];
+            for (index, group) in groups.iter().enumerate() {
+                for (values, row) in values.iter_mut().zip(inputs.chunks(input_stride)) {
+                    *values = group.compute_values(row);
+                }
+                for (digit, plane) in layer.get_group_planes(index).enumerate() {
+                    let digits = planes[plane - first_plane].as_flattened_mut();
+                    for (output, &value) in digits.iter_mut().zip(values.as_flattened()) {
+                        *output = extract_digit(value, digit);
+                    }
+                }
+                let offset = 2 * layer.shape.get_bias_bound();
+                for (row, values) in activations.chunks_mut(groups.len()).zip(&values) {
+                    for (activation, value) in row[index].iter_mut().zip(values) {
+                        *activation = value.wrapping_sub(offset).max(0) >> layer.shape.shift;
+                    }
+                }
+            }
+            (inputs, input_stride) = (activations.into_flattened(), groups.len() * LANE_COUNT);
+        }
+
+        let output_group = &self.groups[self.groups.len() - 1][0];
+        for (sample, row) in inputs.chunks(input_stride).enumerate() {
+            let [logit, ..] = output_group.compute_values(row);
+            for (part, plane) in self.layout.get_output_layer().get_logit_planes().enumerate() {
+                for (lane, output) in planes[plane - first_plane][sample].iter_mut().enumerate() {
+                    *output = extract_digit(logit, part * LANE_COUNT + lane);
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
 fn extract_digit(value: i64, index: usize) -> u8 {
     (value >> (2 * index) & 3) as u8
 }
