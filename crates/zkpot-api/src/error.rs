@@ -25,6 +25,8 @@ pub enum ErrorCode {
     WrongGateway,
     /// The attempt names an earlier boot id; the error carries the current one.
     StaleBootId,
+    /// The gateway has already refused this attempt; a new one needs a fresh nonce.
+    ReplayedAttempt,
     /// The proof does not prove the header's statement.
     InvalidProof,
     /// The sender's or curator's signature is invalid.
@@ -85,6 +87,7 @@ impl ErrorCode {
             | Self::RoundNotOpen
             | Self::WrongGateway
             | Self::StaleBootId
+            | Self::ReplayedAttempt
             | Self::BenchmarkUnavailable
             | Self::ReleaseTooEarly
             | Self::StaleConfiguration => 409,

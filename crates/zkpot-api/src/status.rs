@@ -39,6 +39,9 @@ pub struct GatewayStatus {
     pub newest_configuration_hash: ConfigurationHash,
     /// The round trip within which a quorum answers it, in microseconds.
     pub quorum_round_trip_us: u32,
+    /// The smoothed time from an attempt's arrival to its receipt, or the age of the oldest pending
+    /// attempt if that is greater, in microseconds.
+    pub admission_time_us: u32,
 }
 
 /// One validator's view of another.

@@ -12,8 +12,8 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Digest, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof,
-    Round, SignatureScheme, Transaction, TransactionId, Verified, get_fault_limit, get_quorum_size,
+    BenchmarkDigest, ChainError, FinalHeader, FinalRecord, Header, InclusionProof, Round,
+    TransactionId, Verified, get_fault_limit, get_quorum_size,
 };
 use zkpot_model::Benchmark;
 
@@ -159,18 +159,14 @@ impl Client {
         }
     }
 
-    /// Returns the transaction of a recorded `header`, with its sender's signature and its proof.
-    pub async fn fetch_transaction(&self, header: &Header) -> Result<Transaction, ReadError> {
+    /// Returns the proof that the `header` of a recorded submission names.
+    pub async fn fetch_proof(&self, header: &Header) -> Result<bytes::Bytes, ReadError> {
         let (round, id) = (header.round, header.compute_id());
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            let transaction = endpoint.fetch_transaction(round, id).await?;
-            let signature = &transaction.signed_header.signature;
-            let is_authentic = transaction.get_header() == header
-                && header.matches_proof(&transaction.proof)
-                && Ed25519.is_valid(&Digest(id.0), &header.sender, signature);
-            check_answer(is_authentic, "another header, signature or proof").map(|()| transaction)
+            let proof = endpoint.fetch_proof(round, id).await?;
+            check_answer(header.matches_proof(&proof), "another proof").map(|()| proof)
         };
-        self.query_any(format!("transaction {id} of round {round}"), HEDGE_DELAY, fetch).await
+        self.query_any(format!("the proof of {id} in round {round}"), HEDGE_DELAY, fetch).await
     }
 
     /// Returns the balances after `min_round` or a later round.

@@ -16,6 +16,11 @@ impl Output {
         Self { is_json }
     }
 
+    /// Returns whether the user selected JSON.
+    pub fn is_json(self) -> bool {
+        self.is_json
+    }
+
     /// Prints one result. As JSON it takes exactly one line.
     pub fn print_report(self, report: &(impl Serialize + Display)) -> anyhow::Result<()> {
         let text = if self.is_json { serde_json::to_string(report)? } else { report.to_string() };

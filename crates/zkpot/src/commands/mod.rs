@@ -4,6 +4,7 @@ mod benchmark;
 mod csv_arguments;
 mod devnet;
 mod model;
+mod validator;
 
 use std::process::ExitCode;
 
@@ -17,6 +18,8 @@ pub enum Command {
     Benchmark(benchmark::Arguments),
     /// Train, import or evaluate a bank's model.
     Model(model::Arguments),
+    /// Run a validator until SIGTERM or SIGINT.
+    Validator(validator::Arguments),
     /// Run a consortium on this machine, one process per validator.
     Devnet(devnet::Arguments),
 }
@@ -26,6 +29,7 @@ impl Command {
         match self {
             Self::Benchmark(arguments) => arguments.run(output),
             Self::Model(arguments) => arguments.run(output),
+            Self::Validator(arguments) => arguments.run(output),
             Self::Devnet(arguments) => arguments.run(output),
         }
     }

@@ -1,0 +1,280 @@
+//! Reads of the ledger. They show only reported rounds, and none during recovery.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::Response;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use zkpot_api::{
+    ApiError, BalancesResponse, ConfigurationQuery, ErrorCode, MAX_PAGE_LENGTH, MAX_WAIT_MS,
+    PageQuery, WaitQuery, paths,
+};
+use zkpot_ledger::{
+    ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round, Settings,
+    TransactionId,
+};
+
+use super::request::{PathParameters, QueryParameters, refuse_malformed};
+use super::response::{ApiResult, Encoding, Failure, Responder, wrap_shared_bytes};
+use super::{Api, ApiState, check_recovered};
+
+/// A page of configurations stops growing at this many bytes.
+const TARGET_PAGE_LENGTH: usize = 1 << 20;
+
+/// The newest record that was read. Every bank asks for it at the same moment.
+#[derive(Default)]
+pub(super) struct RecordCache(Mutex<Option<Arc<CachedRecord>>>);
+
+struct CachedRecord {
+    final_record: FinalRecord,
+    /// Indexed by [`Encoding`].
+    encodings: [std::sync::OnceLock<Bytes>; 2],
+}
+
+impl CachedRecord {
+    fn get_round(&self) -> Round {
+        self.final_record.record.header.round
+    }
+}
+
+impl Api {
+    /// Returns a record, and whether it is the cached one. It blocks.
+    fn load_record(&self, round: Round) -> ApiResult<(Arc<CachedRecord>, bool)> {
+        let read = || -> ApiResult<_> {
+            let record = self.check_read(self.store.read_record(round))?;
+            let final_record = record.ok_or_else(|| refuse_round(round))?;
+            Ok(Arc::new(CachedRecord { final_record, encodings: Default::default() }))
+        };
+        let mut cache = self.record_cache.0.lock();
+        match &*cache {
+            Some(cached) if cached.get_round() == round => Ok((Arc::clone(cached), true)),
+            _ if Some(round) == self.view.get_ledger_view().reported_round => {
+                Ok((Arc::clone(cache.insert(read()?)), true))
+            }
+            _ => {
+                drop(cache);
+                Ok((read()?, false))
+            }
+        }
+    }
+
+    fn load_header(&self, round: Round) -> ApiResult<FinalHeader> {
+        self.check_read(self.store.read_header(round))?.ok_or_else(|| refuse_round(round))
+    }
+
+    /// Returns the proof that a reported round contains the transaction, if it does. It blocks.
+    pub(super) fn prove_inclusion(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> ApiResult<Option<InclusionProof>> {
+        Ok(self.load_record(round)?.0.final_record.prove_inclusion(id))
+    }
+
+    /// Parses a round number or `latest`, and waits as the query asks until that round is reported.
+    async fn resolve_round(&self, text: &str, query: WaitQuery) -> ApiResult<Round> {
+        let round = match text {
+            "latest" => None,
+            _ => Some(text.parse().map_err(|_| {
+                refuse_malformed(format!("the round is {text:?}, expected a number or \"latest\""))
+            })?),
+        };
+        let timeout = Duration::from_millis(query.wait_ms.unwrap_or(0).min(MAX_WAIT_MS));
+        let reported = self.view.wait_for_report(round.unwrap_or(1), timeout).await;
+        let reported_round = check_recovered(reported)?;
+        let round = round.unwrap_or(reported_round.max(1));
+        if round > reported_round {
+            let message = format!(
+                "round {round} is not final here; the last reported round is {reported_round}"
+            );
+            return Err(Failure::new(ErrorCode::NotFinal, message));
+        }
+        Ok(round)
+    }
+
+    pub(super) fn get_reported_round(&self) -> Result<Round, ApiError> {
+        check_recovered(self.view.ledger.borrow().reported_round)
+    }
+}
+
+fn refuse_round(round: Round) -> Failure {
+    Failure::new(ErrorCode::NotFound, format!("round {round} has no record"))
+}
+
+fn refuse_transaction(round: Round, id: TransactionId) -> Failure {
+    Failure::new(ErrorCode::NotFound, format!("round {round} is final without transaction {id}"))
+}
+
+/// Lists the headers of consecutive reported rounds.
+#[utoipa::path(
+    get,
+    path = paths::RECORDS,
+    params(PageQuery),
+    responses((status = 200, body = Vec<FinalHeader>), (status = "default", body = ApiError))
+)]
+pub(super) async fn list_headers(
+    State(api): ApiState,
+    QueryParameters(query): QueryParameters<PageQuery>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let rounds = query.first_round.unwrap_or(1).max(1)..=api.get_reported_round()?;
+    let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).min(MAX_PAGE_LENGTH) as usize;
+    api.run_read(move |api| {
+        let headers = rounds.take(limit).map(|round| api.load_header(round));
+        Ok(responder.build_response(&headers.collect::<ApiResult<Vec<_>>>()?))
+    })
+    .await
+}
+
+/// Returns a round's record with its finality certificate.
+#[utoipa::path(
+    get,
+    path = paths::RECORD,
+    params(("round" = String, Path, description = "A round number or `latest`"), WaitQuery),
+    responses((status = 200, body = FinalRecord), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_record(
+    State(api): ApiState,
+    PathParameters(round): PathParameters<String>,
+    QueryParameters(query): QueryParameters<WaitQuery>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let round = api.resolve_round(&round, query).await?;
+    api.run_read(move |api| {
+        let (record, is_cached) = api.load_record(round)?;
+        if !is_cached {
+            return Ok(responder.build_response(&record.final_record));
+        }
+        let encoding = responder.encoding;
+        let encode = || encoding.encode_value(&record.final_record).into();
+        let bytes = record.encodings[encoding as usize].get_or_init(encode);
+        Ok(wrap_shared_bytes(encoding, bytes.clone()))
+    })
+    .await
+}
+
+/// Returns a round's record without its entries.
+#[utoipa::path(
+    get,
+    path = paths::RECORD_HEADER,
+    params(("round" = String, Path, description = "A round number or `latest`"), WaitQuery),
+    responses((status = 200, body = FinalHeader), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_header(
+    State(api): ApiState,
+    PathParameters(round): PathParameters<String>,
+    QueryParameters(query): QueryParameters<WaitQuery>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let round = api.resolve_round(&round, query).await?;
+    api.run_read(move |api| Ok(responder.build_response(&api.load_header(round)?))).await
+}
+
+/// Returns the proof that a round's record contains a transaction.
+#[utoipa::path(
+    get,
+    path = paths::INCLUSION_PROOF,
+    params(("round" = String, Path), ("id" = TransactionId, Path), WaitQuery),
+    responses((status = 200, body = InclusionProof), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_inclusion_proof(
+    State(api): ApiState,
+    PathParameters((round, id)): PathParameters<(String, TransactionId)>,
+    QueryParameters(query): QueryParameters<WaitQuery>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let round = api.resolve_round(&round, query).await?;
+    let proof = api.run_read(move |api| api.prove_inclusion(round, id)).await?;
+    Ok(responder.build_response(&proof.ok_or_else(|| refuse_transaction(round, id))?))
+}
+
+/// Returns the bytes of a recorded submission's proof.
+#[utoipa::path(
+    get,
+    path = paths::PROOF,
+    params(("round" = String, Path), ("id" = TransactionId, Path)),
+    responses(
+        (status = 200, content_type = "application/octet-stream"),
+        (status = "default", body = ApiError)
+    )
+)]
+pub(super) async fn get_proof(
+    State(api): ApiState,
+    PathParameters((round, id)): PathParameters<(String, TransactionId)>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let round = api.resolve_round(&round, WaitQuery::default()).await?;
+    let proof = api.run_read(move |api| api.check_read(api.store.read_proof(round, id))).await?;
+    let proof = proof.ok_or_else(|| {
+        let message = format!("this validator holds no proof of transaction {id} in round {round}");
+        Failure::new(ErrorCode::NotFound, message)
+    })?;
+    Ok(responder.wrap_bytes(Encoding::Borsh, proof.into()))
+}
+
+/// Returns every bank's cumulative reward, with the record that commits to them.
+#[utoipa::path(
+    get,
+    path = paths::BALANCES,
+    responses((status = 200, body = BalancesResponse), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_balances(
+    State(api): ApiState,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let view = api.view.get_ledger_view();
+    check_recovered(view.reported_round)?;
+    let Some((round @ 1.., balances)) = view.balances else {
+        return Err(Failure::new(ErrorCode::NotFinal, "no balances are final here yet"));
+    };
+    api.run_read(move |api| {
+        let (final_header, balances) = (api.load_header(round)?, Arc::unwrap_or_clone(balances));
+        Ok(responder.build_response(&BalancesResponse { final_header, balances }))
+    })
+    .await
+}
+
+/// A `ConfigurationTransition` whose configuration is not validated again on decoding.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize)]
+struct StoredTransition {
+    final_header: FinalHeader,
+    configuration: Settings,
+}
+
+/// Lists the next few configurations, each with the record that scheduled it.
+#[utoipa::path(
+    get,
+    path = paths::CONFIGURATIONS,
+    params(ConfigurationQuery),
+    responses(
+        (status = 200, body = Vec<ConfigurationTransition>),
+        (status = "default", body = ApiError)
+    )
+)]
+pub(super) async fn list_transitions(
+    State(api): ApiState,
+    QueryParameters(query): QueryParameters<ConfigurationQuery>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let reported_round = api.get_reported_round()?;
+    let mut activation_rounds = api.store.get_activation_rounds();
+    activation_rounds.retain(|round| Some(*round) > query.after_round);
+    api.run_read(move |api| {
+        let (mut transitions, mut page_length) = (Vec::new(), 0);
+        for activation_round in activation_rounds {
+            let transition = api.store.read_transition::<StoredTransition>(activation_round);
+            let transition = api.check_read(transition)?;
+            if transition.final_header.header.round > reported_round
+                || page_length >= TARGET_PAGE_LENGTH
+            {
+                break;
+            }
+            page_length += borsh::object_length(&transition).unwrap_or(TARGET_PAGE_LENGTH);
+            transitions.push(transition);
+        }
+        Ok(responder.build_response(&transitions))
+    })
+    .await
+}

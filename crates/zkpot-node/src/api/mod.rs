@@ -1,0 +1,211 @@
+//! The HTTP API. `docs/api.md` describes it for clients.
+
+mod admission;
+mod admission_time;
+mod benchmarks;
+mod ledger;
+mod operations;
+mod request;
+mod response;
+mod server;
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use zkpot_api::{ApiError, ErrorCode, paths};
+use zkpot_ledger::PublicKey;
+use zkpot_tls::Identity;
+
+use self::admission_time::AdmissionTime;
+use self::ledger::RecordCache;
+use self::response::{ApiResult, Failure};
+use self::server::Client;
+use crate::benchmarks::BenchmarkStore;
+use crate::inbox::Inbox;
+use crate::lease::LeasePool;
+use crate::metrics::Metrics;
+use crate::storage::{Store, report_damage};
+use crate::transport::Transport;
+use crate::view::View;
+use crate::{ApiAccess, StorageError};
+
+const MAX_CONNECTION_COUNT: usize = 16_384;
+/// The file descriptors that clients cannot take: those of peers, handshakes and storage.
+const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 3_072;
+/// The bytes of all attempts that are being received or wait for the consensus thread.
+const ATTEMPT_BUDGET: usize = 64 << 20;
+/// The bytes of all benchmark uploads. A larger one proceeds alone.
+const UPLOAD_BUDGET: usize = 64 << 20;
+/// The bytes of all responses that clients have not received yet.
+const RESPONSE_BUDGET: usize = 64 << 20;
+/// The attempts in front of a peer's message in the consensus thread's queue.
+const MAX_QUEUED_ATTEMPT_COUNT: usize = 64;
+const MAX_CONCURRENT_READ_COUNT: usize = 4;
+
+/// What the API is built from.
+pub(crate) struct ApiSettings {
+    pub access: ApiAccess,
+    pub identity: Identity,
+    pub file_descriptor_limit: usize,
+    pub inbox: Inbox,
+    pub view: Arc<View>,
+    pub store: Arc<Store>,
+    pub benchmarks: Arc<BenchmarkStore>,
+    pub transport: Transport,
+    pub metrics: Arc<Metrics>,
+}
+
+/// The state of the handlers.
+struct Api {
+    settings: ApiSettings,
+    public_key: PublicKey,
+    connections: LeasePool,
+    attempt_bytes: LeasePool,
+    upload_bytes: LeasePool,
+    response_bytes: LeasePool,
+    attempt_slots: Arc<Semaphore>,
+    read_slots: Arc<Semaphore>,
+    record_cache: RecordCache,
+    admission_time: AdmissionTime,
+}
+
+type ApiState = State<Arc<Api>>;
+
+#[derive(OpenApi)]
+#[openapi(info(
+    title = "zkpot validator",
+    description = "A response is JSON, or Borsh if the request has `Accept: \
+                   application/octet-stream`. A failure is always an `ApiError` in JSON."
+))]
+struct ApiDocument;
+
+/// Serves clients until the task is dropped.
+pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
+    // A benchmark download holds a file as well as its socket, so a connection counts twice.
+    let limit = settings.file_descriptor_limit;
+    let available_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
+    let api = Arc::new(Api {
+        public_key: PublicKey(settings.identity.get_public_key()),
+        settings,
+        connections: LeasePool::new((available_count / 2).min(MAX_CONNECTION_COUNT)),
+        attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
+        upload_bytes: LeasePool::new(UPLOAD_BUDGET),
+        response_bytes: LeasePool::new(RESPONSE_BUDGET),
+        attempt_slots: Arc::new(Semaphore::new(MAX_QUEUED_ATTEMPT_COUNT)),
+        read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
+        record_cache: RecordCache::default(),
+        admission_time: AdmissionTime::default(),
+    });
+    server::accept_clients(&api, build_router(&api), listener).await;
+}
+
+fn build_router(api: &Arc<Api>) -> Router {
+    let member_routes = OpenApiRouter::new()
+        .routes(routes!(operations::get_status))
+        .routes(routes!(ledger::list_headers))
+        .routes(routes!(ledger::get_record))
+        .routes(routes!(ledger::get_header))
+        .routes(routes!(ledger::get_inclusion_proof))
+        .routes(routes!(ledger::get_proof))
+        .routes(routes!(ledger::get_balances))
+        .routes(routes!(ledger::list_transitions))
+        .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))
+        .route_layer(middleware::from_fn_with_state(Arc::clone(api), require_member));
+    let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(admission::post_attempt))
+        .routes(routes!(operations::get_gateway))
+        .routes(routes!(operations::get_health))
+        .routes(routes!(operations::get_readiness))
+        .routes(routes!(operations::get_metrics))
+        .merge(member_routes)
+        .split_for_parts();
+    let document = Arc::new(document);
+    let refuse_route = async |request: Request| {
+        let (method, path) = (request.method(), request.uri().path());
+        Failure::new(
+            ErrorCode::NotFound,
+            format!("no route {method} {path}; see {}", paths::OPENAPI),
+        )
+    };
+    router
+        .route(paths::OPENAPI, get(async move || Json(document)))
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(refuse_route)
+        .with_state(Arc::clone(api))
+}
+
+async fn require_member(
+    State(api): ApiState,
+    client: Client,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    api.check_member(&client, ErrorCode::Unauthorized)?;
+    Ok(next.run(request).await)
+}
+
+impl std::ops::Deref for Api {
+    type Target = ApiSettings;
+
+    fn deref(&self) -> &ApiSettings {
+        &self.settings
+    }
+}
+
+impl Api {
+    /// Checks the connection's key against the current configuration, on every request, so that a
+    /// removed key loses its access even on an open connection.
+    fn check_member(&self, client: &Client, unknown_key_code: ErrorCode) -> Result<(), ApiError> {
+        if self.access != ApiAccess::Members {
+            return Ok(());
+        }
+        let Some(key) = client.public_key else {
+            let message = "this validator serves only clients whose TLS certificate has a key of \
+                           the consortium's configuration";
+            return Err(ApiError::new(ErrorCode::Unauthorized, message));
+        };
+        let view = self.view.get_ledger_view();
+        if key == self.public_key
+            || view.get_configurations().iter().any(|c| c.is_participant(&key))
+        {
+            return Ok(());
+        }
+        // A recovering validator may not have seen the change that added the key.
+        check_recovered(view.reported_round)?;
+        Err(ApiError::new(unknown_key_code, format!("key {key} is not in the configuration")))
+    }
+
+    /// Runs `read` on a thread that may block.
+    async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Arc<Self>) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let slot = Arc::clone(&self.read_slots).acquire_owned().await;
+        let api = Arc::clone(self);
+        let task = tokio::task::spawn_blocking(move || (read(&api), slot).0);
+        task.await.map_err(|error| Failure::new(ErrorCode::Internal, error))?
+    }
+
+    /// Logs a failed read of the store. The remedy is for the operator, not the client.
+    fn check_read<T>(&self, result: Result<T, StorageError>) -> ApiResult<T> {
+        result.map_err(|error| {
+            report_damage(&error, &self.metrics);
+            Failure::new(ErrorCode::Internal, "this validator cannot read its copy; ask another")
+        })
+    }
+}
+
+/// Returns the last reported round, once there is one.
+fn check_recovered(reported_round: Option<u64>) -> Result<u64, ApiError> {
+    let message = "the validator is recovering after a start";
+    reported_round.ok_or_else(|| ApiError::new(ErrorCode::Recovering, message))
+}

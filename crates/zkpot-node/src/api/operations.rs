@@ -1,0 +1,143 @@
+//! What a validator says about itself: to clients that choose a gateway, and to its operator.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::metrics::gauge::Gauge;
+use zkpot_api::{ApiError, Availability, ErrorCode, GatewayStatus, PeerStatus, Status, paths};
+
+use super::response::{ApiResult, Failure, Responder};
+use super::{Api, ApiState};
+
+const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+impl Api {
+    fn build_gateway_status(&self, status: &zkpot_consensus::Status) -> GatewayStatus {
+        let view = self.view.get_ledger_view();
+        let newest = view.ledger.get_newest_configuration();
+        let open_round = newest.timing.get_round_at(self.inbox.get_clock().get_timestamp().wall_ms);
+        let round_status = status.open_rounds.iter().find(|round| round.round == open_round.max(1));
+        let availability = match round_status {
+            _ if status.is_recovering => Availability::Recovering,
+            _ if status.has_quorum => Availability::Ready,
+            Some(round) if !round.is_member => Availability::NotMember,
+            _ => Availability::NoQuorum,
+        };
+        GatewayStatus {
+            public_key: self.public_key,
+            boot_id: status.boot_id,
+            availability,
+            open_round,
+            reported_round: view.reported_round.unwrap_or(0),
+            newest_configuration_hash: newest.get_hash(),
+            quorum_round_trip_us: convert_to_microseconds(status.quorum_round_trip),
+            admission_time_us: convert_to_microseconds(self.admission_time.get_estimate()),
+        }
+    }
+}
+
+fn convert_to_microseconds(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
+/// Explains why the oldest round whose deadline has passed is not reported.
+fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<String> {
+    let round = status.reported_round + 1;
+    if status.is_recovering {
+        return Some("recovering: waiting for a quorum of peers to answer".into());
+    }
+    if let Some((round, id)) = status.invalid_admission {
+        return Some(format!("round {round}: a quorum admitted {id}, whose proof is invalid"));
+    }
+    if round <= status.final_round {
+        let (missing, pending) = (status.missing_proof_count, status.pending_verification_count);
+        return Some(format!(
+            "round {round}: final, and waiting for a quorum to store it, for {missing} missing \
+             proofs and for {pending} verifications"
+        ));
+    }
+    let oldest = status.open_rounds.first().filter(|oldest| oldest.deadline_ms <= time_ms)?;
+    Some(format!("round {}: {}", oldest.round, oldest.phase))
+}
+
+/// Returns what a client needs to choose a gateway and to sign an attempt.
+#[utoipa::path(get, path = paths::GATEWAY, responses((status = 200, body = GatewayStatus)))]
+pub(super) async fn get_gateway(State(api): ApiState, responder: Responder) -> Response {
+    responder.build_response(&api.build_gateway_status(&api.view.get_status()))
+}
+
+/// Returns the validator's state, its peers and the cause of any stall.
+#[utoipa::path(
+    get,
+    path = paths::STATUS,
+    responses((status = 200, body = Status), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Response {
+    let (status, view) = (api.view.get_status(), api.view.get_ledger_view());
+    let (gateway, names) = (api.build_gateway_status(&status), api.transport.get_peer_names());
+    let peers = status.peers.iter().map(|peer| PeerStatus {
+        name: names.get(&peer.public_key).cloned().unwrap_or_else(|| peer.public_key.to_string()),
+        is_reachable: !peer.is_suspected,
+        round_trip_us: peer.round_trip.map(convert_to_microseconds),
+        final_round: peer.final_round,
+    });
+    let configuration = view.ledger.get_configuration();
+    let time_ms = api.inbox.get_clock().get_timestamp().wall_ms;
+    responder.build_response(&Status {
+        name: view.find_validator(&api.public_key).map(|validator| validator.name),
+        version: env!("CARGO_PKG_VERSION").into(),
+        chain_id: configuration.chain_id,
+        time_ms,
+        deadline_ms: configuration.timing.get_deadline_ms(gateway.open_round),
+        gateway,
+        stall_reason: explain_stall(&status, time_ms),
+        peers: peers.collect(),
+    })
+}
+
+/// Answers while the process runs.
+#[utoipa::path(get, path = paths::HEALTH, responses((status = 200, body = str)))]
+pub(super) async fn get_health() -> &'static str {
+    "ok\n"
+}
+
+/// Answers 200 while the validator can admit transactions.
+#[utoipa::path(
+    get,
+    path = paths::READINESS,
+    responses((status = 200, body = str), (status = 503, body = ApiError))
+)]
+pub(super) async fn get_readiness(State(api): ApiState) -> ApiResult<&'static str> {
+    let (code, message) = match api.build_gateway_status(&api.view.get_status()).availability {
+        Availability::Ready => return Ok("ready\n"),
+        Availability::Recovering => (ErrorCode::Recovering, "the validator is recovering"),
+        Availability::NoQuorum => (ErrorCode::NoQuorum, "the validator cannot reach a quorum"),
+        Availability::NotMember => (ErrorCode::NoQuorum, "the validator is not in the committee"),
+    };
+    Err(Failure::new(code, message))
+}
+
+/// Returns the metrics in the OpenMetrics text format.
+#[utoipa::path(get, path = paths::METRICS, responses((status = 200, body = str)))]
+pub(super) async fn get_metrics(State(api): ApiState) -> Response {
+    let (status, metrics) = (api.view.get_status(), &api.metrics);
+    let gateway = api.build_gateway_status(&status);
+    set_gauge(&metrics.ready, gateway.availability == Availability::Ready);
+    set_gauge(&metrics.open_round, gateway.open_round);
+    set_gauge(&metrics.final_round, status.final_round);
+    set_gauge(&metrics.reported_round, status.reported_round);
+    set_gauge(&metrics.backfilled_round, status.backfilled_round);
+    let admitted_counts = status.open_rounds.iter().map(|round| round.admitted_count);
+    set_gauge(&metrics.admitted_transactions, admitted_counts.sum::<usize>());
+    set_gauge(&metrics.pending_verifications, status.pending_verification_count);
+    set_gauge(&metrics.reachable_peers, status.peers.iter().filter(|p| !p.is_suspected).count());
+    set_gauge(&metrics.peer_queued_bytes, api.transport.count_queued_bytes());
+    set_gauge(&metrics.api_connections, api.connections.get_total_cost());
+    ([(header::CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], metrics.encode_text()).into_response()
+}
+
+fn set_gauge(gauge: &Gauge, value: impl TryInto<i64>) {
+    gauge.set(value.try_into().unwrap_or(i64::MAX));
+}

@@ -1,0 +1,91 @@
+//! Extractors whose rejections are `ApiError`s, and the bounded reading of bodies.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use zkpot_api::ErrorCode;
+
+use super::response::{ApiResult, Failure};
+use super::server::Client;
+use crate::lease::{Lease, LeasePool};
+
+/// A body must arrive within this time plus its length at [`MIN_BODY_RATE`].
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// In bytes per second.
+const MIN_BODY_RATE: usize = 64 << 10;
+
+impl<S: Sync> FromRequestParts<S> for Client {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Ok(parts.extensions.get::<Self>().expect("the server adds it to every request").clone())
+    }
+}
+
+/// The parameters in the path.
+pub(super) struct PathParameters<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for PathParameters<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|Path(value)| Self(value)).map_err(refuse_malformed)
+    }
+}
+
+/// The parameters in the query string.
+pub(super) struct QueryParameters<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryParameters<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(value)| Self(value)).map_err(refuse_malformed)
+    }
+}
+
+pub(super) fn refuse_malformed(cause: impl ToString) -> Failure {
+    Failure::new(ErrorCode::MalformedRequest, cause)
+}
+
+/// Reads a body of at most `max_length` bytes, which count against `budget` until the lease is
+/// dropped. A declared length over the limit is refused before any byte is read.
+pub(super) async fn read_body(
+    body: Body,
+    max_length: usize,
+    budget: &LeasePool,
+    client: &Client,
+) -> ApiResult<(Vec<u8>, Lease)> {
+    let refuse_length = || {
+        Failure::new(
+            ErrorCode::TooLarge,
+            format!("the body exceeds the limit of {max_length} bytes"),
+        )
+    };
+    let declared_length = body.size_hint().exact();
+    if declared_length.is_some_and(|length| length > max_length as u64) {
+        return Err(refuse_length());
+    }
+    let capacity = declared_length.map_or(max_length, |length| length as usize);
+    let lease = budget.acquire_lease(&client.holder, capacity);
+    let read = async {
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(capacity));
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(refuse_malformed)?;
+            if bytes.len() + chunk.len() > capacity {
+                return Err(refuse_length());
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((bytes, lease))
+    };
+    let timeout = BODY_TIMEOUT + Duration::from_secs((capacity / MIN_BODY_RATE) as u64);
+    tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {
+        Err(refuse_malformed(format!("the body did not arrive within {} s", timeout.as_secs())))
+    })
+}

@@ -1,0 +1,105 @@
+//! HTTP/1.1 connections, with or without TLS, and their limits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use zkpot_ledger::PublicKey;
+use zkpot_tls::ClientPolicy;
+
+use super::Api;
+use crate::lease::Holder;
+use crate::listener::accept_connection;
+use crate::{ApiAccess, ByteStream};
+
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection may be idle or take to send a request's header.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The limit on a request's header, and on what a connection buffers in each direction.
+const BUFFER_LENGTH: usize = 16 << 10;
+/// Closing a socket with unread input resets it, which can destroy the last response. So after a
+/// refusal the rest of the request is discarded, up to this time and length.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_LINGER_LENGTH: u64 = 64 << 20;
+
+/// The other end of a connection.
+#[derive(Clone, Debug)]
+pub(super) struct Client {
+    /// The key that it proved to hold in the TLS handshake.
+    pub public_key: Option<PublicKey>,
+    pub holder: Holder,
+}
+
+pub(super) async fn accept_clients(api: &Api, router: Router, listener: TcpListener) {
+    let acceptor = (api.access != ApiAccess::Plaintext).then(|| {
+        let tls_config = zkpot_tls::create_server_config(&api.identity, ClientPolicy::Optional);
+        TlsAcceptor::from(Arc::new(tls_config))
+    });
+    loop {
+        let (stream, address) = accept_connection(&listener).await;
+        let holder = Holder::new(address.ip());
+        let lease = api.connections.acquire_lease(&holder, 1);
+        let evicted = holder.evicted.clone();
+        let connection = serve_connection(stream, acceptor.clone(), router.clone(), holder);
+        tokio::spawn(async move {
+            match evicted.run_until_cancelled(connection).await {
+                Some(Ok(())) => {}
+                Some(Err(error)) => {
+                    tracing::debug!(%address, %error, "a client's connection failed")
+                }
+                None => tracing::debug!(%address, "evicted a client"),
+            }
+            drop(lease);
+        });
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+    holder: Holder,
+) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    let Some(acceptor) = acceptor else {
+        return serve_requests(Box::new(stream), router, Client { public_key: None, holder }).await;
+    };
+    let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(acceptor.accept(stream))).await??;
+    stream.get_mut().1.set_buffer_limit(Some(BUFFER_LENGTH));
+    let public_key = zkpot_tls::get_peer_key(stream.get_ref().1).map(PublicKey);
+    serve_requests(Box::new(stream), router, Client { public_key, holder }).await
+}
+
+async fn serve_requests(
+    mut stream: Box<dyn ByteStream>,
+    router: Router,
+    client: Client,
+) -> std::io::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(client.clone());
+        router.call(request)
+    });
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(BUFFER_LENGTH)
+        // hyper then holds a response's bytes, and so its lease, until they are written.
+        .writev(true)
+        .serve_connection(TokioIo::new(&mut stream), service)
+        .await
+        .map_err(std::io::Error::other)?;
+    let linger = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream.take(MAX_LINGER_LENGTH), &mut tokio::io::sink()).await
+    };
+    timeout(LINGER_TIMEOUT, linger).await?.map(drop)
+}

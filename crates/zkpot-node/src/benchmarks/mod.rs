@@ -1,0 +1,205 @@
+//! The benchmarks that this validator holds durably, and their verifiers.
+
+mod exchange;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use zkpot_consensus::Event;
+use zkpot_files::{FileErrorKind, FileFormat, IfExists};
+use zkpot_ledger::{BenchmarkDigest, LedgerState};
+use zkpot_model::Benchmark;
+use zkpot_proof::Verifier;
+
+pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
+use crate::inbox::Inbox;
+use crate::supervisor::Supervisor;
+use crate::{NodeError, StorageError};
+
+/// Two open rounds, the last final one and one that is being backfilled.
+const CACHE_CAPACITY: usize = 4;
+const WARM_UP_THREAD_COUNT: usize = 4;
+
+/// Why a benchmark was not stored.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ImportError {
+    #[error(transparent)]
+    Malformed(FileErrorKind),
+    #[error("the file is benchmark {actual}, expected {expected}")]
+    WrongDigest { expected: BenchmarkDigest, actual: BenchmarkDigest },
+    #[error("the validator cannot write to its data directory")]
+    WriteFailed,
+}
+
+/// Which benchmarks are held, and which ones should be.
+#[derive(Debug, Default)]
+struct Inventory {
+    stored: BTreeSet<BenchmarkDigest>,
+    /// Those of the next rounds whose rows may have been released.
+    scheduled: BTreeSet<BenchmarkDigest>,
+    /// Those of admitted proofs, which a quorum holds.
+    required: BTreeSet<BenchmarkDigest>,
+}
+
+pub(crate) struct BenchmarkStore {
+    directory: PathBuf,
+    inventory: watch::Sender<Inventory>,
+    /// The most recently used verifier is last.
+    cache: Mutex<VecDeque<Verifier>>,
+    /// Keeps concurrent jobs from loading one file several times.
+    load_lock: Mutex<()>,
+    inbox: Inbox,
+    supervisor: Supervisor,
+}
+
+impl BenchmarkStore {
+    pub fn open(directory: PathBuf, inbox: Inbox, supervisor: &Supervisor) -> io::Result<Self> {
+        let mut inventory = Inventory::default();
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            match entry.file_name().to_string_lossy().parse() {
+                Ok(digest) => drop(inventory.stored.insert(digest)),
+                // The temporary file of an interrupted write.
+                Err(_) if entry.file_name().as_encoded_bytes().starts_with(b".tmp") => {
+                    fs::remove_file(entry.path())?;
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(Self {
+            directory,
+            inventory: watch::Sender::new(inventory),
+            cache: Mutex::default(),
+            load_lock: Mutex::default(),
+            inbox,
+            supervisor: supervisor.clone(),
+        })
+    }
+
+    pub fn contains_benchmark(&self, digest: BenchmarkDigest) -> bool {
+        self.inventory.borrow().stored.contains(&digest)
+    }
+
+    /// Returns the path of the benchmark's file if it is stored.
+    pub fn find_path(&self, digest: BenchmarkDigest) -> Option<PathBuf> {
+        self.contains_benchmark(digest).then(|| self.get_path(digest))
+    }
+
+    /// Stores a public benchmark that the operator's configuration names.
+    pub fn import_file(&self, path: &Path) -> Result<(), NodeError> {
+        let benchmark = Benchmark::read_file(path)?;
+        if benchmark.is_salted() {
+            return Err(NodeError::HoldoutImport { path: path.to_owned() });
+        }
+        if self.load_verifier(BenchmarkDigest(benchmark.get_digest())).is_none() {
+            self.write_benchmark(benchmark)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the benchmark file `bytes` if it has the `expected` digest. It blocks.
+    pub fn import_bytes(&self, expected: BenchmarkDigest, bytes: &[u8]) -> Result<(), ImportError> {
+        let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
+        let actual = BenchmarkDigest(benchmark.get_digest());
+        if actual != expected {
+            return Err(ImportError::WrongDigest { expected, actual });
+        }
+        if self.load_verifier(expected).is_some() {
+            return Ok(());
+        }
+        self.write_benchmark(benchmark).map_err(|error| {
+            self.supervisor.report_failure(error);
+            ImportError::WriteFailed
+        })
+    }
+
+    /// Returns the verifier of a stored benchmark. It blocks if the file is not in memory. A damaged
+    /// file counts as missing, so it is fetched again.
+    pub fn load_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
+        if let Some(verifier) = self.find_cached_verifier(digest) {
+            return Some(verifier);
+        }
+        let _guard = self.load_lock.lock();
+        if let Some(verifier) = self.find_cached_verifier(digest) {
+            return Some(verifier);
+        }
+        match Benchmark::read_file(&self.find_path(digest)?) {
+            Ok(benchmark) if benchmark.get_digest() == digest.0 => {
+                return Some(self.cache_verifier(benchmark));
+            }
+            Ok(_) => tracing::error!(%digest, "a stored benchmark has another digest"),
+            Err(error) => tracing::error!(%error, "cannot read a stored benchmark"),
+        }
+        self.inventory.send_modify(|inventory| {
+            inventory.stored.remove(&digest);
+            inventory.required.insert(digest);
+        });
+        None
+    }
+
+    /// Starts to fetch the benchmarks of the rounds after `ledger`, and returns their digests.
+    pub fn follow_schedule(&self, ledger: &LedgerState) -> BTreeSet<BenchmarkDigest> {
+        let round = ledger.get_round();
+        let next = ledger.get_configuration().get_benchmark(round + 1);
+        let later = ledger.get_newest_configuration().get_benchmarks_from(round + 2).iter().take(2);
+        let scheduled: BTreeSet<_> = (next.iter().chain(later))
+            .filter(|entry| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
+            .map(|entry| entry.digest)
+            .collect();
+        self.inventory.send_if_modified(|inventory| {
+            std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
+        });
+        scheduled
+    }
+
+    /// Fetches the benchmark of an admitted proof until it is stored.
+    pub fn require_benchmark(&self, digest: BenchmarkDigest) {
+        self.inventory.send_if_modified(|inventory| inventory.required.insert(digest));
+    }
+
+    fn get_path(&self, digest: BenchmarkDigest) -> PathBuf {
+        self.directory.join(digest.to_string())
+    }
+
+    fn write_benchmark(&self, benchmark: Benchmark) -> Result<(), NodeError> {
+        let digest = BenchmarkDigest(benchmark.get_digest());
+        benchmark
+            .write_file(&self.get_path(digest), IfExists::Replace)
+            .map_err(StorageError::File)?;
+        tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
+        self.cache_verifier(benchmark);
+        self.inventory.send_modify(|inventory| {
+            inventory.stored.insert(digest);
+            inventory.required.remove(&digest);
+        });
+        self.inbox.send_event(Event::BenchmarkAvailable(digest));
+        Ok(())
+    }
+
+    fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
+        let mut cache = self.cache.lock();
+        let index = cache.iter().position(|v| v.get_benchmark().get_digest() == digest.0)?;
+        let verifier = cache.remove(index)?;
+        cache.push_back(verifier.clone());
+        Some(verifier)
+    }
+
+    fn cache_verifier(&self, benchmark: Benchmark) -> Verifier {
+        let verifier = Verifier::new(Arc::new(benchmark));
+        // A temporary pool, because the global one would keep a thread per core.
+        match rayon::ThreadPoolBuilder::new().num_threads(WARM_UP_THREAD_COUNT).build() {
+            Ok(pool) => pool.install(|| verifier.warm_up()),
+            Err(error) => tracing::warn!(%error, "cannot build the verifier's tables in advance"),
+        }
+        let mut cache = self.cache.lock();
+        if cache.len() == CACHE_CAPACITY {
+            cache.pop_front();
+        }
+        cache.push_back(verifier.clone());
+        verifier
+    }
+}

@@ -1,0 +1,156 @@
+//! `validator.toml`: the settings that are one operator's own.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use zkpot_files::{FileError, read_toml};
+use zkpot_ledger::PublicKey;
+
+/// The content of `validator.toml`. Relative paths start at the directory of that file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorConfig {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The file with the validator's secret key.
+    pub secret_key: PathBuf,
+    /// The directory of the database. It is created if it does not exist.
+    pub data_directory: PathBuf,
+    /// The address that other validators connect to.
+    pub peer_listen_address: SocketAddr,
+    /// The address of the HTTP API.
+    pub api_listen_address: SocketAddr,
+    /// Public benchmark files to import at start. Any other scheduled benchmark is uploaded
+    /// through the API or fetched from peers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub benchmarks: Vec<PathBuf>,
+    /// The protection of the API. By default it is `members` unless `api_listen_address` is a
+    /// loopback address; then it is `public` or `plaintext`, as the validator's `api_url` requires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_access: Option<ApiAccess>,
+    /// The number of threads that verify proofs. By default it is the core count, at most 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verifier_threads: Option<NonZeroUsize>,
+    /// Current validators to catch up from if those of the genesis have been replaced. What they
+    /// send is verified like any other record.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bootstrap_peers: Vec<PeerAddress>,
+}
+
+/// Who can read the ledger through the API.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ApiAccess {
+    /// HTTPS; only keys in the configuration can read the ledger.
+    Members,
+    /// HTTPS; every client can read the ledger.
+    Public,
+    /// HTTP; every client can read the ledger.
+    Plaintext,
+}
+
+/// A validator and the `host:port` of its peer listener.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerAddress {
+    /// The validator's key.
+    pub public_key: PublicKey,
+    /// The `host:port` to connect to.
+    pub peer_address: String,
+}
+
+impl ValidatorConfig {
+    /// Creates a configuration in which every optional setting has its default.
+    pub fn new(
+        genesis: PathBuf,
+        secret_key: PathBuf,
+        data_directory: PathBuf,
+        peer_listen_address: SocketAddr,
+        api_listen_address: SocketAddr,
+    ) -> Self {
+        Self {
+            genesis,
+            secret_key,
+            data_directory,
+            peer_listen_address,
+            api_listen_address,
+            benchmarks: Vec::new(),
+            api_access: None,
+            verifier_threads: None,
+            bootstrap_peers: Vec::new(),
+        }
+    }
+
+    /// Reads the file at `path` and resolves the paths in it.
+    pub fn read_file(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let paths = [&mut config.genesis, &mut config.secret_key, &mut config.data_directory];
+        for path in paths.into_iter().chain(&mut config.benchmarks) {
+            *path = directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Returns the protection of the API, given the validator's `api_url` in the configuration.
+    pub(crate) fn resolve_api_access(&self, api_url: Option<&str>) -> ApiAccess {
+        let is_https = api_url.is_some_and(|url| url.to_ascii_lowercase().starts_with("https:"));
+        match self.api_access {
+            Some(access) => access,
+            None if !self.api_listen_address.ip().is_loopback() => ApiAccess::Members,
+            None if is_https => ApiAccess::Public,
+            None => ApiAccess::Plaintext,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUIRED_KEYS: &str = r#"
+        genesis = "../genesis.zkc"
+        secret_key = "/etc/zkpot/validator.key"
+        data_directory = "data"
+        peer_listen_address = "127.0.0.1:7000"
+    "#;
+
+    fn read_config(more_keys: &str) -> (PathBuf, Result<ValidatorConfig, FileError>) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("validator.toml");
+        std::fs::write(&path, format!("{REQUIRED_KEYS}\n{more_keys}")).unwrap();
+        (directory.path().to_owned(), ValidatorConfig::read_file(&path))
+    }
+
+    fn resolve_access(listen_address: &str, api_url: &str) -> ApiAccess {
+        let (_, config) = read_config(&format!("api_listen_address = {listen_address:?}"));
+        config.unwrap().resolve_api_access(Some(api_url))
+    }
+
+    #[test]
+    fn resolves_relative_paths_from_the_file() {
+        let (directory, config) =
+            read_config("api_listen_address = '127.0.0.1:7001'\nbenchmarks = ['rows.zkb']");
+        let config = config.unwrap();
+        assert_eq!(config.genesis, directory.join("../genesis.zkc"));
+        assert_eq!(config.secret_key, Path::new("/etc/zkpot/validator.key"));
+        assert_eq!(config.benchmarks, [directory.join("rows.zkb")]);
+    }
+
+    #[test]
+    fn refuses_an_unknown_key() {
+        let (_, config) =
+            read_config("api_listen_address = '127.0.0.1:7001'\napi_acces = 'public'");
+        assert!(config.unwrap_err().to_string().contains("unknown field `api_acces`"));
+    }
+
+    #[test]
+    fn restricts_the_api_to_members_beyond_loopback() {
+        assert_eq!(resolve_access("0.0.0.0:7001", "http://validator.invalid"), ApiAccess::Members);
+        assert_eq!(resolve_access("[::]:7001", "https://validator.invalid"), ApiAccess::Members);
+        assert_eq!(resolve_access("[::1]:7001", "https://[::1]:7001"), ApiAccess::Public);
+        assert_eq!(resolve_access("127.0.0.1:7001", "http://127.0.0.1:7001"), ApiAccess::Plaintext);
+    }
+}

@@ -1,0 +1,209 @@
+//! The consensus thread: it feeds events to the replica and hands its effects to other threads.
+//!
+//! Nothing here blocks except the wait for the next event.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use tokio::sync::oneshot;
+use zkpot_api::AttemptRequest;
+use zkpot_consensus::{Effect, Event, Message, Replica, RequestId, Response, Status, Write};
+use zkpot_ledger::{Balances, PublicKey, Round, Validator};
+
+use crate::benchmarks::BenchmarkStore;
+use crate::inbox::{Clock, Envelope, Input};
+use crate::metrics::Metrics;
+use crate::storage::StorageService;
+use crate::supervisor::Supervisor;
+use crate::transport::{PeerEndpoint, PeerMessage, Transport};
+use crate::verifier::VerifierPool;
+use crate::view::View;
+use crate::{MessageDecorator, PeerAddress};
+
+/// During a backlog, the status is published at this interval; otherwise before every wait.
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+/// Catch-up can store many rounds before it reports one. Older balances are then skipped.
+const MAX_UNREPORTED_BALANCE_COUNT: usize = 32;
+
+/// The parts of the validator that perform effects.
+pub(crate) struct Services {
+    pub transport: Transport,
+    pub storage: StorageService,
+    pub verifiers: VerifierPool,
+    pub benchmarks: Arc<BenchmarkStore>,
+    pub view: Arc<View>,
+    pub metrics: Arc<Metrics>,
+    pub message_decorator: Option<Arc<dyn MessageDecorator>>,
+    pub bootstrap_peers: Vec<PeerAddress>,
+}
+
+pub(crate) struct Driver {
+    replica: Replica,
+    clock: Clock,
+    services: Services,
+    responders: BTreeMap<RequestId, oneshot::Sender<Response>>,
+    next_request_id: RequestId,
+    reported_round: Round,
+    unreported_balances: VecDeque<(Round, Arc<Balances>)>,
+    last_publication: Instant,
+}
+
+impl Driver {
+    pub fn new(replica: Replica, clock: Clock, services: Services) -> Self {
+        let ledger = replica.get_ledger();
+        Self {
+            unreported_balances: [(ledger.get_round(), Arc::clone(ledger.get_balances()))].into(),
+            reported_round: replica.get_status().reported_round,
+            replica,
+            clock,
+            services,
+            responders: BTreeMap::new(),
+            next_request_id: 0,
+            last_publication: Instant::now(),
+        }
+    }
+
+    /// Runs until [`Input::Stop`] or a failure of any other part.
+    pub fn run(mut self, envelopes: &Receiver<Envelope>, supervisor: &Supervisor) {
+        while !supervisor.has_failed() {
+            while let Some(effect) = self.replica.poll_effect() {
+                self.perform_effect(effect);
+            }
+            if self.last_publication.elapsed() >= STATUS_INTERVAL {
+                self.publish_state();
+            }
+            let envelope = envelopes.try_recv().ok().or_else(|| self.wait_idle(envelopes));
+            if envelope.is_some_and(|envelope| self.handle_envelope(envelope).is_break()) {
+                return;
+            }
+        }
+    }
+
+    /// Returns the next event, or `None` after handling a timeout. Timeouts fire only here, with an
+    /// empty queue, so the replica has seen everything that arrived before them.
+    fn wait_idle(&mut self, envelopes: &Receiver<Envelope>) -> Option<Envelope> {
+        self.publish_state();
+        let timeout = self.replica.poll_timeout();
+        let remaining = timeout.saturating_sub(self.clock.get_timestamp().monotonic);
+        let envelope = envelopes.recv_timeout(remaining).ok();
+        if envelope.is_none() {
+            self.replica.handle_timeout(self.clock.get_timestamp());
+        }
+        envelope
+    }
+
+    fn handle_envelope(
+        &mut self,
+        Envelope { arrival_time, input, permit }: Envelope,
+    ) -> ControlFlow<()> {
+        let event = match input {
+            Input::Event(event) => event,
+            Input::Attempt(AttemptRequest { attempt, transaction }, responder) => {
+                self.next_request_id += 1;
+                self.responders.insert(self.next_request_id, responder);
+                Event::Submit { request_id: self.next_request_id, attempt, transaction }
+            }
+            Input::Stop => return ControlFlow::Break(()),
+        };
+        let delay = self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic);
+        self.services.metrics.event_wait_seconds.observe(delay.as_secs_f64());
+        self.replica.handle_event(arrival_time, event);
+        drop(permit);
+        ControlFlow::Continue(())
+    }
+
+    fn perform_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send(recipients, message) => self.send_message(&recipients, message),
+            Effect::Write(writes) => {
+                self.remember_balances(&writes);
+                self.services.storage.start_write(writes);
+            }
+            Effect::Read(read) => self.services.storage.start_read(read),
+            Effect::Verify(job) => self.services.verifiers.start_verification(job),
+            Effect::Respond(request_id, response) => {
+                let responder = self.responders.remove(&request_id);
+                // The client may have disconnected.
+                let _ = responder.expect("the replica answers a request once").send(response);
+            }
+            Effect::Report(round) => {
+                self.reported_round = round;
+                self.publish_state();
+            }
+            Effect::SetPeers(validators) => self.set_peers(validators),
+        }
+    }
+
+    fn send_message(&self, recipients: &[PublicKey], message: Message) {
+        let transport = &self.services.transport;
+        let Some(decorator) = &self.services.message_decorator else {
+            return transport.send_message(recipients, &PeerMessage::Consensus(message));
+        };
+        for &recipient in recipients {
+            for message in decorator.decorate_message(recipient, &message) {
+                transport.send_message(&[recipient], &PeerMessage::Consensus(message));
+            }
+        }
+    }
+
+    /// The operator's address for a bootstrap peer overrides one in an old configuration.
+    fn set_peers(&self, validators: Vec<Validator>) {
+        let mut endpoints: BTreeMap<_, _> = validators
+            .into_iter()
+            .map(|v| (v.public_key, PeerEndpoint { name: v.name, address: v.peer_address }))
+            .collect();
+        for PeerAddress { public_key, peer_address } in &self.services.bootstrap_peers {
+            let name = endpoints.get(public_key).map(|endpoint| endpoint.name.clone());
+            let name = name.unwrap_or_else(|| format!("{public_key:.8}"));
+            endpoints.insert(*public_key, PeerEndpoint { name, address: peer_address.clone() });
+        }
+        self.services.transport.set_peers(endpoints);
+    }
+
+    fn remember_balances(&mut self, writes: &[Write]) {
+        for write in writes {
+            if let Write::Record { state, .. } = write {
+                if self.unreported_balances.len() == MAX_UNREPORTED_BALANCE_COUNT {
+                    self.unreported_balances.pop_front();
+                }
+                let balances = Arc::clone(state.get_balances());
+                self.unreported_balances.push_back((state.get_round(), balances));
+            }
+        }
+    }
+
+    fn publish_state(&mut self) {
+        self.last_publication = Instant::now();
+        let (status, ledger) = (self.replica.get_status(), self.replica.get_ledger());
+        let Services { view, benchmarks, verifiers, .. } = &self.services;
+        let reported_round = (!status.is_recovering).then_some(self.reported_round);
+        view.ledger.send_if_modified(|view| {
+            if view.ledger.get_round() != ledger.get_round() {
+                view.ledger = Arc::new(ledger.clone());
+                let digests = benchmarks.follow_schedule(ledger);
+                digests.into_iter().for_each(|digest| verifiers.start_preload(digest));
+            }
+            let is_reported = |(round, _): &mut (Round, _)| Some(*round) <= reported_round;
+            while let Some(balances) = self.unreported_balances.pop_front_if(is_reported) {
+                view.balances = Some(balances);
+            }
+            std::mem::replace(&mut view.reported_round, reported_round) != reported_round
+        });
+        log_changes(&view.get_status(), &status);
+        view.set_status(status);
+    }
+}
+
+fn log_changes(old: &Status, new: &Status) {
+    match (old.has_quorum, new.has_quorum) {
+        (false, true) => tracing::info!("admitting transactions"),
+        (true, false) => tracing::warn!("not admitting transactions: no quorum"),
+        _ => {}
+    }
+    if old.reported_round != new.reported_round {
+        tracing::info!(round = new.reported_round, "reported a final round");
+    }
+}

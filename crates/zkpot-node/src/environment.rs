@@ -1,0 +1,65 @@
+//! What a validator takes from its surroundings. A test harness substitutes faulty versions.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use zkpot_consensus::Message;
+use zkpot_ledger::PublicKey;
+
+/// The source of the time that deadlines are compared with.
+pub trait WallClock: Send + Sync {
+    /// Returns the current time. It may jump in either direction.
+    fn get_time(&self) -> SystemTime;
+
+    /// Returns the current time in Unix milliseconds.
+    fn get_time_ms(&self) -> u64 {
+        let elapsed = self.get_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+        elapsed.as_millis().try_into().unwrap_or(u64::MAX)
+    }
+}
+
+/// The operating system's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct SystemClock;
+
+impl WallClock for SystemClock {
+    fn get_time(&self) -> SystemTime {
+        SystemTime::now()
+    }
+}
+
+/// A reliable, ordered byte stream.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+/// Wraps each connection between validators, beneath TLS.
+pub trait StreamDecorator: Send + Sync {
+    /// Returns the stream that replaces `stream`. It is called inside a Tokio runtime, on both ends
+    /// of a connection. Like TCP, the result may delay bytes or fail, but must not skip any.
+    fn decorate_stream(&self, peer: PublicKey, stream: Box<dyn ByteStream>) -> Box<dyn ByteStream>;
+}
+
+/// Rewrites what the consensus core sends, to make a validator Byzantine.
+pub trait MessageDecorator: Send + Sync {
+    /// Returns the messages that `recipient` gets instead of `message`.
+    fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message>;
+}
+
+/// The surroundings of one validator. The default is the production environment.
+#[derive(Clone)]
+pub struct Environment {
+    /// The wall clock. Timeouts use the monotonic clock instead.
+    pub clock: Arc<dyn WallClock>,
+    /// The decorator of peer connections.
+    pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
+    /// The decorator of outgoing consensus messages.
+    pub message_decorator: Option<Arc<dyn MessageDecorator>>,
+}
+
+impl Default for Environment {
+    fn default() -> Self {
+        Self { clock: Arc::new(SystemClock), stream_decorator: None, message_decorator: None }
+    }
+}

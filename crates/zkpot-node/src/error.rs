@@ -1,0 +1,41 @@
+//! Why a validator did not start, or stopped.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use zkpot_files::FileError;
+
+use crate::StorageError;
+
+/// A failure that ends the validator.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum NodeError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(
+        "{}: this is a checkpoint from round {activation_round}; a validator needs the genesis",
+        path.display()
+    )]
+    NotGenesis { path: PathBuf, activation_round: u64 },
+    #[error(
+        "{}: a holdout benchmark cannot be listed in `benchmarks`; its curator releases it",
+        path.display()
+    )]
+    HoldoutImport { path: PathBuf },
+    #[error("cannot use the data directory: {0}")]
+    Storage(StorageError),
+    #[error("cannot listen on {setting} {address}: {cause}")]
+    Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("cannot create a thread or another operating system resource: {0}")]
+    Resources(io::Error),
+    #[error("internal error: the {name} thread or task panicked")]
+    Panicked { name: &'static str },
+}
+
+impl From<StorageError> for NodeError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}

@@ -1,0 +1,152 @@
+//! A budget of connections or bytes that untrusted clients share.
+//!
+//! Making newcomers wait would let a few slow clients occupy the budget. Instead every request is
+//! granted, and the budget is restored by closing connections: among the source addresses the one
+//! that holds the most, and among its leases the largest and then the oldest.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+/// A remote end that can hold leases.
+#[derive(Clone, Debug)]
+pub(crate) struct Holder {
+    source: IpAddr,
+    /// Cancelled when the connection must close.
+    pub evicted: CancellationToken,
+}
+
+impl Holder {
+    pub fn new(address: IpAddr) -> Self {
+        // One IPv6 host controls a whole /64 network.
+        let source = match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        Self { source, evicted: CancellationToken::new() }
+    }
+}
+
+/// A source address, and the order of eviction among its leases.
+type LeaseKey = (IpAddr, Reverse<usize>, u64);
+
+#[derive(Clone, Debug)]
+pub(crate) struct LeasePool {
+    capacity: usize,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    leases: BTreeMap<LeaseKey, CancellationToken>,
+    cost_by_source: BTreeMap<IpAddr, usize>,
+    sources_by_cost: BTreeSet<(usize, IpAddr)>,
+    total_cost: usize,
+    next_sequence_number: u64,
+}
+
+/// A share of the budget, returned on drop.
+#[derive(Debug)]
+pub(crate) struct Lease {
+    key: LeaseKey,
+    state: Arc<Mutex<State>>,
+}
+
+impl LeasePool {
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, state: Arc::default() }
+    }
+
+    /// Grants `cost`, and evicts holders until the rest fits. A lease alone always fits.
+    pub fn acquire_lease(&self, holder: &Holder, cost: usize) -> Lease {
+        let cost = cost.clamp(1, self.capacity);
+        let mut state = self.state.lock();
+        let key = (holder.source, Reverse(cost), state.next_sequence_number);
+        state.next_sequence_number += 1;
+        state.leases.insert(key, holder.evicted.clone());
+        state.change_cost(holder.source, |source_cost| source_cost + cost);
+        while state.total_cost > self.capacity {
+            let (_, source) = *state.sources_by_cost.last().expect("some source holds the cost");
+            let first_key = (source, Reverse(usize::MAX), 0);
+            let (&victim, _) = state.leases.range(first_key..).next().expect("it has a lease");
+            state.remove_lease(victim).inspect(|evicted| evicted.cancel());
+        }
+        Lease { key, state: Arc::clone(&self.state) }
+    }
+
+    pub fn get_total_cost(&self) -> usize {
+        self.state.lock().total_cost
+    }
+}
+
+impl State {
+    fn remove_lease(&mut self, key: LeaseKey) -> Option<CancellationToken> {
+        let (evicted, (source, Reverse(cost), _)) = (self.leases.remove(&key)?, key);
+        self.change_cost(source, |source_cost| source_cost - cost);
+        Some(evicted)
+    }
+
+    fn change_cost(&mut self, source: IpAddr, change: impl FnOnce(usize) -> usize) {
+        let old_cost = self.cost_by_source.remove(&source).unwrap_or(0);
+        self.sources_by_cost.remove(&(old_cost, source));
+        let new_cost = change(old_cost);
+        self.total_cost = self.total_cost - old_cost + new_cost;
+        if new_cost > 0 {
+            self.cost_by_source.insert(source, new_cost);
+            self.sources_by_cost.insert((new_cost, source));
+        }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.state.lock().remove_lease(self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Acquires a lease for each address and cost, and returns which holders were evicted.
+    fn find_evicted(capacity: usize, requests: &[(&str, usize)]) -> Vec<bool> {
+        let pool = LeasePool::new(capacity);
+        let acquire = |&(address, cost): &(&str, usize)| {
+            let holder = Holder::new(address.parse().unwrap());
+            (pool.acquire_lease(&holder, cost), holder)
+        };
+        let leases: Vec<_> = requests.iter().map(acquire).collect();
+        assert!(pool.get_total_cost() <= capacity);
+        let evicted = leases.iter().map(|(_, holder)| holder.evicted.is_cancelled()).collect();
+        drop(leases);
+        assert_eq!(pool.get_total_cost(), 0);
+        evicted
+    }
+
+    #[test]
+    fn evicts_the_oldest_lease_of_the_heaviest_source() {
+        let requests = [("192.0.2.1", 1), ("192.0.2.2", 1), ("192.0.2.2", 1), ("192.0.2.3", 1)];
+        assert_eq!(find_evicted(3, &requests), [false, true, false, false]);
+    }
+
+    #[test]
+    fn evicts_the_largest_lease_of_one_source() {
+        let requests = [("192.0.2.1", 2), ("192.0.2.1", 7), ("192.0.2.1", 2)];
+        assert_eq!(find_evicted(10, &requests), [false, true, false]);
+    }
+
+    #[test]
+    fn counts_an_ipv6_network_as_one_source() {
+        let requests = [("2001:db8:1::1", 2), ("2001:db8::1", 2), ("2001:db8::2", 1)];
+        assert_eq!(find_evicted(4, &requests), [false, true, false]);
+    }
+
+    #[test]
+    fn grants_a_single_lease_above_the_capacity() {
+        assert_eq!(find_evicted(4, &[("192.0.2.1", 9)]), [false]);
+    }
+}

@@ -1,0 +1,40 @@
+//! A validator process: the I/O around the state machines of `zkpot-consensus`.
+//!
+//! | Module | Threads | Job |
+//! | --- | --- | --- |
+//! | `driver` | 1 | owns the replica, and turns its effects into work for the others |
+//! | `transport` | 2 | TLS links to the other validators |
+//! | `storage` | 2, and up to 2 readers | the log, its index and catch-up reads |
+//! | `verifier` | on demand | proof verification |
+//! | `api` | 2, and up to 4 readers | the HTTP API |
+//!
+//! Results come back to the driver as events in its `inbox`. A failed write or a panic in any of
+//! them stops the whole validator.
+
+mod api;
+mod benchmarks;
+mod config;
+mod driver;
+mod environment;
+mod error;
+mod inbox;
+mod lease;
+mod listener;
+mod logging;
+mod metrics;
+mod node;
+mod storage;
+mod supervisor;
+mod thread_pool;
+mod transport;
+mod verifier;
+mod view;
+
+pub use config::{ApiAccess, PeerAddress, ValidatorConfig};
+pub use environment::{
+    ByteStream, Environment, MessageDecorator, StreamDecorator, SystemClock, WallClock,
+};
+pub use error::NodeError;
+pub use logging::{LogFormat, initialize_logging};
+pub use node::{Node, run_validator};
+pub use storage::StorageError;

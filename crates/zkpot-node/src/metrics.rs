@@ -1,0 +1,93 @@
+//! Prometheus metrics. They name no bank, so they are served without authentication.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// Declares the metrics. A field's name and documentation become the metric's name and help text.
+macro_rules! define_metrics {
+    ($(#[doc = $help:literal] $name:ident: $type:ty = $value:expr,)+) => {
+        pub(crate) struct Metrics {
+            registry: Registry,
+            $(#[doc = $help] pub $name: $type,)+
+        }
+
+        impl Metrics {
+            pub fn new() -> Self {
+                let mut registry = Registry::with_prefix("zkpot");
+                $(
+                    let $name: $type = $value;
+                    let help = $help.trim().trim_end_matches('.');
+                    registry.register(stringify!($name), help, $name.clone());
+                )+
+                Self { registry, $($name,)+ }
+            }
+        }
+    };
+}
+
+define_metrics! {
+    /// 1 while the validator admits transactions.
+    ready: Gauge = Gauge::default(),
+    /// The round that is open by the validator's clock.
+    open_round: Gauge = Gauge::default(),
+    /// The last round whose record is stored.
+    final_round: Gauge = Gauge::default(),
+    /// The last round that readers see.
+    reported_round: Gauge = Gauge::default(),
+    /// Every proof up to this round is verified and stored.
+    backfilled_round: Gauge = Gauge::default(),
+    /// The transactions admitted to the open rounds.
+    admitted_transactions: Gauge = Gauge::default(),
+    /// The proofs that await a verdict or a benchmark.
+    pending_verifications: Gauge = Gauge::default(),
+    /// The other validators that are not suspected.
+    reachable_peers: Gauge = Gauge::default(),
+    /// The bytes in the send queues of all peers.
+    peer_queued_bytes: Gauge = Gauge::default(),
+    /// The open connections of the API.
+    api_connections: Gauge = Gauge::default(),
+    /// The answered attempts, by outcome: saved or an error code.
+    attempts: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// The proofs that failed verification.
+    invalid_proofs: Counter = Counter::default(),
+    /// The stored values that were damaged or unreadable.
+    storage_read_errors: Counter = Counter::default(),
+    /// The bytes of the frames sent to peers.
+    peer_sent_bytes: Counter = Counter::default(),
+    /// The bytes of the frames received from peers.
+    peer_received_bytes: Counter = Counter::default(),
+    /// The messages dropped because a peer's send queue was full.
+    peer_dropped_messages: Counter = Counter::default(),
+    /// The established links that failed.
+    peer_disconnects: Counter = Counter::default(),
+    /// The connections to the peer listener that failed the handshake.
+    peer_refused_connections: Counter = Counter::default(),
+    /// The time from the arrival of an attempt at this gateway to its receipt.
+    receipt_seconds: Histogram = create_latency_histogram(),
+    /// The time that an event waits for the consensus thread.
+    event_wait_seconds: Histogram = create_latency_histogram(),
+    /// The time that a proof waits for a verifier thread.
+    verification_wait_seconds: Histogram = create_latency_histogram(),
+    /// The time to verify one proof.
+    verification_seconds: Histogram = create_latency_histogram(),
+    /// The time to write and synchronize one batch.
+    commit_seconds: Histogram = create_latency_histogram(),
+}
+
+/// The buckets double from 125 µs to 16 s.
+fn create_latency_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_125, 2.0, 18))
+}
+
+impl Metrics {
+    /// Returns the metrics in the OpenMetrics text format.
+    pub fn encode_text(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("writing to a String cannot fail");
+        text
+    }
+}

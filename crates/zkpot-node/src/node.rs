@@ -1,0 +1,298 @@
+//! Assembles a validator, and takes it apart again.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use zkpot_consensus::{Parameters, Replica};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{BootId, Configuration, Ed25519, SecretKey, Signer};
+
+use crate::api::{self, ApiSettings};
+use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
+use crate::driver::{Driver, Services};
+use crate::inbox::{Clock, Inbox, Input};
+use crate::listener::bind_listener;
+use crate::metrics::Metrics;
+use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
+use crate::supervisor::Supervisor;
+use crate::transport::{Transport, TransportSettings};
+use crate::verifier::VerifierPool;
+use crate::view::View;
+use crate::{Environment, NodeError, StorageError, ValidatorConfig};
+
+const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 8;
+const WORKER_THREAD_COUNT: usize = 2;
+/// Names are resolved on these threads, so one peer's slow name server must not occupy them all.
+const MAX_PEER_BLOCKING_THREAD_COUNT: usize = 64;
+const MAX_API_BLOCKING_THREAD_COUNT: usize = 8;
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
+
+/// Runs a validator until SIGTERM, SIGINT or a failure. It must not be called inside a Tokio runtime.
+pub fn run_validator(config: &ValidatorConfig, environment: Environment) -> Result<(), NodeError> {
+    let node = Node::start(config, environment)?;
+    let wait_for_end = async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        tokio::select! {
+            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+            () = node.supervisor.wait_for_failure() => {}
+        }
+        Ok(())
+    };
+    node.runtimes[0].block_on(wait_for_end).map_err(NodeError::Resources)?;
+    node.stop()
+}
+
+/// A running validator. It must be started and stopped outside a Tokio runtime.
+pub struct Node {
+    runtimes: Vec<Runtime>,
+    inbox: Inbox,
+    supervisor: Supervisor,
+    /// Unlocked last.
+    directory: DataDirectory,
+}
+
+/// What a validator reads before it opens its data directory.
+struct Credentials {
+    genesis: Arc<Configuration>,
+    secret_key: SecretKey,
+}
+
+impl Node {
+    /// Opens the data directory, binds both listeners and starts to recover from the peers.
+    pub fn start(config: &ValidatorConfig, environment: Environment) -> Result<Self, NodeError> {
+        Self::start_with_files(config, environment, |files| files)
+    }
+
+    /// Like [`Node::start`], but the store uses the result of `decorate_files`.
+    pub(crate) fn start_with_files(
+        config: &ValidatorConfig,
+        environment: Environment,
+        decorate_files: impl FnOnce(StoreFiles) -> StoreFiles,
+    ) -> Result<Self, NodeError> {
+        let credentials = Credentials::read_files(config)?;
+        let identity = DirectoryIdentity {
+            genesis_hash: credentials.genesis.get_hash(),
+            public_key: credentials.secret_key.get_public_key(),
+        };
+        let directory = DataDirectory::open(&config.data_directory, identity)?;
+        let files = decorate_files(directory.open_store_files()?);
+        let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
+        // Clients have their own threads, so a flood of requests delays no peer's message.
+        let runtimes = vec![
+            create_runtime("peer-network", MAX_PEER_BLOCKING_THREAD_COUNT)?,
+            create_runtime("api", MAX_API_BLOCKING_THREAD_COUNT)?,
+        ];
+        let (inbox, envelopes) = Inbox::new(Clock::new(Arc::clone(&environment.clock)));
+        let node = Self { runtimes, inbox, supervisor: Supervisor::default(), directory };
+        let driver = node.assemble_driver(config, environment, credentials, writer)?;
+        let supervisor = node.supervisor.clone();
+        node.supervisor.spawn_thread("consensus", move || {
+            driver.run(&envelopes, &supervisor);
+            Ok(())
+        })?;
+        Ok(node)
+    }
+
+    /// Returns whether the validator has stopped by itself. [`Node::stop`] then returns the cause.
+    pub fn has_failed(&self) -> bool {
+        self.supervisor.has_failed()
+    }
+
+    /// Closes all connections, finishes the current write and unlocks the data directory.
+    pub fn stop(mut self) -> Result<(), NodeError> {
+        self.stop_threads()
+    }
+
+    fn stop_threads(&mut self) -> Result<(), NodeError> {
+        self.inbox.send_input(Input::Stop, None);
+        for runtime in self.runtimes.drain(..).rev() {
+            runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+        }
+        self.supervisor.join_threads()
+    }
+
+    /// Starts everything but the consensus thread.
+    fn assemble_driver(
+        &self,
+        config: &ValidatorConfig,
+        environment: Environment,
+        Credentials { genesis, secret_key }: Credentials,
+        writer: StoreWriter,
+    ) -> Result<Driver, NodeError> {
+        let Self { runtimes, inbox, supervisor, .. } = self;
+        let (peer_runtime, api_runtime) = (runtimes[0].handle(), runtimes[1].handle());
+        let file_descriptor_limit = raise_file_descriptor_limit();
+        let store = Arc::clone(writer.get_store());
+        let durable_state = store.load_state()?;
+        let benchmarks = self.open_benchmarks(config, &durable_state.ledger)?;
+        let peer_listener =
+            listen(&runtimes[0], "peer_listen_address", config.peer_listen_address)?;
+        let api_listener = listen(&runtimes[1], "api_listen_address", config.api_listen_address)?;
+
+        let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
+        let tls_identity = zkpot_tls::Identity::from_seed(secret_key.expose_seed());
+        let signer = Arc::new(secret_key);
+        let identity = zkpot_consensus::Identity { signer, scheme: &Ed25519, boot_id };
+        let now = inbox.get_clock().get_timestamp();
+        let replica = Replica::new(identity, Parameters::default(), durable_state, now);
+        let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
+        let metrics = Arc::new(Metrics::new());
+
+        let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
+        let settings = TransportSettings {
+            identity: tls_identity.clone(),
+            genesis_hash: genesis.get_hash(),
+            boot_id,
+            stream_decorator: environment.stream_decorator,
+            inbox: inbox.clone(),
+            benchmark_messages,
+            metrics: Arc::clone(&metrics),
+        };
+        let transport = Transport::start(settings, peer_listener, peer_runtime, supervisor);
+        let exchange =
+            exchange_benchmarks(Arc::clone(&benchmarks), transport.clone(), benchmark_deliveries);
+        supervisor.spawn_task(peer_runtime, "benchmark exchange", exchange);
+
+        let own_entry = view.get_ledger_view().find_validator(&public_key);
+        let access = config.resolve_api_access(own_entry.as_ref().map(|v| v.api_url.as_str()));
+        let settings = ApiSettings {
+            access,
+            identity: tls_identity,
+            file_descriptor_limit,
+            inbox: inbox.clone(),
+            view: Arc::clone(&view),
+            store,
+            benchmarks: Arc::clone(&benchmarks),
+            transport: transport.clone(),
+            metrics: Arc::clone(&metrics),
+        };
+        supervisor.spawn_task(api_runtime, "API listener", api::serve_api(settings, api_listener));
+        log_start(config, &view, public_key, access);
+
+        let services = Services {
+            storage: StorageService::start(
+                writer,
+                inbox.clone(),
+                Arc::clone(&metrics),
+                supervisor,
+            )?,
+            verifiers: self.create_verifier_pool(config, &benchmarks, &metrics),
+            message_decorator: environment.message_decorator,
+            bootstrap_peers: config.bootstrap_peers.clone(),
+            transport,
+            benchmarks,
+            view,
+            metrics,
+        };
+        Ok(Driver::new(replica, inbox.get_clock().clone(), services))
+    }
+
+    /// Imports the configured benchmarks, and builds the tables that the first proof needs.
+    fn open_benchmarks(
+        &self,
+        config: &ValidatorConfig,
+        ledger: &zkpot_ledger::LedgerState,
+    ) -> Result<Arc<BenchmarkStore>, NodeError> {
+        let directory = self.directory.get_benchmark_directory();
+        let benchmarks = BenchmarkStore::open(directory, self.inbox.clone(), &self.supervisor);
+        let benchmarks = benchmarks.map_err(StorageError::Io)?;
+        config.benchmarks.iter().try_for_each(|path| benchmarks.import_file(path))?;
+        for digest in benchmarks.follow_schedule(ledger) {
+            benchmarks.load_verifier(digest);
+        }
+        Ok(Arc::new(benchmarks))
+    }
+
+    fn create_verifier_pool(
+        &self,
+        config: &ValidatorConfig,
+        benchmarks: &Arc<BenchmarkStore>,
+        metrics: &Arc<Metrics>,
+    ) -> VerifierPool {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let default_count = core_count.min(MAX_DEFAULT_VERIFIER_THREAD_COUNT);
+        let thread_count = config.verifier_threads.map_or(default_count, NonZeroUsize::get);
+        let (benchmarks, metrics) = (Arc::clone(benchmarks), Arc::clone(metrics));
+        VerifierPool::new(thread_count, benchmarks, self.inbox.clone(), metrics, &self.supervisor)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        // The supervisor has logged any failure.
+        let _ = self.stop_threads();
+    }
+}
+
+impl Credentials {
+    fn read_files(config: &ValidatorConfig) -> Result<Self, NodeError> {
+        let genesis = Configuration::read_file(&config.genesis)?;
+        if genesis.parent_hash.is_some() {
+            let (path, activation_round) = (config.genesis.clone(), genesis.activation_round);
+            return Err(NodeError::NotGenesis { path, activation_round });
+        }
+        let secret_key = SecretKey::read_file(&config.secret_key)?;
+        Ok(Self { genesis: Arc::new(genesis), secret_key })
+    }
+}
+
+fn log_start(
+    config: &ValidatorConfig,
+    view: &View,
+    public_key: zkpot_ledger::PublicKey,
+    api_access: crate::ApiAccess,
+) {
+    let view = view.get_ledger_view();
+    let name = view.find_validator(&public_key).map(|validator| validator.name);
+    tracing::info!(
+        name,
+        %public_key,
+        final_round = view.ledger.get_round(),
+        peer_address = %config.peer_listen_address,
+        api_address = %config.api_listen_address,
+        ?api_access,
+        "started"
+    );
+    if name.is_none() {
+        tracing::warn!("this key is not a validator's yet; waiting for a configuration change");
+    }
+}
+
+fn create_runtime(name: &str, max_blocking_thread_count: usize) -> Result<Runtime, NodeError> {
+    tokio::runtime::Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(WORKER_THREAD_COUNT)
+        .max_blocking_threads(max_blocking_thread_count)
+        .enable_all()
+        .build()
+        .map_err(NodeError::Resources)
+}
+
+fn listen(
+    runtime: &Runtime,
+    setting: &'static str,
+    address: SocketAddr,
+) -> Result<TcpListener, NodeError> {
+    let _guard = runtime.enter();
+    bind_listener(address).map_err(|cause| NodeError::Listen { setting, address, cause })
+}
+
+/// Raises the soft limit, which is often 1,024, towards the hard one, and returns it.
+fn raise_file_descriptor_limit() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let current = current.unwrap_or(u64::MAX);
+    let target = maximum.unwrap_or(u64::MAX).min(MAX_FILE_DESCRIPTOR_COUNT);
+    let is_limited = current < target
+        && setrlimit(Resource::Nofile, Rlimit { current: Some(target), maximum }).is_err();
+    (if is_limited { current } else { target }) as usize
+}

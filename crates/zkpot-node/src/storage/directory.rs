@@ -1,0 +1,105 @@
+//! The layout of the data directory, and the checks that it is this validator's.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{ConfigurationHash, PublicKey};
+
+use super::StorageError;
+use super::disk::{DiskFile, SegmentedFile, open_file, sync_parent};
+
+const SEGMENT_LENGTH: u64 = 1 << 30;
+const LOG_DIRECTORY: &str = "log";
+const BENCHMARK_DIRECTORY: &str = "benchmarks";
+
+/// The owner of a data directory. Its `VERSION` is that of the whole storage format.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DirectoryIdentity {
+    pub genesis_hash: ConfigurationHash,
+    pub public_key: PublicKey,
+}
+
+impl FileFormat for DirectoryIdentity {
+    const NAME: &'static str = "data directory identity";
+    const MAGIC: [u8; 8] = *b"ZKPOTDIR";
+    const MAX_LENGTH: u64 = 1024;
+}
+
+/// The files of a [`Store`](super::Store).
+#[derive(Clone, Debug)]
+pub(crate) struct StoreFiles {
+    pub log: Arc<dyn DiskFile>,
+    pub watermark: Arc<dyn DiskFile>,
+    pub index: Arc<dyn DiskFile>,
+}
+
+/// A data directory that no other process can open while this value exists.
+#[derive(Debug)]
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Locks the directory at `path`, and initializes it if it is missing or empty.
+    pub fn open(path: &Path, expected: DirectoryIdentity) -> Result<Self, StorageError> {
+        create_directory(path)?;
+        let lock = File::open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StorageError::Locked,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let identity_path = path.join("identity");
+        if !fs::exists(&identity_path)? {
+            check_unused(path)?;
+            expected.write_file(&identity_path, IfExists::Fail)?;
+        }
+        let actual = DirectoryIdentity::read_file(&identity_path)?;
+        if actual.genesis_hash != expected.genesis_hash {
+            let (expected, actual) = (expected.genesis_hash, actual.genesis_hash);
+            return Err(StorageError::WrongGenesis { expected, actual });
+        }
+        if actual.public_key != expected.public_key {
+            let (expected, actual) = (expected.public_key, actual.public_key);
+            return Err(StorageError::WrongKey { expected, actual });
+        }
+        create_directory(&path.join(LOG_DIRECTORY))?;
+        create_directory(&path.join(BENCHMARK_DIRECTORY))?;
+        Ok(Self { path: path.to_owned(), _lock: lock })
+    }
+
+    pub fn open_store_files(&self) -> Result<StoreFiles, StorageError> {
+        Ok(StoreFiles {
+            log: Arc::new(SegmentedFile::open(self.path.join(LOG_DIRECTORY), SEGMENT_LENGTH)?),
+            watermark: Arc::new(open_file(&self.path.join("watermark"))?),
+            index: Arc::new(open_file(&self.path.join("index.redb"))?),
+        })
+    }
+
+    pub fn get_benchmark_directory(&self) -> PathBuf {
+        self.path.join(BENCHMARK_DIRECTORY)
+    }
+}
+
+/// Creates `path` and its missing ancestors durably.
+fn create_directory(path: &Path) -> Result<(), StorageError> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    let missing_paths: Vec<_> = path.ancestors().take_while(is_missing).collect();
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    Ok(missing_paths.into_iter().try_for_each(sync_parent)?)
+}
+
+/// Accepts only what a new file system or an interrupted first start leaves behind.
+fn check_unused(path: &Path) -> Result<(), StorageError> {
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        if name != "lost+found" && !name.as_encoded_bytes().starts_with(b".") {
+            return Err(StorageError::ForeignDirectory);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,179 @@
+//! The file operations that durability rests on, behind a trait so that tests can fail each one.
+
+use std::fmt::Debug;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+/// A byte array on a disk. A change is durable only after [`DiskFile::sync`].
+pub(crate) trait DiskFile: Debug + Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+impl DiskFile for File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+/// Opens `path` for reading and writing, and creates it durably if it does not exist.
+pub(super) fn open_file(path: &Path) -> io::Result<File> {
+    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+    sync_parent(path)?;
+    Ok(file)
+}
+
+/// Makes the creation or removal of `path` durable.
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// One append-only byte array that is stored as a directory of files of `segment_length` bytes.
+/// Only the last segment is shorter, is kept open and can have unsynchronized writes.
+#[derive(Debug)]
+pub(super) struct SegmentedFile {
+    directory: PathBuf,
+    segment_length: u64,
+    last_segment: RwLock<(u64, Arc<File>)>,
+}
+
+impl SegmentedFile {
+    pub fn open(directory: PathBuf, segment_length: u64) -> io::Result<Self> {
+        let mut last_index = 0;
+        for entry in fs::read_dir(&directory)? {
+            let name = entry?.file_name();
+            let index = name.to_str().and_then(|name| name.strip_suffix(".log")?.parse().ok());
+            last_index = last_index.max(index.unwrap_or(0));
+        }
+        let file = Arc::new(open_file(&get_segment_path(&directory, last_index))?);
+        Ok(Self { directory, segment_length, last_segment: RwLock::new((last_index, file)) })
+    }
+
+    fn get_last_segment(&self) -> (u64, Arc<File>) {
+        self.last_segment.read().clone()
+    }
+
+    fn open_as_last_segment(&self, index: u64) -> io::Result<Arc<File>> {
+        let file = Arc::new(open_file(&get_segment_path(&self.directory, index))?);
+        *self.last_segment.write() = (index, Arc::clone(&file));
+        Ok(file)
+    }
+
+    /// Splits a byte range into a segment index, an offset in it and a range of the buffer.
+    fn split_range(
+        &self,
+        offset: u64,
+        length: usize,
+    ) -> impl Iterator<Item = (u64, u64, Range<usize>)> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let position = offset + start as u64;
+            let segment_offset = position % self.segment_length;
+            let range = start..length.min(start + (self.segment_length - segment_offset) as usize);
+            start = range.end;
+            (!range.is_empty()).then_some((position / self.segment_length, segment_offset, range))
+        })
+    }
+}
+
+fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
+    directory.join(format!("{index:06}.log"))
+}
+
+impl DiskFile for SegmentedFile {
+    fn get_length(&self) -> io::Result<u64> {
+        let (index, file) = self.get_last_segment();
+        Ok(index * self.segment_length + file.get_length()?)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (last_index, last_file) = self.get_last_segment();
+        self.split_range(offset, buffer.len()).try_for_each(|(index, offset, range)| {
+            if index == last_index {
+                return last_file.read_exact_at(&mut buffer[range], offset);
+            }
+            let file = File::open(get_segment_path(&self.directory, index))?;
+            file.read_exact_at(&mut buffer[range], offset)
+        })
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.split_range(offset, bytes.len()).try_for_each(|(index, offset, range)| {
+            let (last_index, last_file) = self.get_last_segment();
+            if index < last_index {
+                let file = open_file(&get_segment_path(&self.directory, index))?;
+                return file.write_all_at(&bytes[range], offset).and_then(|()| file.sync());
+            }
+            if index > last_index {
+                last_file.sync()?;
+                return self.open_as_last_segment(index)?.write_all_at(&bytes[range], offset);
+            }
+            last_file.write_all_at(&bytes[range], offset)
+        })
+    }
+
+    /// Only truncates.
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        let new_last_index = length / self.segment_length;
+        for index in (new_last_index + 1..=self.get_last_segment().0).rev() {
+            fs::remove_file(get_segment_path(&self.directory, index))?;
+        }
+        self.open_as_last_segment(new_last_index)?.set_len(length % self.segment_length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.get_last_segment().1.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_all(file: &SegmentedFile) -> Vec<u8> {
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn appends_truncates_and_reopens_at_every_segment_boundary() {
+        let bytes: Vec<u8> = (1..=25).collect();
+        for length in 0..=bytes.len() {
+            let directory = tempfile::tempdir().unwrap();
+            let open = || SegmentedFile::open(directory.path().to_owned(), 8).unwrap();
+            open().write_at(0, &bytes).unwrap();
+            open().set_length(length as u64).unwrap();
+            assert_eq!(read_all(&open()), bytes[..length]);
+            open().write_at(length as u64, &bytes[length..]).unwrap();
+            open().write_at(3, &bytes[3..]).unwrap();
+            assert_eq!(read_all(&open()), bytes);
+        }
+    }
+}

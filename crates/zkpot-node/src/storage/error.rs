@@ -1,0 +1,46 @@
+//! Storage failures, each with its remedy.
+
+use std::io;
+
+use zkpot_files::FileError;
+use zkpot_ledger::{ConfigurationHash, PublicKey};
+
+/// Why the data directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StorageError {
+    #[error("{0}; free disk space or repair the disk, then start the validator again")]
+    Io(io::Error),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("another process is using it")]
+    Locked,
+    #[error("it is not empty and has no identity file; choose an empty data_directory")]
+    ForeignDirectory,
+    #[error("it holds the ledger of genesis {actual}, but the configured genesis is {expected}")]
+    WrongGenesis { expected: ConfigurationHash, actual: ConfigurationHash },
+    #[error("it belongs to validator key {actual}, but the configured key is {expected}")]
+    WrongKey { expected: PublicKey, actual: PublicKey },
+    #[error(
+        "the log is damaged at byte {offset}: {cause}; move the data directory away and start the \
+         validator, which then rebuilds it from its peers"
+    )]
+    DamagedLog { offset: u64, cause: String },
+    #[error(
+        "the index is damaged: {0}; stop the validator, delete index.redb and start it, which \
+         rebuilds the index from the log"
+    )]
+    DamagedIndex(String),
+}
+
+impl StorageError {
+    pub(super) fn describe_damage(offset: u64, cause: impl ToString) -> Self {
+        Self::DamagedLog { offset, cause: cause.to_string() }
+    }
+}
+
+impl From<io::Error> for StorageError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}

@@ -1,0 +1,222 @@
+//! The append-only log that holds all stored data. A commit is one write and one `fdatasync`.
+//!
+//! A commit is a frame: the payload's length (`u64`), a CRC-32 of the frame's offset and payload
+//! (`u32`), and the payload, which is a sequence of Borsh-encoded keys and byte strings.
+//!
+//! An invalid frame is either a write that a crash interrupted, which must be discarded, or damage
+//! to an acknowledged commit, which must be reported. The *watermark* file tells them apart. It
+//! holds a length of the log that was durable when it was written. It is never synchronized, so it
+//! adds no latency, and after a power loss it may be too low but never too high.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_ledger::{Round, TransactionId};
+
+use super::StorageError;
+use super::disk::DiskFile;
+
+const FRAME_HEADER_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
+const WATERMARK_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
+
+/// Identifies a value. The variants are part of the storage format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Key {
+    /// A `JournalEntry` of an open round.
+    Journal(Round),
+    /// A `Checkpoint`.
+    Checkpoint,
+    /// The bytes of a proof.
+    Proof(Round, TransactionId),
+    /// A `FinalRecord`.
+    Record(Round),
+    /// A `FinalHeader`, so that a list of rounds reads no entries.
+    Header(Round),
+    /// A `ConfigurationTransition`, by activation round.
+    Transition(Round),
+}
+
+/// Where a value is in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Location {
+    pub offset: u64,
+    length: u32,
+    /// Covers the key too, so a damaged index cannot substitute another value.
+    checksum: u32,
+}
+
+impl Location {
+    fn new(offset: u64, key: Key, value: &[u8]) -> Self {
+        let length = value.len().try_into().expect("Borsh encoded the length as a u32");
+        Self { offset, length, checksum: compute_checksum(&key, value) }
+    }
+}
+
+/// One value of a frame.
+#[derive(Clone, Copy)]
+pub(super) struct Item<'a> {
+    pub key: Key,
+    pub location: Location,
+    pub value: &'a [u8],
+}
+
+/// Returns the CRC-32 of the encoding of `context` followed by `bytes`.
+pub(super) fn compute_checksum(context: &impl BorshSerialize, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&encode_value(context));
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+pub(super) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("stored types have a total Borsh encoding")
+}
+
+/// One commit: the encoded items after room for the header.
+pub(super) struct Frame(Vec<u8>);
+
+impl Frame {
+    pub fn new() -> Self {
+        Self(vec![0; FRAME_HEADER_LENGTH])
+    }
+
+    pub fn add_item(&mut self, key: Key, value: &[u8]) {
+        (key, value).serialize(&mut self.0).expect("a value is shorter than 4 GiB");
+    }
+
+    /// Returns the items of a frame that starts at `offset`.
+    pub fn parse_items(&self, offset: u64) -> Result<Vec<Item<'_>>, StorageError> {
+        let mut items = Vec::new();
+        let mut remainder = &self.0[FRAME_HEADER_LENGTH..];
+        while !remainder.is_empty() {
+            let (key, length) = <(Key, u32)>::deserialize(&mut remainder)
+                .map_err(|error| StorageError::describe_damage(offset, error))?;
+            let value_offset = offset + (self.0.len() - remainder.len()) as u64;
+            let value = remainder.split_off(..length as usize).ok_or_else(|| {
+                StorageError::describe_damage(value_offset, "a value exceeds its frame")
+            })?;
+            items.push(Item { key, location: Location::new(value_offset, key, value), value });
+        }
+        Ok(items)
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    fn compute_header(&self, offset: u64) -> Vec<u8> {
+        let payload = &self.0[FRAME_HEADER_LENGTH..];
+        encode_value(&(payload.len() as u64, compute_checksum(&offset, payload)))
+    }
+
+    /// Returns the frame at `offset`, or `None` if no valid one fits before `file_length`.
+    fn read(file: &dyn DiskFile, offset: u64, file_length: u64) -> io::Result<Option<Self>> {
+        let Some(max_length) = file_length.checked_sub(offset + FRAME_HEADER_LENGTH as u64) else {
+            return Ok(None);
+        };
+        let mut header = [0; FRAME_HEADER_LENGTH];
+        file.read_at(offset, &mut header)?;
+        let (payload_length, _): (u64, u32) = borsh::from_slice(&header)?;
+        if !(1..=max_length.min(u32::MAX.into())).contains(&payload_length) {
+            return Ok(None);
+        }
+        let mut frame = Self(vec![0; FRAME_HEADER_LENGTH + payload_length as usize]);
+        file.read_at(offset, &mut frame.0)?;
+        Ok((frame.compute_header(offset) == header).then_some(frame))
+    }
+}
+
+/// Reads the value of `key` and verifies its checksum.
+pub(super) fn read_value(
+    file: &dyn DiskFile,
+    key: Key,
+    location: Location,
+) -> Result<Vec<u8>, StorageError> {
+    let mut value = vec![0; location.length as usize];
+    match file.read_at(location.offset, &mut value) {
+        Ok(()) if compute_checksum(&key, &value) == location.checksum => Ok(value),
+        Ok(()) => Err(format!("the checksum of {key:?} does not match")),
+        Err(error) if is_missing_data(&error) => Err(format!("{key:?} is missing: {error}")),
+        Err(error) => return Err(error.into()),
+    }
+    .map_err(|cause| StorageError::describe_damage(location.offset, cause))
+}
+
+fn is_missing_data(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+}
+
+/// The end of the log.
+pub(super) struct LogWriter {
+    file: Arc<dyn DiskFile>,
+    watermark_file: Arc<dyn DiskFile>,
+    length: u64,
+}
+
+impl LogWriter {
+    /// Passes each frame from `start_offset` on to `replay_frame` with its offset, once it is
+    /// durable, and discards an interrupted write.
+    pub fn recover(
+        file: Arc<dyn DiskFile>,
+        watermark_file: Arc<dyn DiskFile>,
+        start_offset: u64,
+        mut replay_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
+    ) -> Result<Self, StorageError> {
+        let file_length = file.get_length()?;
+        let watermark = read_watermark(&*watermark_file)?.max(start_offset);
+        let mut length = start_offset.min(file_length);
+        while let Some(frame) = Frame::read(&*file, length, file_length)? {
+            if length >= watermark {
+                // After a failed fsync, Linux keeps the pages readable but no longer dirty.
+                file.write_at(length, &frame.0)?;
+                file.sync()?;
+            }
+            replay_frame(length, &frame)?;
+            length += frame.get_length();
+        }
+        if length < watermark {
+            let cause = format!("no valid commit starts there, but {watermark} bytes were durable");
+            return Err(StorageError::describe_damage(length, cause));
+        }
+        if length < file_length {
+            tracing::warn!(length = file_length - length, "discarding an interrupted log write");
+            file.set_length(length)?;
+            file.sync()?;
+        }
+        let writer = Self { file, watermark_file, length };
+        writer.write_watermark()?;
+        Ok(writer)
+    }
+
+    /// Appends a frame that has at least one item, makes it durable and returns its offset.
+    pub fn commit_frame(&mut self, frame: &mut Frame) -> io::Result<u64> {
+        let offset = self.length;
+        if frame.get_length() > u32::MAX.into() {
+            return Err(io::Error::other("a commit exceeds 4 GiB"));
+        }
+        let header = frame.compute_header(offset);
+        frame.0[..FRAME_HEADER_LENGTH].copy_from_slice(&header);
+        self.file.write_at(offset, &frame.0)?;
+        self.file.sync()?;
+        self.length += frame.get_length();
+        Ok(offset)
+    }
+
+    /// Records that every frame so far is durable.
+    pub fn write_watermark(&self) -> io::Result<()> {
+        let watermark = (self.length, compute_checksum(&self.length, &[]));
+        self.watermark_file.write_at(0, &encode_value(&watermark))
+    }
+}
+
+/// Returns 0 if the file was lost or torn, as it may be in a power loss.
+fn read_watermark(file: &dyn DiskFile) -> io::Result<u64> {
+    let mut bytes = [0; WATERMARK_LENGTH];
+    if file.get_length()? < WATERMARK_LENGTH as u64 {
+        return Ok(0);
+    }
+    file.read_at(0, &mut bytes)?;
+    let (length, checksum): (u64, u32) = borsh::from_slice(&bytes)?;
+    Ok(if checksum == compute_checksum(&length, &[]) { length } else { 0 })
+}

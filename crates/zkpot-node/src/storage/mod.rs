@@ -1,0 +1,154 @@
+//! Durable storage: an append-only log for all data, and an index of its history.
+//!
+//! A receipt waits for two commits on a quorum of validators, so a commit is a single append. No
+//! value is ever copied or rewritten. A start reads one snapshot of the open rounds and the log
+//! after it, whatever the length of the ledger. See `journal/storage.md`.
+
+mod directory;
+mod disk;
+mod error;
+mod index;
+mod log;
+mod service;
+#[cfg(test)]
+pub(crate) mod tests;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use zkpot_consensus::DurableState;
+use zkpot_ledger::{FinalHeader, FinalRecord, Round, TransactionId};
+
+pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, StoreFiles};
+use self::disk::DiskFile;
+pub use self::error::StorageError;
+use self::index::{Index, Snapshot};
+use self::log::{Key, Location, read_value};
+pub(crate) use self::service::{StorageService, report_damage};
+pub(crate) use self::writer::StoreWriter;
+
+/// The readable side of the storage. It shows every completed commit.
+pub(crate) struct Store {
+    log: Arc<dyn DiskFile>,
+    index: Index,
+    head: Mutex<Head>,
+}
+
+/// The result of the whole log, as far as the index does not have it.
+#[derive(Clone)]
+struct Head {
+    snapshot: Snapshot,
+    /// History that is not in the index yet.
+    unindexed: BTreeMap<Key, Location>,
+    /// The length of the log at the index's snapshot.
+    indexed_length: u64,
+}
+
+impl Store {
+    /// Returns what the replica starts from, after verifying every value of the open rounds.
+    pub fn load_state(&self) -> Result<DurableState, StorageError> {
+        let Snapshot { ledger, checkpoint, journal, open_proofs, .. } =
+            self.head.lock().snapshot.clone();
+        let journal = journal.into_iter().map(|(round, location)| {
+            let value = read_value(&*self.log, Key::Journal(round), location)?;
+            Ok((round, decode_value(&value, location)?))
+        });
+        let stored_proofs = open_proofs.into_iter().map(|((round, id), location)| {
+            read_value(&*self.log, Key::Proof(round, id), location).map(|_| (round, id))
+        });
+        Ok(DurableState {
+            ledger,
+            checkpoint,
+            journal: journal.collect::<Result<_, StorageError>>()?,
+            stored_proofs: stored_proofs.collect::<Result<_, _>>()?,
+        })
+    }
+
+    pub fn read_record(&self, round: Round) -> Result<Option<FinalRecord>, StorageError> {
+        self.read_final_round(round, Key::Record(round))
+    }
+
+    pub fn read_header(&self, round: Round) -> Result<Option<FinalHeader>, StorageError> {
+        self.read_final_round(round, Key::Header(round))
+    }
+
+    pub fn read_proof(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<Option<Bytes>, StorageError> {
+        let key = Key::Proof(round, id);
+        let location = self.find_location(key)?;
+        location.map(|location| Ok(read_value(&*self.log, key, location)?.into())).transpose()
+    }
+
+    pub fn has_proof(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
+        Ok(self.find_location(Key::Proof(round, id))?.is_some())
+    }
+
+    /// Returns the activation round of each configuration after the genesis, in ascending order.
+    pub fn get_activation_rounds(&self) -> Vec<Round> {
+        self.head.lock().snapshot.activation_rounds.clone()
+    }
+
+    /// Returns the `ConfigurationTransition` of one of those rounds, decoded as `T`.
+    pub fn read_transition<T: BorshDeserialize>(
+        &self,
+        activation_round: Round,
+    ) -> Result<T, StorageError> {
+        self.read_required(Key::Transition(activation_round))
+    }
+
+    /// Brings the index up to date, which shortens the next start and frees memory. Calls must not
+    /// overlap.
+    fn update_index(&self) -> Result<(), StorageError> {
+        let Head { snapshot, unindexed, indexed_length } = self.head.lock().clone();
+        if snapshot.log_length == indexed_length {
+            return Ok(());
+        }
+        self.index.commit_changes(&snapshot, &unindexed)?;
+        let mut head = self.head.lock();
+        head.unindexed.retain(|key, location| unindexed.get(key) != Some(location));
+        head.indexed_length = snapshot.log_length;
+        Ok(())
+    }
+
+    fn read_final_round<T: BorshDeserialize>(
+        &self,
+        round: Round,
+        key: Key,
+    ) -> Result<Option<T>, StorageError> {
+        if !(1..=self.head.lock().snapshot.ledger.get_round()).contains(&round) {
+            return Ok(None);
+        }
+        self.read_required(key).map(Some)
+    }
+
+    fn read_required<T: BorshDeserialize>(&self, key: Key) -> Result<T, StorageError> {
+        let Some(location) = self.find_location(key)? else {
+            return Err(StorageError::DamagedIndex(format!("{key:?} is missing")));
+        };
+        decode_value(&read_value(&*self.log, key, location)?, location)
+    }
+
+    /// A location only moves from the head to the index, so this order of look-ups misses none.
+    fn find_location(&self, key: Key) -> Result<Option<Location>, StorageError> {
+        let head = self.head.lock();
+        let location = match key {
+            Key::Proof(round, id) if round > head.snapshot.ledger.get_round() => {
+                return Ok(head.snapshot.open_proofs.get(&(round, id)).copied());
+            }
+            _ => head.unindexed.get(&key).copied(),
+        };
+        drop(head);
+        location.map_or_else(|| self.index.find_location(key), |location| Ok(Some(location)))
+    }
+}
+
+fn decode_value<T: BorshDeserialize>(value: &[u8], location: Location) -> Result<T, StorageError> {
+    borsh::from_slice(value).map_err(|error| StorageError::describe_damage(location.offset, error))
+}

@@ -1,0 +1,131 @@
+//! The threads that perform the replica's writes and reads.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use zkpot_consensus::{Event, History, Read, Write};
+use zkpot_ledger::{FinalRecord, Round, TransactionId};
+
+use super::{StorageError, Store, StoreWriter};
+use crate::NodeError;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::supervisor::Supervisor;
+use crate::thread_pool::ThreadPool;
+
+/// How long after a record the index is updated, so that it does not share the disk with the
+/// commits that finality and the next receipts wait for on all validators at once.
+const INDEX_DELAY: Duration = Duration::from_secs(2);
+const READER_COUNT: usize = 2;
+
+/// The driver's handle of the storage threads, which end when it is dropped.
+pub(crate) struct StorageService {
+    batches: SyncSender<Vec<Write>>,
+    readers: ThreadPool<()>,
+    history: StoredHistory,
+    inbox: Inbox,
+}
+
+impl StorageService {
+    pub fn start(
+        writer: StoreWriter,
+        inbox: Inbox,
+        metrics: Arc<Metrics>,
+        supervisor: &Supervisor,
+    ) -> Result<Self, NodeError> {
+        let store = Arc::clone(writer.get_store());
+        let history = StoredHistory { store: Arc::clone(&store), metrics: Arc::clone(&metrics) };
+        // The replica has at most one batch outstanding, so a send never blocks.
+        let (batches, batch_receiver) = mpsc::sync_channel(1);
+        let (index_requests, index_receiver) = mpsc::sync_channel(1);
+        let writer_inbox = inbox.clone();
+        supervisor.spawn_thread("storage-writer", move || {
+            Ok(run_writer(writer, batch_receiver, &index_requests, &writer_inbox, &metrics)?)
+        })?;
+        supervisor
+            .spawn_thread("storage-index", move || Ok(run_indexer(&store, &index_receiver)?))?;
+        let readers = ThreadPool::new("storage-reader", READER_COUNT, 0, supervisor);
+        Ok(Self { batches, readers, history, inbox })
+    }
+
+    /// Starts a commit. If it fails, the validator stops without [`Event::WriteCompleted`].
+    pub fn start_write(&self, writes: Vec<Write>) {
+        // The writer ends early only after it has reported its failure to the supervisor.
+        let _ = self.batches.send(writes);
+    }
+
+    pub fn start_read(&self, read: Read) {
+        let (history, inbox) = (self.history.clone(), self.inbox.clone());
+        self.readers.spawn_job((), move || {
+            inbox.send_event(Event::ReadCompleted(read.execute(&history)));
+        });
+    }
+}
+
+fn run_writer(
+    mut writer: StoreWriter,
+    batches: Receiver<Vec<Write>>,
+    index_requests: &SyncSender<()>,
+    inbox: &Inbox,
+    metrics: &Metrics,
+) -> Result<(), StorageError> {
+    for writes in batches {
+        let start = Instant::now();
+        let has_record = writes.iter().any(|write| matches!(write, Write::Record { .. }));
+        writer = writer.commit_writes(writes, || inbox.send_event(Event::WriteCompleted))?;
+        metrics.commit_seconds.observe(start.elapsed().as_secs_f64());
+        if has_record || writer.get_store().is_index_overdue() {
+            // A full channel already holds a request.
+            let _ = index_requests.try_send(());
+        }
+    }
+    Ok(())
+}
+
+fn run_indexer(store: &Store, requests: &Receiver<()>) -> Result<(), StorageError> {
+    while requests.recv().is_ok() {
+        let due_time = Instant::now() + INDEX_DELAY;
+        let get_remaining = || due_time.checked_duration_since(Instant::now());
+        while let Some(remaining) = get_remaining() {
+            if requests.recv_timeout(remaining) == Err(RecvTimeoutError::Disconnected) {
+                break;
+            }
+        }
+        store.update_index()?;
+    }
+    Ok(())
+}
+
+/// Tells the operator about a value that cannot be read. The rest of the ledger stays available.
+pub(crate) fn report_damage(error: &StorageError, metrics: &Metrics) {
+    metrics.storage_read_errors.inc();
+    tracing::error!(%error, "cannot read from the data directory");
+}
+
+#[derive(Clone)]
+struct StoredHistory {
+    store: Arc<Store>,
+    metrics: Arc<Metrics>,
+}
+
+impl StoredHistory {
+    fn unwrap_or_report<T: Default>(&self, result: Result<T, StorageError>) -> T {
+        result.inspect_err(|error| report_damage(error, &self.metrics)).unwrap_or_default()
+    }
+}
+
+impl History for StoredHistory {
+    fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>> {
+        self.unwrap_or_report(self.store.read_record(round)).map(Arc::new)
+    }
+
+    fn read_proof(&self, round: Round, id: TransactionId) -> Option<Bytes> {
+        self.unwrap_or_report(self.store.read_proof(round, id))
+    }
+
+    fn has_proof(&self, round: Round, id: TransactionId) -> bool {
+        self.unwrap_or_report(self.store.has_proof(round, id))
+    }
+}

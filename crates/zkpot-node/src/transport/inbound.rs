@@ -1,0 +1,172 @@
+//! Accepts the peers' connections and turns their frames into events.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use zkpot_consensus::{Event, TrafficClass};
+use zkpot_ledger::PublicKey;
+use zkpot_tls::ClientPolicy;
+
+use super::wire::{
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, PeerMessage, Preamble, check_frame_length,
+    configure_socket, read_value, run_with_timeout, write_value,
+};
+use super::{Context, Peer};
+use crate::ByteStream;
+use crate::inbox::{Envelope, Input};
+use crate::lease::{Holder, LeasePool};
+use crate::listener::accept_connection;
+
+/// Enough for every connection of the largest committee at once.
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+/// The bytes that one connection may have queued for the consensus thread. Then TCP slows the peer.
+const RECEIVE_WINDOW: usize = 4 << 20;
+/// Every message counts as at least this, so a flood delays other peers by at most 32 messages.
+const MIN_MESSAGE_COST: usize = RECEIVE_WINDOW / 32;
+/// The slowest transfer, in bytes per second, of a frame that is longer than the window. Only one
+/// such frame is received at a time, which bounds the memory that faulty peers can claim.
+const MIN_LARGE_FRAME_RATE: usize = 1 << 20;
+/// A longer frame is decoded on another thread, so that it delays no vote.
+const MAX_INLINE_DECODE_LENGTH: usize = 256 << 10;
+
+type Connection = TlsStream<Box<dyn ByteStream>>;
+
+pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
+    let policy_context = Arc::clone(&context);
+    let is_peer = move |key: &[u8; 32]| policy_context.find_peer(&PublicKey(*key)).is_some();
+    let policy = ClientPolicy::Required(Arc::new(is_peer));
+    let tls_config = zkpot_tls::create_server_config(&context.identity, policy);
+    let acceptor = TlsAcceptor::from(Arc::new(tls_config));
+    let handshakes = LeasePool::new(MAX_HANDSHAKE_COUNT);
+    loop {
+        let (stream, address) = accept_connection(&listener).await;
+        let holder = Holder::new(address.ip());
+        let lease = handshakes.acquire_lease(&holder, 1);
+        let (context, acceptor) = (Arc::clone(&context), acceptor.clone());
+        tokio::spawn(async move {
+            let handshake = accept_handshake(&context, &acceptor, stream);
+            let handshake = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake);
+            let result = holder.evicted.run_until_cancelled(handshake).await;
+            drop(lease);
+            match result {
+                Some(Ok((peer, hello, connection))) => {
+                    serve_connection(&context, &peer, hello, connection).await;
+                }
+                Some(Err(error)) => context.report_refusal(address, &error),
+                None => {}
+            }
+        });
+    }
+}
+
+async fn accept_handshake(
+    context: &Context,
+    acceptor: &TlsAcceptor,
+    mut stream: TcpStream,
+) -> Result<(Arc<Peer>, Hello, Connection), ConnectionError> {
+    configure_socket(&stream)?;
+    let key = read_value::<Preamble>(&mut stream, Preamble::LENGTH).await?.check_protocol()?;
+    let peer = context.find_peer(&key).ok_or(ConnectionError::UnknownPeer(key))?;
+    let mut connection = acceptor.accept(context.decorate_stream(key, stream)).await?;
+    if zkpot_tls::get_peer_key(connection.get_ref().1) != Some(key.0) {
+        return Err(ConnectionError::WrongKey(key));
+    }
+    let hello: Hello = read_value(&mut connection, Hello::LENGTH).await?;
+    let (expected, actual) = (context.genesis_hash, hello.genesis_hash);
+    if actual != expected {
+        return Err(ConnectionError::WrongGenesis { expected, actual });
+    }
+    write_value(&mut connection, context.boot_id).await?;
+    Ok((peer, hello, connection))
+}
+
+/// Reads frames until the connection fails, is replaced, or its peer is removed.
+async fn serve_connection(context: &Context, peer: &Peer, hello: Hello, connection: Connection) {
+    let closed = peer.removed.child_token();
+    let lane = &peer.inbound_lanes[hello.class as usize];
+    std::mem::replace(&mut *lane.closed.lock(), closed.clone()).cancel();
+    peer.accepted_boot_id.send_replace(Some(hello.boot_id));
+    peer.accepted.notify_one();
+    let read = read_frames(context, peer, hello.class, connection);
+    match closed.run_until_cancelled(read).await {
+        // The dialer sees the close, reconnects and resends.
+        Some(Err(ConnectionError::Io(error)))
+            if error.kind() != std::io::ErrorKind::InvalidData =>
+        {
+            tracing::debug!(peer = peer.name, %error, "inbound connection closed");
+        }
+        Some(Err(error)) => tracing::warn!(peer = peer.name, %error, "closing a connection"),
+        None => {}
+    }
+}
+
+/// The receiving side of one traffic class, across the peer's connections.
+pub(super) struct InboundLane {
+    window: Arc<Semaphore>,
+    /// Closes the current connection.
+    closed: parking_lot::Mutex<tokio_util::sync::CancellationToken>,
+}
+
+impl InboundLane {
+    pub fn new() -> Self {
+        Self { window: Arc::new(Semaphore::new(RECEIVE_WINDOW)), closed: Default::default() }
+    }
+}
+
+async fn read_frames(
+    context: &Context,
+    peer: &Peer,
+    class: TrafficClass,
+    mut connection: Connection,
+) -> Result<Infallible, ConnectionError> {
+    loop {
+        let length = connection.read_u32_le().await? as usize;
+        check_frame_length(length, class)?;
+        let cost = length.clamp(MIN_MESSAGE_COST, RECEIVE_WINDOW) as u32;
+        let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
+        let mut permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
+        let frame = if length <= RECEIVE_WINDOW {
+            read_frame(&mut connection, length).await?
+        } else {
+            let slot = Arc::clone(&context.large_frame_slot).acquire_owned().await;
+            permit = slot.expect("the slot is never closed");
+            let timeout = Duration::from_secs((length / MIN_LARGE_FRAME_RATE) as u64);
+            run_with_timeout("large frame", timeout, read_frame(&mut connection, length)).await?
+        };
+        let arrival_time = context.inbox.get_clock().get_timestamp();
+        context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
+        match decode_frame(frame).await? {
+            message if message.get_class() != class => return Err(ConnectionError::WrongProtocol),
+            PeerMessage::Consensus(message) => {
+                let input = Input::Event(Event::Message(peer.public_key, message));
+                context.inbox.send_envelope(Envelope { arrival_time, input, permit: Some(permit) });
+            }
+            PeerMessage::Benchmark(message) => {
+                // The receiver is gone only during shutdown.
+                let _ = context.benchmark_messages.send((peer.public_key, message, permit));
+            }
+        }
+    }
+}
+
+async fn read_frame(
+    connection: &mut Connection,
+    length: usize,
+) -> Result<Vec<u8>, ConnectionError> {
+    let mut frame = vec![0; length];
+    connection.read_exact(&mut frame).await?;
+    Ok(frame)
+}
+
+async fn decode_frame(frame: Vec<u8>) -> std::io::Result<PeerMessage> {
+    if frame.len() <= MAX_INLINE_DECODE_LENGTH {
+        return borsh::from_slice(&frame);
+    }
+    tokio::task::spawn_blocking(move || borsh::from_slice(&frame)).await?
+}

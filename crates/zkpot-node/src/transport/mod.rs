@@ -1,0 +1,203 @@
+//! Authenticated, encrypted links between validators.
+//!
+//! A validator dials each peer once per [`TrafficClass`] and sends only on the connections that it
+//! dialed, so a vote never waits behind a proof, nor a proof behind catch-up. Sending never blocks:
+//! a frame for a peer that is down or slow is dropped, and `Event::PeerConnected` later makes the
+//! replica send what still matters. See `journal/transport.md`.
+
+mod inbound;
+mod outbound;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio_util::sync::CancellationToken;
+use zkpot_consensus::TrafficClass;
+use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
+use zkpot_tls::Identity;
+
+use self::inbound::InboundLane;
+use self::queue::SendQueue;
+use self::wire::ConnectionError;
+pub(crate) use self::wire::PeerMessage;
+use crate::benchmarks::BenchmarkMessage;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::supervisor::Supervisor;
+use crate::{ByteStream, StreamDecorator};
+
+/// Anyone can cause a refused connection, so at most one is logged in this time.
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A received message with its share of the connection's receive window.
+pub(crate) type BenchmarkDelivery = (PublicKey, BenchmarkMessage, OwnedSemaphorePermit);
+
+/// What a [`Transport`] is built from.
+pub(crate) struct TransportSettings {
+    pub identity: Identity,
+    pub genesis_hash: ConfigurationHash,
+    pub boot_id: BootId,
+    pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
+    pub inbox: Inbox,
+    pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,
+    pub metrics: Arc<Metrics>,
+}
+
+/// The name and `host:port` of a peer.
+#[derive(Clone, Debug)]
+pub(crate) struct PeerEndpoint {
+    pub name: String,
+    pub address: String,
+}
+
+/// The handle of all links. Its tasks end with their runtime.
+#[derive(Clone)]
+pub(crate) struct Transport {
+    context: Arc<Context>,
+    runtime: Handle,
+    supervisor: Supervisor,
+}
+
+struct Context {
+    settings: TransportSettings,
+    public_key: PublicKey,
+    peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
+    large_frame_slot: Arc<Semaphore>,
+    last_refusal_log: Mutex<Option<Instant>>,
+}
+
+struct Peer {
+    public_key: PublicKey,
+    name: String,
+    address: String,
+    /// Indexed by traffic class.
+    queues: [SendQueue; TrafficClass::ALL.len()],
+    inbound_lanes: [InboundLane; TrafficClass::ALL.len()],
+    /// Notified for each connection from the peer.
+    accepted: Notify,
+    /// The boot id in the last such connection.
+    accepted_boot_id: watch::Sender<Option<BootId>>,
+    /// Ends all tasks of this peer.
+    removed: CancellationToken,
+}
+
+impl Transport {
+    /// Starts to accept connections on `listener`. There are no peers yet.
+    pub fn start(
+        settings: TransportSettings,
+        listener: TcpListener,
+        runtime: &Handle,
+        supervisor: &Supervisor,
+    ) -> Self {
+        let context = Arc::new(Context {
+            public_key: PublicKey(settings.identity.get_public_key()),
+            settings,
+            peers: RwLock::default(),
+            large_frame_slot: Arc::new(Semaphore::new(1)),
+            last_refusal_log: Mutex::default(),
+        });
+        let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);
+        supervisor.spawn_task(runtime, "peer listener", accept_peers);
+        Self { context, runtime: runtime.clone(), supervisor: supervisor.clone() }
+    }
+
+    /// Keeps links to exactly these validators. A link whose address is unchanged stays open.
+    pub fn set_peers(&self, mut endpoints: BTreeMap<PublicKey, PeerEndpoint>) {
+        endpoints.remove(&self.context.public_key);
+        let mut peers = self.context.peers.write();
+        peers.retain(|key, peer| {
+            let is_kept = endpoints.get(key).is_some_and(|new| new.address == peer.address);
+            if !is_kept {
+                peer.removed.cancel();
+            }
+            is_kept
+        });
+        for (public_key, endpoint) in endpoints {
+            peers.entry(public_key).or_insert_with(|| self.start_link(public_key, endpoint));
+        }
+    }
+
+    /// Returns the key and name of each peer.
+    pub fn get_peer_names(&self) -> BTreeMap<PublicKey, String> {
+        self.context.peers.read().iter().map(|(key, peer)| (*key, peer.name.clone())).collect()
+    }
+
+    /// Encodes `message` once and queues it for each recipient that is a peer.
+    pub fn send_message(&self, recipients: &[PublicKey], message: &PeerMessage) {
+        let frame = match message.encode_frame() {
+            Ok(frame) => frame,
+            Err(error) => return tracing::error!(%error, "cannot send a message"),
+        };
+        let peers = self.context.peers.read();
+        for peer in recipients.iter().filter_map(|recipient| peers.get(recipient)) {
+            if !peer.queues[message.get_class() as usize].push_frame(&frame) {
+                self.context.metrics.peer_dropped_messages.inc();
+            }
+        }
+    }
+
+    /// Returns the bytes in all send queues, counting a broadcast once per recipient.
+    pub fn count_queued_bytes(&self) -> usize {
+        let peers = self.context.peers.read();
+        peers.values().flat_map(|peer| &peer.queues).map(SendQueue::get_byte_count).sum()
+    }
+
+    fn start_link(&self, public_key: PublicKey, endpoint: PeerEndpoint) -> Arc<Peer> {
+        let peer = Arc::new(Peer {
+            public_key,
+            name: endpoint.name,
+            address: endpoint.address,
+            queues: TrafficClass::ALL.map(SendQueue::new),
+            inbound_lanes: TrafficClass::ALL.map(|_| InboundLane::new()),
+            accepted: Notify::new(),
+            accepted_boot_id: watch::Sender::new(None),
+            removed: CancellationToken::new(),
+        });
+        let link = outbound::maintain_link(Arc::clone(&self.context), Arc::clone(&peer));
+        let link = peer.removed.clone().run_until_cancelled_owned(link);
+        self.supervisor.spawn_task(&self.runtime, "peer link", async {
+            link.await;
+        });
+        peer
+    }
+}
+
+impl std::ops::Deref for Context {
+    type Target = TransportSettings;
+
+    fn deref(&self) -> &TransportSettings {
+        &self.settings
+    }
+}
+
+impl Context {
+    fn find_peer(&self, key: &PublicKey) -> Option<Arc<Peer>> {
+        self.peers.read().get(key).cloned()
+    }
+
+    fn decorate_stream(&self, peer: PublicKey, stream: TcpStream) -> Box<dyn ByteStream> {
+        match &self.stream_decorator {
+            Some(decorator) => decorator.decorate_stream(peer, Box::new(stream)),
+            None => Box::new(stream),
+        }
+    }
+
+    fn report_refusal(&self, address: SocketAddr, error: &ConnectionError) {
+        self.metrics.peer_refused_connections.inc();
+        let mut last_log = self.last_refusal_log.lock();
+        if last_log.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *last_log = Some(Instant::now());
+            tracing::warn!(%address, %error, "refused a peer connection");
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The link to one peer: a connection per traffic class, which open and close together.
+
+use std::convert::Infallible;
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use rand::RngExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use zkpot_consensus::{Event, TrafficClass};
+use zkpot_ledger::BootId;
+
+use super::queue::SendQueue;
+use super::wire::{
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, configure_socket, read_value,
+    run_with_timeout, write_value,
+};
+use super::{Context, Peer};
+use crate::ByteStream;
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// Short, because the kernel doubles the interval between its own connection attempts.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that accepts no byte for this long is disconnected, which frees its queues.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The most buffers in one vectored write.
+const MAX_SLICE_COUNT: usize = 256;
+
+type Connection = TlsStream<Box<dyn ByteStream>>;
+
+/// Keeps the link to `peer` connected until the task is aborted.
+pub(super) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
+    let tls_config = zkpot_tls::create_client_config(Some(&context.identity), peer.public_key.0);
+    let connector = TlsConnector::from(Arc::new(tls_config));
+    let mut delay = MIN_RECONNECT_DELAY;
+    let mut last_error = String::new();
+    loop {
+        let connect = |class| open_connection(&context, &peer, &connector, class);
+        match try_join_all(TrafficClass::ALL.map(connect)).await {
+            Ok(connections) => {
+                run_link(&context, &peer, connections).await;
+                delay = MIN_RECONNECT_DELAY;
+                last_error.clear();
+            }
+            Err(error) if error.to_string() != last_error => {
+                tracing::info!(peer = peer.name, address = peer.address, %error, "cannot connect");
+                last_error = error.to_string();
+            }
+            Err(_) => {}
+        }
+        // A connection from the peer shows that it is reachable again, which ends the backoff.
+        tokio::time::sleep(MIN_RECONNECT_DELAY).await;
+        let backoff = (delay - MIN_RECONNECT_DELAY).mul_f64(rand::rng().random_range(0.5..1.0));
+        let _ = tokio::time::timeout(backoff, peer.accepted.notified()).await;
+        delay = MAX_RECONNECT_DELAY.min(delay * 2);
+    }
+}
+
+/// Returns the connection and the peer's boot id.
+async fn open_connection(
+    context: &Context,
+    peer: &Peer,
+    connector: &TlsConnector,
+    class: TrafficClass,
+) -> Result<(Connection, BootId), ConnectionError> {
+    let connect = async { Ok(TcpStream::connect(&peer.address).await?) };
+    let stream = run_with_timeout("connection attempt", CONNECT_TIMEOUT, connect).await?;
+    configure_socket(&stream)?;
+    let mut stream = context.decorate_stream(peer.public_key, stream);
+    run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
+        write_value(&mut stream, Preamble::new(context.public_key)).await?;
+        let mut connection = connector.connect(zkpot_tls::get_server_name(), stream).await?;
+        let hello = Hello { genesis_hash: context.genesis_hash, boot_id: context.boot_id, class };
+        write_value(&mut connection, hello).await?;
+        let boot_id = read_value(&mut connection, size_of::<BootId>()).await?;
+        Ok((connection, boot_id))
+    })
+    .await
+}
+
+/// Sends the queued frames until a connection fails.
+async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, BootId)>) {
+    let boot_id = connections[0].1;
+    let mut accepted_boot_id = peer.accepted_boot_id.subscribe();
+    peer.queues.iter().for_each(|queue| queue.reset(true));
+    tracing::info!(peer = peer.name, "connected");
+    context.inbox.send_event(Event::PeerConnected(peer.public_key));
+
+    let run_connection = async |((connection, _), queue): ((Connection, _), &SendQueue)| {
+        let (reader, writer) = tokio::io::split(connection);
+        tokio::select! {
+            result = write_frames(context, peer, queue, writer) => result,
+            error = wait_for_close(reader) => Err(error),
+        }
+    };
+    // A machine that lost power has closed nothing, so its next start is the first sign.
+    let wait_for_restart = async {
+        while accepted_boot_id.changed().await.is_ok()
+            && *accepted_boot_id.borrow_and_update() == Some(boot_id)
+        {}
+    };
+    let lanes = try_join_all(connections.into_iter().zip(&peer.queues).map(run_connection));
+    let error = tokio::select! {
+        Err(error) = lanes => error,
+        () = wait_for_restart => ConnectionError::Restarted,
+    };
+
+    peer.queues.iter().for_each(|queue| queue.reset(false));
+    tracing::warn!(peer = peer.name, %error, "disconnected");
+    context.metrics.peer_disconnects.inc();
+    context.inbox.send_event(Event::PeerDisconnected(peer.public_key));
+}
+
+/// The listener sends nothing after the handshake, so any result of a read ends the connection.
+async fn wait_for_close(mut reader: impl AsyncRead + Unpin) -> ConnectionError {
+    match reader.read_u8().await {
+        Ok(_) => ConnectionError::WrongProtocol,
+        Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => ConnectionError::Closed,
+        Err(error) => error.into(),
+    }
+}
+
+async fn write_frames(
+    context: &Context,
+    peer: &Peer,
+    queue: &SendQueue,
+    mut writer: impl AsyncWrite + Unpin,
+) -> Result<Infallible, ConnectionError> {
+    loop {
+        let frames = queue.take_batch().await;
+        for chunk in frames.chunks(MAX_SLICE_COUNT) {
+            write_chunk(&mut writer, chunk).await?;
+        }
+        run_with_timeout("write", WRITE_TIMEOUT, async { Ok(writer.flush().await?) }).await?;
+        let byte_count = frames.iter().map(Bytes::len).sum();
+        context.metrics.peer_sent_bytes.inc_by(byte_count as u64);
+        if queue.complete_batch(byte_count) {
+            context.inbox.send_event(Event::PeerConnected(peer.public_key));
+        }
+    }
+}
+
+/// Writes several frames with as few TLS records and system calls as possible.
+async fn write_chunk(
+    writer: &mut (impl AsyncWrite + Unpin),
+    frames: &[Bytes],
+) -> Result<(), ConnectionError> {
+    let mut slices: Vec<_> = frames.iter().map(|frame| IoSlice::new(frame)).collect();
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        let write = async { Ok(writer.write_vectored(unwritten).await?) };
+        match run_with_timeout("write", WRITE_TIMEOUT, write).await? {
+            0 => return Err(ConnectionError::Closed),
+            length => IoSlice::advance_slices(&mut unwritten, length),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! The bounded queue of frames in front of one connection.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use zkpot_consensus::TrafficClass;
+
+pub(super) struct SendQueue {
+    capacity: usize,
+    state: Mutex<State>,
+    frame_available: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    is_open: bool,
+    frames: Vec<Bytes>,
+    /// Includes the batch that is being written.
+    byte_count: usize,
+    has_overflowed: bool,
+}
+
+impl SendQueue {
+    /// Creates a closed queue. The queues of a broadcast share its bytes.
+    pub fn new(class: TrafficClass) -> Self {
+        let capacity = match class {
+            TrafficClass::Control => 2 << 20,
+            TrafficClass::Bulk => 16 << 20,
+            TrafficClass::CatchUp => 4 << 20,
+        };
+        Self { capacity, state: Mutex::default(), frame_available: Notify::new() }
+    }
+
+    /// Empties the queue. While it is closed it discards every frame.
+    pub fn reset(&self, is_open: bool) {
+        *self.state.lock() = State { is_open, ..State::default() };
+    }
+
+    /// Returns false if the frame was dropped because the queue is full. The last frame may exceed
+    /// the capacity, so that a frame of any length can be sent.
+    pub fn push_frame(&self, frame: &Bytes) -> bool {
+        let mut state = self.state.lock();
+        if state.byte_count >= self.capacity {
+            state.has_overflowed = true;
+            return false;
+        }
+        if state.is_open {
+            state.byte_count += frame.len();
+            state.frames.push(frame.clone());
+            drop(state);
+            self.frame_available.notify_one();
+        }
+        true
+    }
+
+    /// Waits for frames and takes all of them. They count until [`SendQueue::complete_batch`].
+    pub async fn take_batch(&self) -> Vec<Bytes> {
+        loop {
+            let frames = std::mem::take(&mut self.state.lock().frames);
+            if !frames.is_empty() {
+                return frames;
+            }
+            self.frame_available.notified().await;
+        }
+    }
+
+    /// Frees the capacity of a written batch. Returns true if frames have been dropped and there is
+    /// now room to send them again.
+    pub fn complete_batch(&self, byte_count: usize) -> bool {
+        let mut state = self.state.lock();
+        state.byte_count -= byte_count;
+        state.byte_count < self.capacity / 2 && std::mem::take(&mut state.has_overflowed)
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.state.lock().byte_count
+    }
+}

@@ -1,0 +1,1 @@
+//! Links over loopback TCP.

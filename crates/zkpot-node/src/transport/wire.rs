@@ -1,0 +1,166 @@
+//! The bytes on a peer connection.
+//!
+//! The dialer sends a [`Preamble`] in plaintext, completes a mutually authenticated TLS handshake,
+//! sends a [`Hello`] and reads the listener's boot id. Then it only sends frames: a little-endian `u32`
+//! length and a Borsh-encoded [`PeerMessage`].
+
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use zkpot_consensus::{Message, TrafficClass, WIRE_VERSION};
+use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
+
+use crate::benchmarks::BenchmarkMessage;
+
+const MAGIC: [u8; 8] = *b"ZKPOTP2P";
+/// The version of this module's encodings, and that of the consensus messages.
+const VERSION: (u32, u32) = (1, WIRE_VERSION);
+
+/// The limit on everything from the TCP connection to the first frame.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection is dead once sent bytes or keepalive probes stay unacknowledged for this long.
+/// Without the limit, TCP's exponential backoff would outlast a partition by as long again.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Why a peer connection was refused or closed.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ConnectionError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the {0} timed out")]
+    Timeout(&'static str),
+    #[error("the remote end does not speak the zkpot peer protocol")]
+    WrongProtocol,
+    #[error("the peer has protocol version {actual:?}, expected {VERSION:?}")]
+    WrongVersion { actual: (u32, u32) },
+    #[error("the peer has genesis {actual}, expected {expected}")]
+    WrongGenesis { expected: ConfigurationHash, actual: ConfigurationHash },
+    #[error("key {0} is not a peer's")]
+    UnknownPeer(PublicKey),
+    #[error("the peer does not hold key {0}")]
+    WrongKey(PublicKey),
+    #[error("a frame has {length} bytes, over the limit of {max_length}")]
+    FrameTooLarge { length: usize, max_length: usize },
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the peer restarted")]
+    Restarted,
+}
+
+/// Lets the listener refuse a stranger before any cryptography. TLS then proves the key.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Preamble {
+    magic: [u8; 8],
+    version: (u32, u32),
+    public_key: PublicKey,
+}
+
+impl Preamble {
+    pub const LENGTH: usize = 48;
+
+    pub fn new(public_key: PublicKey) -> Self {
+        Self { magic: MAGIC, version: VERSION, public_key }
+    }
+
+    /// Returns the key that the dialer claims to hold.
+    pub fn check_protocol(self) -> Result<PublicKey, ConnectionError> {
+        match self {
+            Self { magic: MAGIC, version: VERSION, public_key } => Ok(public_key),
+            Self { magic: MAGIC, version, .. } => {
+                Err(ConnectionError::WrongVersion { actual: version })
+            }
+            Self { .. } => Err(ConnectionError::WrongProtocol),
+        }
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Hello {
+    pub genesis_hash: ConfigurationHash,
+    pub boot_id: BootId,
+    pub class: TrafficClass,
+}
+
+impl Hello {
+    pub const LENGTH: usize = 49;
+}
+
+/// The content of a frame.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub(crate) enum PeerMessage {
+    Consensus(Message),
+    Benchmark(BenchmarkMessage),
+}
+
+impl PeerMessage {
+    pub(super) fn get_class(&self) -> TrafficClass {
+        match self {
+            Self::Consensus(message) => message.get_class(),
+            Self::Benchmark(_) => TrafficClass::CatchUp,
+        }
+    }
+
+    /// Returns the frame, or an error if the recipient would refuse its length.
+    pub(super) fn encode_frame(&self) -> Result<Bytes, ConnectionError> {
+        let length = borsh::object_length(self)?;
+        check_frame_length(length, self.get_class())?;
+        let mut frame = Vec::with_capacity(size_of::<u32>() + length);
+        (length as u32, self).serialize(&mut frame)?;
+        Ok(frame.into())
+    }
+}
+
+pub(super) fn check_frame_length(
+    length: usize,
+    class: TrafficClass,
+) -> Result<(), ConnectionError> {
+    // One more byte holds the variant of the `PeerMessage`.
+    let max_length = class.get_max_message_length() + 1;
+    if length > max_length {
+        return Err(ConnectionError::FrameTooLarge { length, max_length });
+    }
+    Ok(())
+}
+
+pub(super) async fn write_value(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: impl BorshSerialize,
+) -> io::Result<()> {
+    let bytes = borsh::to_vec(&value)?;
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+/// Reads a value whose encoding has exactly `length` bytes.
+pub(super) async fn read_value<T: BorshDeserialize>(
+    stream: &mut (impl AsyncRead + Unpin),
+    length: usize,
+) -> io::Result<T> {
+    let mut bytes = vec![0; length];
+    stream.read_exact(&mut bytes).await?;
+    borsh::from_slice(&bytes)
+}
+
+pub(super) async fn run_with_timeout<T>(
+    step: &'static str,
+    timeout: Duration,
+    operation: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
+    tokio::time::timeout(timeout, operation).await.unwrap_or(Err(ConnectionError::Timeout(step)))
+}
+
+pub(super) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    let keepalive = TcpKeepalive::new().with_time(ACKNOWLEDGEMENT_TIMEOUT);
+    socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))
+}

@@ -1,0 +1,113 @@
+//! The threads that verify proofs.
+//!
+//! A verification cannot be interrupted, so work that must not delay an ordinary receipt has its own
+//! threads, and the operating system's scheduler does the preemption.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Instant;
+
+use zkpot_consensus::{Event, Priority, Verdict, VerificationJob};
+use zkpot_ledger::BenchmarkDigest;
+
+use crate::benchmarks::BenchmarkStore;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::supervisor::Supervisor;
+use crate::thread_pool::ThreadPool;
+
+/// A model with more hidden units is verified on the threads for large models.
+const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
+/// A third of the CPU share of an ordinary thread: behind receipts, but never starved.
+const BACKGROUND_NICENESS: i32 = 5;
+
+pub(crate) struct VerifierPool {
+    small_models: ThreadPool<()>,
+    large_models: ThreadPool<()>,
+    background: ThreadPool<Priority>,
+    worker: Arc<Worker>,
+}
+
+struct Worker {
+    benchmarks: Arc<BenchmarkStore>,
+    inbox: Inbox,
+    metrics: Arc<Metrics>,
+}
+
+impl VerifierPool {
+    pub fn new(
+        thread_count: usize,
+        benchmarks: Arc<BenchmarkStore>,
+        inbox: Inbox,
+        metrics: Arc<Metrics>,
+        supervisor: &Supervisor,
+    ) -> Self {
+        let background_count = thread_count.div_ceil(4);
+        Self {
+            small_models: ThreadPool::new("verify-small", thread_count, 0, supervisor),
+            large_models: ThreadPool::new("verify-large", thread_count, 0, supervisor),
+            background: ThreadPool::new(
+                "verify-background",
+                background_count,
+                BACKGROUND_NICENESS,
+                supervisor,
+            ),
+            worker: Arc::new(Worker { benchmarks, inbox, metrics }),
+        }
+    }
+
+    /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
+    pub fn start_verification(&self, job: VerificationJob) {
+        let priority = job.priority;
+        let hidden_unit_count = job.statement.architecture.get_hidden_unit_count();
+        let (worker, queue_time) = (Arc::clone(&self.worker), Instant::now());
+        let run = move || worker.run_job(&job, queue_time);
+        match priority {
+            Priority::Receipt if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => {
+                self.small_models.spawn_job((), run);
+            }
+            Priority::Receipt => self.large_models.spawn_job((), run),
+            Priority::Demoted | Priority::Backfill => self.background.spawn_job(priority, run),
+        }
+    }
+
+    /// Loads a stored benchmark ahead of its first proof.
+    pub fn start_preload(&self, digest: BenchmarkDigest) {
+        let worker = Arc::clone(&self.worker);
+        self.large_models.spawn_job((), move || drop(worker.benchmarks.load_verifier(digest)));
+    }
+}
+
+impl Worker {
+    fn run_job(&self, job: &VerificationJob, queue_time: Instant) {
+        self.metrics.verification_wait_seconds.observe(queue_time.elapsed().as_secs_f64());
+        let verdict = self.compute_verdict(job);
+        self.inbox.send_event(Event::ProofVerified(job.transaction_id, verdict));
+        if verdict == Verdict::BenchmarkUnavailable {
+            if self.benchmarks.contains_benchmark(job.benchmark_digest) {
+                // It was stored meanwhile, and that event may have overtaken the verdict.
+                self.inbox.send_event(Event::BenchmarkAvailable(job.benchmark_digest));
+            } else if job.priority == Priority::Backfill {
+                self.benchmarks.require_benchmark(job.benchmark_digest);
+            }
+        }
+    }
+
+    fn compute_verdict(&self, job: &VerificationJob) -> Verdict {
+        let Some(verifier) = self.benchmarks.load_verifier(job.benchmark_digest) else {
+            return Verdict::BenchmarkUnavailable;
+        };
+        let start = Instant::now();
+        // Every validator verifies every proof, so a panic on one must not stop the process.
+        let result = catch_unwind(AssertUnwindSafe(|| verifier.verify(&job.statement, &job.proof)));
+        self.metrics.verification_seconds.observe(start.elapsed().as_secs_f64());
+        let (transaction_id, bank_id) = (job.transaction_id, job.statement.context.bank_id);
+        match result {
+            Ok(Ok(())) => return Verdict::Valid,
+            Ok(Err(error)) => tracing::info!(%transaction_id, bank_id, %error, "invalid proof"),
+            Err(_) => tracing::error!(%transaction_id, bank_id, "the verifier panicked"),
+        }
+        self.metrics.invalid_proofs.inc();
+        Verdict::Invalid
+    }
+}

@@ -1,0 +1,70 @@
+//! What the consensus thread publishes for the API, so that no read runs on that thread.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use zkpot_consensus::Status;
+use zkpot_ledger::{Balances, Configuration, LedgerState, PublicKey, Round, Validator};
+
+/// The part that changes about once per round.
+#[derive(Clone, Debug)]
+pub(crate) struct LedgerView {
+    /// The state after the last final round, which may not be reported yet.
+    pub ledger: Arc<LedgerState>,
+    /// The last round that readers may see, or `None` during recovery.
+    pub reported_round: Option<Round>,
+    /// The balances after a reported round. They are `None` after a start, until the last stored
+    /// round is reported.
+    pub balances: Option<(Round, Arc<Balances>)>,
+}
+
+pub(crate) struct View {
+    pub ledger: watch::Sender<LedgerView>,
+    status: Mutex<Arc<Status>>,
+}
+
+impl View {
+    pub fn new(ledger: &LedgerState, status: Status) -> Self {
+        let ledger = Arc::new(ledger.clone());
+        let ledger =
+            watch::Sender::new(LedgerView { ledger, reported_round: None, balances: None });
+        Self { ledger, status: Mutex::new(Arc::new(status)) }
+    }
+
+    pub fn get_ledger_view(&self) -> LedgerView {
+        self.ledger.borrow().clone()
+    }
+
+    pub fn get_status(&self) -> Arc<Status> {
+        Arc::clone(&self.status.lock())
+    }
+
+    pub fn set_status(&self, status: Status) {
+        *self.status.lock() = Arc::new(status);
+    }
+
+    /// Waits at most `timeout` for `round` to be reported, and returns the last reported round.
+    pub async fn wait_for_report(&self, round: Round, timeout: Duration) -> Option<Round> {
+        let mut receiver = self.ledger.subscribe();
+        if !timeout.is_zero() {
+            let is_reported = |view: &LedgerView| view.reported_round >= Some(round);
+            let _ = tokio::time::timeout(timeout, receiver.wait_for(is_reported)).await;
+        }
+        receiver.borrow().reported_round
+    }
+}
+
+impl LedgerView {
+    /// Returns the configurations of the two open rounds, the newer one first.
+    pub fn get_configurations(&self) -> [&Arc<Configuration>; 2] {
+        [self.ledger.get_newest_configuration(), self.ledger.get_configuration()]
+    }
+
+    /// Returns the entry of the validator that holds `key` in one of the open rounds.
+    pub fn find_validator(&self, key: &PublicKey) -> Option<Validator> {
+        let mut validators = self.get_configurations().into_iter().flat_map(|c| &c.validators);
+        validators.find(|validator| validator.public_key == *key).cloned()
+    }
+}
