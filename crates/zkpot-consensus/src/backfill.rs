@@ -31,20 +31,21 @@ impl MissingProofs {
         Self { queue: tasks.keys().map(|id| (Duration::ZERO, *id)).collect(), tasks }
     }
 
-    /// Removes from the queue one request's worth of the ids that are due.
-    fn take_due_ids(&mut self, context: &mut Context) -> Vec<TransactionId> {
-        let mut ids = Vec::new();
-        while ids.len() < MAX_PROOFS_PER_REQUEST
-            && let Some(&(due_at, id)) = self.queue.front()
-            && (!self.tasks.contains_key(&id) || context.clock.has_reached(due_at))
-        {
-            self.queue.pop_front();
+    /// Returns the first id of the queue if it is due, after discarding those that need no request.
+    fn peek_due_id(&mut self, context: &mut Context) -> Option<TransactionId> {
+        loop {
+            let &(due_at, id) = self.queue.front()?;
             // The verdict of a pending proof removes its task.
             if self.tasks.contains_key(&id) && !context.verifications.is_pending(&id) {
-                ids.push(id);
+                return context.clock.has_reached(due_at).then_some(id);
             }
+            self.queue.pop_front();
         }
-        ids
+    }
+
+    fn pop_due_id(&mut self, context: &mut Context) -> Option<TransactionId> {
+        self.peek_due_id(context)?;
+        self.queue.pop_front().map(|(_, id)| id)
     }
 }
 
@@ -181,21 +182,19 @@ impl Backfill {
     }
 
     fn start_request(&mut self, context: &mut Context) -> Option<()> {
-        if self.rounds.values().all(|missing| missing.queue.is_empty()) {
-            return None;
-        }
-        let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
         // The last final round comes first, because its report waits for its proofs.
-        let recent_rounds = self.rounds.range(self.final_round..).map(|(round, _)| *round);
-        let mut rounds: Vec<_> = recent_rounds.collect();
-        if context.verifications.get_backfill_count() >= MAX_UNVERIFIED_COUNT {
+        let (round, missing) = (self.rounds.iter_mut())
+            .filter_map(|(round, missing)| missing.peek_due_id(context).map(|_| (*round, missing)))
+            .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
+        let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
+        if context.verifications.count_running_backfill_jobs() >= MAX_UNVERIFIED_COUNT
+            || context.verifications.get_proof_bytes()
+                > context.parameters.max_pending_proof_bytes / 2
+        {
             return None;
         }
-        rounds.extend(self.rounds.range(..self.final_round).map(|(round, _)| *round));
-        let (round, ids) = rounds.into_iter().find_map(|round| {
-            let ids = self.rounds.get_mut(&round)?.take_due_ids(context);
-            (!ids.is_empty()).then_some((round, ids))
-        })?;
+        let ids = std::iter::from_fn(|| missing.pop_due_id(context));
+        let ids: Vec<_> = ids.take(MAX_PROOFS_PER_REQUEST).collect();
         let timeout_at = context.clock.get_time() + context.get_request_timeout();
         context.clock.wake_at(timeout_at);
         context.outbox.send([peer], Message::ProofRequest(round, ids.clone()));

@@ -23,7 +23,7 @@ pub(crate) struct Checkpointer {
     /// The committee of the last round that became final since the start.
     last_committee: Option<Committee>,
     /// The last final round when recovery ended. It and all earlier rounds count as missed.
-    recovered_round: Round,
+    recovered_round: Option<Round>,
 }
 
 impl Checkpointer {
@@ -35,7 +35,7 @@ impl Checkpointer {
             written: checkpoint.clone(),
             current: checkpoint,
             last_committee: None,
-            recovered_round: 0,
+            recovered_round: None,
         }
     }
 
@@ -63,7 +63,13 @@ impl Checkpointer {
     }
 
     pub fn handle_recovery_ended(&mut self, final_round: Round) {
-        self.recovered_round = final_round;
+        self.recovered_round = Some(final_round);
+    }
+
+    /// Returns whether to answer clients: recovery has ended, and every round that this validator
+    /// can have shown before it lost its disk is reported again (rule P3).
+    pub fn is_serving(&self) -> bool {
+        self.recovered_round.is_some_and(|round| round <= self.stored.reported_round)
     }
 
     pub fn handle_checkpoint_stored(&mut self, checkpoint: Checkpoint, context: &mut Context) {
@@ -121,7 +127,7 @@ impl Checkpointer {
             ))
         });
         // Rule P2: it has verified the proofs itself, unless it missed the round.
-        let is_missed = round <= self.recovered_round || round + 1 < next.get_round();
+        let is_missed = Some(round) <= self.recovered_round || round + 1 < next.get_round();
         let round = if is_missed || backfill.is_verified(round) { round } else { round - 1 };
         self.invalid_admission.map_or(round, |(invalid_round, _)| round.min(invalid_round - 1))
     }

@@ -7,6 +7,9 @@ use zkpot_ledger::{PublicKey, Round};
 
 use crate::{Checkpoint, Effect, Message, Write};
 
+/// Beyond this many held outputs the disk has stalled, and further messages count as lost.
+const MAX_HELD_COUNT: usize = 1 << 16;
+
 /// An input that the replica gives itself.
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
@@ -17,8 +20,6 @@ pub(crate) enum LocalEvent {
     RecordStored(Round),
     /// This checkpoint is durable.
     CheckpointStored(Checkpoint),
-    /// Everything that recovery obtained is durable.
-    RecoveryStored,
 }
 
 #[derive(Debug)]
@@ -69,7 +70,10 @@ impl Outbox {
         recipients: impl IntoIterator<Item = PublicKey>,
         message: Message,
     ) {
-        self.address(recipients, message).for_each(|output| self.hold(output));
+        let current_count = self.held_for_current_batch.as_ref().map_or(0, Vec::len);
+        if current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT {
+            self.address(recipients, message).for_each(|output| self.hold(output));
+        }
     }
 
     /// Delivers `event` to the replica once every earlier write is durable.

@@ -235,6 +235,12 @@ impl Peers {
         }
     }
 
+    /// Starts the grace period of every suspected peer now, because recovery has just ended and its
+    /// first heartbeats, or the end of its own recovery, may be moments away.
+    pub fn restart_grace_periods(&mut self, now: Duration) {
+        self.peers.values_mut().flat_map(|peer| &mut peer.suspected_since).for_each(|at| *at = now);
+    }
+
     pub fn charge_request(&mut self, key: PublicKey, now: Duration) -> bool {
         let peer = self.get_or_insert(key, now);
         let paid_at = peer.requests_paid_at.max(now) + REQUEST_INTERVAL;

@@ -2,6 +2,7 @@
 //! (rules R3 to R5).
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use zkpot_ledger::{
     CertificateError, ChainId, Digest, Domain, PublicKey, Round, Signature, compute_hash,
@@ -10,7 +11,7 @@ use zkpot_ledger::{
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
 use crate::round::{OpenRound, OpenRounds};
-use crate::{Message, RecoveryAnswer, RecoveryRequest};
+use crate::{Message, RecoveryAnswer, RecoveryRequest, RoundSummary};
 
 impl RecoveryAnswer {
     /// Returns the digest that the responder signs.
@@ -18,8 +19,8 @@ impl RecoveryAnswer {
         compute_hash(Domain::RecoveryAnswer, &(chain_id, self))
     }
 
-    fn list_rounds(&self) -> [Round; 2] {
-        [1, 2].map(|offset| self.final_round.saturating_add(offset))
+    fn iterate_summaries(&self) -> impl Iterator<Item = (Round, &RoundSummary)> {
+        (1..).map(|offset| self.final_round.saturating_add(offset)).zip(&self.open_rounds)
     }
 }
 
@@ -33,6 +34,22 @@ struct ReceivedAnswer {
 }
 
 impl ReceivedAnswer {
+    fn adopt(
+        &mut self,
+        responder: PublicKey,
+        rounds: &mut OpenRounds,
+        context: &mut Context,
+    ) -> Result<(), InvalidMessage> {
+        for (number, summary) in self.answer.iterate_summaries() {
+            if let Some(round) = rounds.get_mut(number)
+                && let Entry::Vacant(entry) = self.content_hashes.entry(number)
+            {
+                entry.insert(round.adopt_summary(responder, self.source, summary, context)?);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether this validator now holds all that the answer lists. A false answer never
     /// becomes complete, so it does not count, and blocks nothing.
     fn is_complete(&self, rounds: &OpenRounds) -> bool {
@@ -40,7 +57,7 @@ impl ReceivedAnswer {
             let hashes = self.content_hashes.get(&round.get_round());
             hashes.is_some_and(|hashes| hashes.iter().all(|hash| round.has_content(hash)))
         };
-        self.answer.list_rounds().into_iter().all(|round| {
+        self.answer.iterate_summaries().all(|(round, _)| {
             round < rounds.get_next().get_round() || rounds.get(round).is_some_and(has_contents)
         })
     }
@@ -87,23 +104,12 @@ impl Recovery {
 
     /// Adopts each part of an answer once its round is open here (rule R5).
     pub fn adopt_answers(&mut self, rounds: &mut OpenRounds, context: &mut Context) {
-        for (responder, received) in &mut self.answers {
-            let ReceivedAnswer { answer, source, content_hashes } = received;
-            for (number, summary) in answer.list_rounds().into_iter().zip(&answer.open_rounds) {
-                if let Some(round) = rounds.get_mut(number)
-                    && !content_hashes.contains_key(&number)
-                {
-                    match round.adopt_summary(*responder, *source, summary, context) {
-                        Ok(hashes) => drop(content_hashes.insert(number, hashes)),
-                        Err(error) => {
-                            tracing::debug!(%responder, %error, "discarded a recovery answer");
-                            answer.final_round = Round::MAX;
-                            break;
-                        }
-                    }
-                }
-            }
-        }
+        self.answers.retain(|responder, received| {
+            let result = received.adopt(*responder, rounds, context);
+            result
+                .inspect_err(|error| tracing::debug!(%responder, %error, "discarded an answer"))
+                .is_ok()
+        });
     }
 
     /// Ends the recovery and returns true if, in both open rounds, this validator and the complete
@@ -115,7 +121,7 @@ impl Recovery {
         let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
         if rounds.iter().all(|round| round.is_quorum(is_counted)) {
             for ReceivedAnswer { answer, .. } in complete_answers.values() {
-                for (number, summary) in answer.list_rounds().into_iter().zip(&answer.open_rounds) {
+                for (number, summary) in answer.iterate_summaries() {
                     if let Some((round, manifest)) =
                         rounds.get_mut(number).zip(summary.manifest.clone())
                     {
@@ -183,7 +189,7 @@ pub(crate) fn relay_answer(
     let RecoveryRequest { requester, responder, .. } = answer.request;
     InvalidMessage::check_sender(peer, responder)?;
     if context.peers.is_reachable(&requester) && context.charge_request(peer) {
-        for (number, summary) in answer.list_rounds().into_iter().zip(&answer.open_rounds) {
+        for (number, summary) in answer.iterate_summaries() {
             if let Some(round) = rounds.get_mut(number) {
                 round.handle_inventory(peer, summary.admitted_ids.clone())?;
             }

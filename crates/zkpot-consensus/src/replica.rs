@@ -38,8 +38,7 @@ pub struct Replica {
     ledger: LedgerState,
     rounds: OpenRounds,
     recovery: Option<Recovery>,
-    /// Whether recovery has ended and its results are durable.
-    is_serving: bool,
+
     catch_up: CatchUp,
     backfill: Backfill,
     checkpointer: Checkpointer,
@@ -61,7 +60,7 @@ impl Replica {
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
             recovery: Some(Recovery::default()),
-            is_serving: false,
+
             catch_up: CatchUp::default(),
             backfill: Backfill::new(checkpoint.backfilled_round, final_round),
             checkpointer: Checkpointer::new(checkpoint, final_round),
@@ -144,8 +143,9 @@ impl Replica {
         let current_round = self.rounds.iter().find(|round| is_current(round.get_deadline_ms()));
         Status {
             boot_id: context.identity.boot_id,
-            is_recovering: !self.is_serving,
-            has_quorum: self.is_serving && current_round.is_some_and(|r| r.has_quorum(context)),
+            is_recovering: !checkpointer.is_serving(),
+            has_quorum: checkpointer.is_serving()
+                && current_round.is_some_and(|r| r.has_quorum(context)),
             quorum_round_trip: context.peers.get_quorum_round_trip(),
             final_round: checkpointer.stored_round,
             reported_round: checkpointer.stored.reported_round,
@@ -206,7 +206,7 @@ impl Replica {
     ) -> Result<Option<Response>, Refusal> {
         let (attempt, round) = (request.attempt.attempt, transaction.get_header().round);
         let (own_key, current) = (self.context.own_key, self.context.identity.boot_id);
-        if !self.is_serving {
+        if !self.checkpointer.is_serving() {
             return Err(Refusal::Recovering);
         }
         if attempt.gateway != own_key {
@@ -394,7 +394,6 @@ impl Replica {
             LocalEvent::CheckpointStored(checkpoint) => {
                 self.checkpointer.handle_checkpoint_stored(checkpoint, &mut self.context);
             }
-            LocalEvent::RecoveryStored => self.is_serving = true,
         }
     }
 
@@ -408,21 +407,22 @@ impl Replica {
         if let Some(recovery) = &mut self.recovery {
             recovery.adopt_answers(&mut self.rounds, context);
         }
-        let decision = self.rounds.advance(&self.ledger, &mut self.backfill, context);
-        if let Some((record, state)) = decision {
+        self.rounds.advance(&self.ledger, &mut self.backfill, context);
+
+        let (final_round, stored_round) = (self.ledger.get_round(), self.checkpointer.stored_round);
+        // The next record waits for the last one's write, so a slow disk cannot fill the memory.
+        let is_stored = stored_round == final_round;
+        if is_stored && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger) {
             self.apply_record(record, state);
             return true;
         }
-
-        let (final_round, stored_round) = (self.ledger.get_round(), self.checkpointer.stored_round);
-        // Waiting for the disk keeps a fast peer from filling the memory with records.
-        let is_stored = stored_round == final_round;
         let rounds = &mut self.rounds;
         let has_recovered =
             self.recovery.take_if(|state| is_stored && state.try_finish(rounds, context)).is_some();
         if has_recovered {
             tracing::info!(final_round, "recovered");
             context.is_recovering = false;
+            context.peers.restart_grace_periods(context.clock.get_time());
             self.checkpointer.handle_recovery_ended(final_round);
         }
         let next_round = self.rounds.get_next();
@@ -432,9 +432,7 @@ impl Replica {
         self.backfill.advance(stored_round, context);
         let has_dropped_peer =
             self.checkpointer.advance(next_round.get_committee(), &self.backfill, context);
-        if has_recovered {
-            context.outbox.notify_when_durable(LocalEvent::RecoveryStored);
-        }
+
         if has_dropped_peer {
             self.update_peers();
         }

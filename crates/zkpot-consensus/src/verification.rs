@@ -64,7 +64,6 @@ enum JobState {
 pub(crate) struct Verifications {
     jobs: BTreeMap<TransactionId, (VerificationJob, JobState)>,
     proof_bytes: usize,
-    backfill_count: usize,
 }
 
 impl Verifications {
@@ -76,8 +75,11 @@ impl Verifications {
         self.proof_bytes
     }
 
-    pub fn get_backfill_count(&self) -> usize {
-        self.backfill_count
+    /// Counts the backfill jobs that the host is working on. This visits every job.
+    pub fn count_running_backfill_jobs(&self) -> usize {
+        let running_jobs =
+            self.jobs.values().filter(|(_, state)| *state != JobState::AwaitingBenchmark);
+        running_jobs.filter(|(job, _)| job.priority == Priority::Backfill).count()
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {
@@ -99,7 +101,7 @@ impl Verifications {
         let Some(job) = task.build_job(proof, priority) else { return };
         if !self.is_pending(&job.transaction_id) {
             self.proof_bytes += job.proof.len();
-            self.backfill_count += usize::from(priority == Priority::Backfill);
+
             outbox.emit(Effect::Verify(job.clone()));
             self.jobs.insert(job.transaction_id, (job, JobState::Running));
         }
@@ -150,7 +152,6 @@ impl Verifications {
     fn remove_job(&mut self, id: &TransactionId) {
         if let Some((job, _)) = self.jobs.remove(id) {
             self.proof_bytes -= job.proof.len();
-            self.backfill_count -= usize::from(job.priority == Priority::Backfill);
         }
     }
 }

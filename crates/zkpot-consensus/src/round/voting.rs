@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::{Finalize, Notarize, Nullify, View};
 use zkpot_ledger::{
-    Certificate, FinalRecord, LedgerState, PublicKey, QuorumCollector, RecordHash, ValidatorIndex,
-    Verified,
+    Certificate, LedgerState, PublicKey, QuorumCollector, RecordHash, ValidatorIndex, Verified,
 };
 
 use super::OpenRound;
@@ -140,7 +139,7 @@ impl Voting {
         })
     }
 
-    fn find_finality_certificate(&self) -> Option<&Certificate<Finalize>> {
+    pub fn find_finality_certificate(&self) -> Option<&Certificate<Finalize>> {
         // `Finalize` is the greatest kind of ballot.
         match self.certificates.values().next_back()? {
             BallotCertificate::Finalize(certificate) => Some(certificate),
@@ -228,20 +227,11 @@ impl OpenRound {
         Ok(())
     }
 
-    /// Takes the steps of the agreement, which runs once the previous round is final. Returns the
-    /// record and the state after it, once the record is decided and its content is held.
-    pub(super) fn advance_agreement(
-        &mut self,
-        ledger: &LedgerState,
-        context: &mut Context,
-    ) -> Option<(FinalRecord, LedgerState)> {
+    /// Takes the steps of the agreement, which runs once the previous round is final.
+    pub(super) fn advance_agreement(&mut self, ledger: &LedgerState, context: &mut Context) {
         self.evaluate_offers(ledger, context);
-        if let Some(certificate) = self.voting.find_finality_certificate().cloned() {
-            let (record, state) = self.take_record(certificate.claim.record_hash, ledger)?;
-            return Some((FinalRecord { record, certificate }, state));
-        }
-        if !self.can_sign(context) {
-            return None;
+        if !self.is_voting(context) {
+            return;
         }
         while let Some(ballot) = self.voting.agreement.try_finalize() {
             self.sign_ballot(ballot, context);
@@ -252,7 +242,6 @@ impl OpenRound {
             self.try_propose(entered_at, ledger, context);
             self.nullify_views(entered_at, ledger, context);
         }
-        None
     }
 
     /// Signs a ballot that the agreement has allowed. The caller has checked `can_sign`.

@@ -77,16 +77,15 @@ impl OpenRounds {
         }
     }
 
-    /// Takes every step that has become possible. Returns the next round's record and the state
-    /// after it, once that is decided.
+    /// Takes every step that has become possible.
     pub fn advance(
         &mut self,
         ledger: &LedgerState,
         backfill: &mut Backfill,
         context: &mut Context,
-    ) -> Option<(FinalRecord, LedgerState)> {
+    ) {
         self.iter_mut().for_each(|round| round.advance_admission(context));
-        let decision = self.0[0].advance_agreement(ledger, context);
+        self.0[0].advance_agreement(ledger, context);
         // The proof usually trails its certificate by no more than the time on the bulk connection.
         let due_at = context.clock.get_time() + context.get_retry_interval();
         for round in self.iter_mut() {
@@ -95,7 +94,16 @@ impl OpenRounds {
                 backfill.add_task(id, task, due_at);
             }
         }
-        decision
+    }
+
+    /// Returns the next round's record and the state after it, once that is decided and held.
+    pub fn take_decided_record(
+        &mut self,
+        ledger: &LedgerState,
+    ) -> Option<(FinalRecord, LedgerState)> {
+        let certificate = self.0[0].voting.find_finality_certificate()?.clone();
+        let (record, state) = self.0[0].take_record(certificate.claim.record_hash, ledger)?;
+        Some((FinalRecord { record, certificate }, state))
     }
 
     /// Opens the second round after `ledger`'s, and returns the one that has become final.

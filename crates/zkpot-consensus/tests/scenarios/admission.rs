@@ -1,0 +1,203 @@
+//! Receipts and refusals (rules A1 to A11 and D1).
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use zkpot_consensus::{Event, History, Message, Refusal, Response, RoundMessage};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{Body, Commitment, HeaderError, Registration, Transaction};
+
+use crate::cluster::{
+    Cluster, INVALID_PROOF, ROUND_DURATION, VALID_PROOF, VERIFICATION_TIME, WRITE_TIME,
+    milliseconds, seconds,
+};
+
+#[test]
+fn a_receipt_takes_two_round_trips_one_verification_and_two_writes() {
+    let round_trip = milliseconds(250);
+    let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, 1), round_trip / 2);
+    let start = cluster.now;
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    assert_eq!(cluster.now - start, 2 * round_trip + VERIFICATION_TIME + 2 * WRITE_TIME);
+}
+
+#[test]
+fn a_single_validator_is_its_own_quorum() {
+    let mut cluster = Cluster::start(1);
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+}
+
+#[test]
+fn admits_a_registration_without_a_proof() {
+    let mut cluster = Cluster::start(4);
+    let body =
+        Body::Registration(Registration { sequence_number: 1, commitment: Commitment([3; 32]) });
+    let bank = &cluster.consortium.bank_keys[0];
+    let transaction =
+        Transaction::sign(bank, cluster.genesis.chain_id, 1, body, Default::default());
+    let id = cluster.save(0, &transaction);
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+}
+
+#[test]
+fn refuses_an_invalid_proof_and_still_saves_the_same_banks_valid_one() {
+    let mut cluster = Cluster::start(4);
+    let invalid = cluster.consortium.sign_submission(0, 1, 99, INVALID_PROOF);
+    for gateway in [0, 0, 1] {
+        assert_eq!(cluster.submit(gateway, &invalid), Response::Refused(Refusal::InvalidProof));
+    }
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+}
+
+#[test]
+fn refuses_a_proof_that_the_header_does_not_name() {
+    let mut cluster = Cluster::start(4);
+    let transaction = Transaction { proof: INVALID_PROOF, ..cluster.sign_submission(0, 1) };
+    let expected = Response::Refused(HeaderError::ProofHashMismatch.into());
+    assert_eq!(cluster.submit(0, &transaction), expected);
+}
+
+#[test]
+fn saves_a_submission_that_arrives_just_before_the_deadline() {
+    let mut cluster = Cluster::start_with(TestConsortium::new(1, 4, 2), milliseconds(125));
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    let request_id = cluster.send(0, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION);
+    let late = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
+    assert_eq!(cluster.submit(1, &cluster.sign_submission(1, 1)), late);
+    let Response::Saved(receipt) = cluster.wait_for_response(request_id) else {
+        panic!("no receipt")
+    };
+    assert_eq!(cluster.wait_for_report(1, seconds(2)), [receipt.claim.transaction_id]);
+}
+
+#[test]
+fn refuses_a_round_that_has_not_opened() {
+    let mut cluster = Cluster::start(4);
+    for round in [0, 2, 3, u64::MAX] {
+        let response = cluster.submit(0, &cluster.sign_submission(0, round));
+        assert_eq!(response, Response::Refused(Refusal::RoundNotOpen { round }));
+    }
+}
+
+#[test]
+fn answers_a_resend_at_any_gateway_and_after_finality() {
+    let mut cluster = Cluster::start(4);
+    let transaction = cluster.sign_submission(0, 1);
+    let ids = [0, 0, 1].map(|gateway| cluster.save(gateway, &transaction));
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [ids[0]]);
+    assert_eq!(cluster.submit(2, &transaction), Response::RoundFinal(1));
+}
+
+#[test]
+fn limits_the_transactions_of_one_bank() {
+    let mut cluster = Cluster::start(4);
+    let transactions: Vec<_> =
+        (0..9).map(|score| cluster.consortium.sign_submission(0, 1, score, VALID_PROOF)).collect();
+    for transaction in &transactions[..8] {
+        cluster.save(0, transaction);
+    }
+    assert_eq!(cluster.submit(1, &transactions[8]), Response::Refused(Refusal::SubmissionLimit));
+}
+
+#[test]
+fn a_bank_that_exhausts_its_limit_at_other_validators_does_not_delay_the_round() {
+    let mut cluster = Cluster::start(4);
+    for (gateway, score) in (1..3).flat_map(|gateway| (0..8).map(move |score| (gateway, score))) {
+        cluster.submit(gateway, &cluster.consortium.sign_submission(0, 1, score, INVALID_PROOF));
+    }
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    let response = cluster.submit(0, &cluster.sign_submission(0, 1));
+    assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
+    assert_eq!(cluster.wait_for_report(1, milliseconds(50)), []);
+}
+
+#[test]
+fn the_minority_side_refuses_and_nothing_of_it_is_recorded() {
+    let mut cluster = Cluster::start(7);
+    cluster.partition([0, 1]);
+    let transaction = cluster.sign_submission(0, 1);
+    let attempt = cluster.sign_attempt(0, &transaction);
+    let request_id = cluster.send_attempt(0, attempt, &transaction);
+    cluster.run_for(seconds(1));
+    assert!(!cluster.get_status(0).has_quorum);
+    let no_quorum = Response::Refused(Refusal::NoQuorum { expected: 5, actual: 2 });
+    assert_eq!(cluster.wait_for_response(request_id), no_quorum);
+    let id = cluster.save(2, &cluster.sign_submission(1, 1));
+
+    cluster.heal();
+    cluster.run_for(seconds(1));
+    let request_id = cluster.send_attempt(0, attempt, &transaction);
+    assert_eq!(cluster.wait_for_response(request_id), Response::Refused(Refusal::ReplayedAttempt));
+    cluster.restart(0);
+    cluster.run_for(seconds(1));
+    let request_id = cluster.send_attempt(0, attempt, &transaction);
+    let current = cluster.get_status(0).boot_id;
+    let stale = Response::Refused(Refusal::StaleBootId { current });
+    assert_eq!(cluster.wait_for_response(request_id), stale);
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+}
+
+#[test]
+fn a_short_loss_of_the_quorum_refuses_nothing() {
+    let mut cluster = Cluster::start(4);
+    cluster.stop(3);
+    cluster.partition([2]);
+    cluster.run_for(milliseconds(1_200));
+    let request_id = cluster.send(0, &cluster.sign_submission(0, 1));
+    cluster.run_for(milliseconds(500));
+    cluster.heal();
+    assert!(matches!(cluster.wait_for_response(request_id), Response::Saved(_)));
+}
+
+#[test]
+fn reports_an_unknown_outcome_once_a_certificate_exists() {
+    let mut cluster = Cluster::start(4);
+    cluster
+        .drop_messages(|_, _, message| matches!(message, Message::Round(_, RoundMessage::Ack(_))));
+    assert_eq!(cluster.submit(0, &cluster.sign_submission(0, 1)), Response::Unknown);
+}
+
+#[test]
+fn a_write_that_never_completes_releases_no_signature() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[3].is_disk_working = false;
+    let released_count = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&released_count);
+    cluster.drop_messages(move |from, _, message| {
+        use RoundMessage::{Ack, Ballot, Manifest, Vote};
+        let is_signed =
+            matches!(message, Message::Round(_, Vote(_) | Ack(_) | Manifest(_) | Ballot(_)));
+        counter.set(counter.get() + usize::from(from == 3 && is_signed));
+        false
+    });
+    let transaction = cluster.sign_submission(0, 1);
+    cluster.save(0, &transaction);
+    cluster.save(1, &transaction);
+    cluster.run_to(ROUND_DURATION + seconds(5));
+    assert_eq!((cluster.nodes[0].reported_round, released_count.get()), (1, 0));
+}
+
+#[test]
+fn votes_only_once_the_benchmark_is_held() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[2].has_benchmark = false;
+    cluster.nodes[3].has_benchmark = false;
+    let response = cluster.submit(3, &cluster.sign_submission(1, 1));
+    assert_eq!(response, Response::Refused(Refusal::BenchmarkUnavailable));
+    let transaction = cluster.sign_submission(0, 1);
+    let request_id = cluster.send(0, &transaction);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 0);
+
+    for index in [2, 3] {
+        cluster.nodes[index].has_benchmark = true;
+        cluster.deliver(index, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
+    }
+    assert!(matches!(cluster.wait_for_response(request_id), Response::Saved(_)));
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [transaction.get_header().compute_id()]);
+    let refused_id = cluster.sign_submission(1, 1).get_header().compute_id();
+    assert!(cluster.nodes.iter().all(|node| !node.disk.has_proof(1, refused_id)));
+}

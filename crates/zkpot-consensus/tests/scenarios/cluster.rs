@@ -1,0 +1,350 @@
+//! Replicas with in-memory disks, connected by links of constant delay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zkpot_consensus::{
+    Effect, Event, History, Identity, MemoryStorage, Message, Parameters, Replica, RequestId,
+    Response, Status, Timestamp, Verdict, Write,
+};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{
+    Attempt, BootId, Configuration, Ed25519, Nonce, PublicKey, Round, SecretKey, SignedAttempt,
+    Signer, Transaction, TransactionId,
+};
+
+pub const ROUND_DURATION: Duration = Duration::from_secs(60);
+pub const WRITE_TIME: Duration = Duration::from_millis(2);
+pub const VERIFICATION_TIME: Duration = Duration::from_millis(5);
+pub const VALID_PROOF: Bytes = Bytes::from_static(b"valid");
+pub const INVALID_PROOF: Bytes = Bytes::from_static(b"invalid");
+
+pub const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Decides, from the sender's index, the recipient's index and the message, whether it is lost.
+type LossFilter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
+
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+enum Input {
+    Event(Event),
+    Writes(Vec<Write>),
+}
+
+pub struct Node {
+    pub key: SecretKey,
+    pub disk: MemoryStorage,
+    pub has_benchmark: bool,
+    /// Whether the disk completes writes.
+    pub is_disk_working: bool,
+    pub peer_keys: Vec<PublicKey>,
+    pub reported_round: Round,
+    replica: Option<Replica>,
+    boot_count: u8,
+}
+
+pub struct Cluster {
+    pub consortium: TestConsortium,
+    pub genesis: Arc<Configuration>,
+    pub nodes: Vec<Node>,
+    pub one_way_delay: Duration,
+    pub now: Duration,
+    loss_filter: LossFilter,
+    /// Each input's recipient and that one's boot count, by time and then in order of creation.
+    queue: BTreeMap<(Duration, u64), (usize, u8, Input)>,
+    counter: u64,
+    responses: BTreeMap<RequestId, Response>,
+}
+
+impl Cluster {
+    /// Starts `validator_count` validators 2 ms of round trip apart, and lets them recover.
+    pub fn start(validator_count: usize) -> Self {
+        Self::start_with(TestConsortium::new(1, validator_count, 40), milliseconds(1))
+    }
+
+    pub fn start_with(consortium: TestConsortium, one_way_delay: Duration) -> Self {
+        let mut cluster = Self {
+            genesis: consortium.build_genesis(),
+            nodes: Vec::new(),
+            one_way_delay,
+            now: Duration::ZERO,
+            loss_filter: Box::new(|_, _, _| false),
+            queue: BTreeMap::new(),
+            counter: 0,
+            responses: BTreeMap::new(),
+            consortium,
+        };
+        for key in cluster.consortium.validator_keys.clone() {
+            cluster.add_node(key);
+        }
+        cluster.run_for(seconds(2));
+        cluster
+    }
+
+    /// Starts a validator with an empty disk, and returns its index.
+    pub fn add_node(&mut self, key: SecretKey) -> usize {
+        self.nodes.push(Node {
+            key,
+            disk: MemoryStorage::new(Arc::clone(&self.genesis)),
+            has_benchmark: true,
+            is_disk_working: true,
+            peer_keys: Vec::new(),
+            reported_round: 0,
+            replica: None,
+            boot_count: 0,
+        });
+        self.restart(self.nodes.len() - 1);
+        self.nodes.len() - 1
+    }
+
+    /// Stops a validator without closing its connections. Its unfinished writes are lost.
+    pub fn stop(&mut self, index: usize) {
+        self.nodes[index].replica = None;
+    }
+
+    pub fn restart(&mut self, index: usize) {
+        let now = self.get_timestamp();
+        let node = &mut self.nodes[index];
+        node.boot_count += 1;
+        node.reported_round = 0;
+        let identity = Identity {
+            signer: Arc::new(node.key.clone()),
+            scheme: &Ed25519,
+            boot_id: BootId([node.boot_count; 16]),
+        };
+        let state = node.disk.load_state();
+        node.replica = Some(Replica::new(identity, Parameters::default(), state, now));
+        self.perform_effects(index);
+        self.report_connections(index);
+    }
+
+    pub fn wipe(&mut self, index: usize) {
+        self.nodes[index].disk = MemoryStorage::new(Arc::clone(&self.genesis));
+        self.restart(index);
+    }
+
+    pub fn drop_messages(&mut self, filter: impl FnMut(usize, usize, &Message) -> bool + 'static) {
+        self.loss_filter = Box::new(filter);
+    }
+
+    pub fn partition(&mut self, side: impl IntoIterator<Item = usize>) {
+        let side: BTreeSet<_> = side.into_iter().collect();
+        self.drop_messages(move |from, to, _| side.contains(&from) != side.contains(&to));
+    }
+
+    pub fn heal(&mut self) {
+        self.drop_messages(|_, _, _| false);
+        (0..self.nodes.len()).for_each(|index| self.report_connections(index));
+    }
+
+    pub fn get_key(&self, index: usize) -> PublicKey {
+        self.nodes[index].key.get_public_key()
+    }
+
+    pub fn get_status(&self, index: usize) -> Status {
+        self.nodes[index].replica.as_ref().expect("the validator is running").get_status()
+    }
+
+    pub fn sign_submission(&self, bank_index: usize, round: Round) -> Transaction {
+        self.consortium.sign_submission(bank_index, round, 50, VALID_PROOF)
+    }
+
+    pub fn sign_attempt(&mut self, gateway: usize, transaction: &Transaction) -> SignedAttempt {
+        self.counter += 1;
+        let header = transaction.get_header();
+        let mut keys = self.consortium.bank_keys.iter().chain(&self.consortium.validator_keys);
+        let attempt = Attempt {
+            transaction_id: header.compute_id(),
+            gateway: self.get_key(gateway),
+            boot_id: self.get_status(gateway).boot_id,
+            nonce: Nonce(u128::from(self.counter).to_le_bytes()),
+        };
+        attempt
+            .sign(keys.find(|key| key.get_public_key() == header.sender).expect("a known sender"))
+    }
+
+    pub fn send_attempt(
+        &mut self,
+        gateway: usize,
+        attempt: SignedAttempt,
+        transaction: &Transaction,
+    ) -> RequestId {
+        self.counter += 1;
+        let (request_id, transaction) = (self.counter, transaction.clone());
+        self.deliver(gateway, Event::Submit { request_id, attempt, transaction });
+        request_id
+    }
+
+    pub fn send(&mut self, gateway: usize, transaction: &Transaction) -> RequestId {
+        let attempt = self.sign_attempt(gateway, transaction);
+        self.send_attempt(gateway, attempt, transaction)
+    }
+
+    pub fn wait_for_response(&mut self, request_id: RequestId) -> Response {
+        self.run_until(ROUND_DURATION, |cluster| cluster.responses.contains_key(&request_id));
+        self.responses[&request_id].clone()
+    }
+
+    pub fn submit(&mut self, gateway: usize, transaction: &Transaction) -> Response {
+        let request_id = self.send(gateway, transaction);
+        self.wait_for_response(request_id)
+    }
+
+    /// Obtains a receipt for `transaction`, and returns its id.
+    #[track_caller]
+    pub fn save(&mut self, gateway: usize, transaction: &Transaction) -> TransactionId {
+        let response = self.submit(gateway, transaction);
+        let Response::Saved(receipt) = response else { panic!("no receipt: {response:?}") };
+        assert_eq!(receipt.claim.transaction_id, transaction.get_header().compute_id());
+        receipt.claim.transaction_id
+    }
+
+    /// Runs until every running validator reports `round`, and returns the ids in its record.
+    #[track_caller]
+    pub fn wait_for_report(&mut self, round: Round, timeout: Duration) -> Vec<TransactionId> {
+        self.run_until(timeout, |cluster| {
+            cluster.list_running().all(|n| n.reported_round >= round)
+        });
+        let records = self.list_running().map(|node| node.disk.read_record(round).expect("stored"));
+        let records: Vec<_> = records.collect();
+        assert!(records.iter().all(|other| other.record == records[0].record), "records differ");
+        records[0].record.entries.iter().map(|entry| entry.header.compute_id()).collect()
+    }
+
+    pub fn deliver(&mut self, index: usize, event: Event) {
+        let now = self.get_timestamp();
+        if let Some(replica) = &mut self.nodes[index].replica {
+            replica.handle_event(now, event);
+            self.perform_effects(index);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_to(self.now + duration);
+    }
+
+    pub fn run_to(&mut self, end: Duration) {
+        while self.step(end) {}
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) {
+        let end = self.now + timeout;
+        while !is_done(self) {
+            if !self.step(end) {
+                let replicas = self.nodes.iter().flat_map(|node| &node.replica);
+                let rounds: Vec<_> =
+                    replicas.map(|replica| replica.get_status().open_rounds).collect();
+                panic!("the condition is still false after {timeout:?}: {rounds:#?}");
+            }
+        }
+    }
+
+    fn list_running(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.replica.is_some())
+    }
+
+    /// Handles the next input or timeout, or returns false if there is none up to `end`.
+    fn step(&mut self, end: Duration) -> bool {
+        let timeouts = self.nodes.iter().enumerate();
+        let timeouts =
+            timeouts.filter_map(|(i, node)| Some((node.replica.as_ref()?.poll_timeout(), i)));
+        let (timeout_at, index) = timeouts.min().unwrap_or((Duration::MAX, 0));
+        let input_at = self.queue.first_key_value().map_or(Duration::MAX, |((time, _), _)| *time);
+        self.now = timeout_at.min(input_at).min(end).max(self.now);
+        if input_at <= self.now {
+            let (_, (index, boot_count, input)) = self.queue.pop_first().expect("it has an input");
+            let node = &mut self.nodes[index];
+            match input {
+                _ if node.replica.is_none() || node.boot_count != boot_count => {}
+                Input::Event(event) => self.deliver(index, event),
+                Input::Writes(writes) if node.is_disk_working => {
+                    writes.into_iter().for_each(|write| node.disk.apply_write(write));
+                    self.deliver(index, Event::WriteCompleted);
+                }
+                Input::Writes(_) => {}
+            }
+        } else if timeout_at <= self.now {
+            let now = self.get_timestamp();
+            self.nodes[index].replica.as_mut().expect("it is running").handle_timeout(now);
+            self.perform_effects(index);
+        }
+        timeout_at.min(input_at) <= end
+    }
+
+    fn perform_effects(&mut self, index: usize) {
+        while let Some(effect) = self.nodes[index].replica.as_mut().and_then(Replica::poll_effect) {
+            let node = &mut self.nodes[index];
+            match effect {
+                Effect::Send(keys, message) => self.send_message(index, &keys, &message),
+                Effect::Write(writes) => self.schedule(index, WRITE_TIME, Input::Writes(writes)),
+                Effect::Read(read) => {
+                    let event = Event::ReadCompleted(read.execute(&node.disk));
+                    self.schedule(index, milliseconds(1), Input::Event(event));
+                }
+                Effect::Verify(job) => {
+                    let verdict = match (node.has_benchmark, job.proof == VALID_PROOF) {
+                        (false, _) => Verdict::BenchmarkUnavailable,
+                        (true, true) => Verdict::Valid,
+                        (true, false) => Verdict::Invalid,
+                    };
+                    let event = Event::ProofVerified(job.transaction_id, verdict);
+                    self.schedule(index, VERIFICATION_TIME, Input::Event(event));
+                }
+                Effect::Respond(request_id, response) => {
+                    assert_eq!(self.responses.insert(request_id, response), None);
+                }
+                Effect::Report(round) => {
+                    assert!(round > node.reported_round, "round {round} was reported before");
+                    node.reported_round = round;
+                }
+                Effect::SetPeers(peers) => {
+                    node.peer_keys = peers.iter().map(|peer| peer.public_key).collect();
+                }
+            }
+        }
+    }
+
+    fn send_message(&mut self, from: usize, keys: &[PublicKey], message: &Message) {
+        let encoded = borsh::to_vec(message).expect("a message can be encoded");
+        assert!(encoded.len() <= message.get_class().get_max_message_length());
+        let sender = self.get_key(from);
+        for key in keys {
+            if let Some(to) = self.nodes.iter().position(|node| node.key.get_public_key() == *key)
+                && self.nodes[to].peer_keys.contains(&sender)
+                && !(self.loss_filter)(from, to, message)
+            {
+                let message = borsh::from_slice(&encoded).expect("a message can be decoded");
+                self.schedule(
+                    to,
+                    self.one_way_delay,
+                    Input::Event(Event::Message(sender, message)),
+                );
+            }
+        }
+    }
+
+    fn report_connections(&mut self, index: usize) {
+        for key in self.nodes[index].peer_keys.clone() {
+            self.deliver(index, Event::PeerConnected(key));
+        }
+    }
+
+    fn schedule(&mut self, index: usize, delay: Duration, input: Input) {
+        self.counter += 1;
+        let boot_count = self.nodes[index].boot_count;
+        self.queue.insert((self.now + delay, self.counter), (index, boot_count, input));
+    }
+
+    fn get_timestamp(&self) -> Timestamp {
+        let wall_ms = self.now.as_millis().try_into().expect("the time fits");
+        Timestamp { monotonic: self.now, wall_ms }
+    }
+}

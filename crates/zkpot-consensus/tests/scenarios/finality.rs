@@ -1,0 +1,130 @@
+//! Sealing, agreement and reporting (rules S, C and P).
+
+use zkpot_consensus::{Event, History, Message, Phase, RoundMessage};
+use zkpot_ledger::LedgerState;
+use zkpot_ledger::testing::TestConsortium;
+
+use crate::cluster::{Cluster, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
+
+fn list_first_proposers(cluster: &Cluster, count: usize) -> Vec<usize> {
+    let state = LedgerState::from_genesis(cluster.genesis.clone());
+    state.get_proposer_order()[..count].iter().map(|index| usize::from(*index)).collect()
+}
+
+#[test]
+fn a_round_is_reported_three_round_trips_after_its_deadline() {
+    let round_trip = milliseconds(250);
+    let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, 1), round_trip / 2);
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, 3 * round_trip + milliseconds(20)), [id]);
+}
+
+#[test]
+fn the_winners_delegate_proposes_the_next_round() {
+    let mut cluster = Cluster::start(4);
+    for (bank_index, score) in [(1, 10), (3, 90), (2, 50)] {
+        cluster.save(0, &cluster.consortium.sign_submission(bank_index, 1, score, VALID_PROOF));
+    }
+    cluster.wait_for_report(1, ROUND_DURATION);
+    cluster.drop_messages(|from, _, message| {
+        from != 3 && matches!(message, Message::Round(_, RoundMessage::Proposal(..)))
+    });
+    cluster.run_to(2 * ROUND_DURATION);
+    cluster.wait_for_report(2, milliseconds(30));
+}
+
+#[test]
+fn ten_proposers_that_are_long_dead_cost_no_timeout() {
+    let mut cluster = Cluster::start(31);
+    list_first_proposers(&cluster, 10).into_iter().for_each(|index| cluster.stop(index));
+    let id = cluster.save(30, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(30)), [id]);
+}
+
+#[test]
+fn ten_proposers_that_freeze_at_the_deadline_cost_one_detection_time() {
+    let mut cluster = Cluster::start(31);
+    cluster.run_to(ROUND_DURATION);
+    list_first_proposers(&cluster, 10).into_iter().for_each(|index| cluster.stop(index));
+    cluster.wait_for_report(1, milliseconds(800));
+}
+
+#[test]
+fn a_closed_connection_is_suspected_at_once() {
+    let mut cluster = Cluster::start(4);
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    cluster.stop(0);
+    (1..4).for_each(|index| cluster.deliver(index, Event::PeerDisconnected(cluster.get_key(0))));
+    cluster.wait_for_report(1, milliseconds(30));
+}
+
+#[test]
+fn a_proposer_that_only_sends_heartbeats_costs_the_seal_delay_and_one_view_timeout() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|from, _, message| from == 0 && matches!(message, Message::Round(..)));
+    let id = cluster.save(1, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(3_100)), [id]);
+}
+
+#[test]
+fn fetches_an_admission_and_its_proof_that_only_other_manifests_list() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|_, to, message| {
+        use RoundMessage::{Admission, Attempt};
+        to == 0 && matches!(message, Message::Round(_, Attempt(..) | Admission(_)))
+    });
+    let id = cluster.save(1, &cluster.sign_submission(0, 1));
+    cluster.stop(1);
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(50)), [id]);
+    assert!(cluster.nodes[0].disk.has_proof(1, id));
+}
+
+#[test]
+fn does_not_report_a_round_before_it_has_verified_the_proofs() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[3].has_benchmark = false;
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION + seconds(5));
+    assert_eq!((cluster.get_status(3).final_round, cluster.nodes[3].reported_round), (1, 0));
+    cluster.nodes[3].has_benchmark = true;
+    cluster.deliver(3, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
+    cluster.wait_for_report(1, milliseconds(20));
+}
+
+#[test]
+fn does_not_report_a_round_before_a_quorum_has_stored_it() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|from, _, message| {
+        from >= 2 && matches!(message, Message::Heartbeat(heartbeat) if heartbeat.final_round > 0)
+    });
+    cluster.run_to(ROUND_DURATION + seconds(5));
+    assert_eq!((cluster.get_status(0).final_round, cluster.nodes[0].reported_round), (1, 0));
+}
+
+#[test]
+fn stalls_without_a_quorum_and_says_why() {
+    let mut cluster = Cluster::start(4);
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.partition([0, 1]);
+    cluster.run_to(4 * ROUND_DURATION - seconds(1));
+    let phase = cluster.get_status(0).open_rounds[0].phase;
+    assert_eq!(phase, Phase::Closing { expected: 3, actual: 2 });
+    cluster.heal();
+    assert_eq!(cluster.wait_for_report(3, milliseconds(500)), []);
+    assert_eq!(cluster.wait_for_report(1, seconds(0)), [id]);
+}
+
+#[test]
+fn a_week_of_missed_rounds_takes_under_600_seconds_at_a_250_ms_round_trip() {
+    let mut consortium = TestConsortium::new(1, 4, 1);
+    consortium.settings.timing.round_duration_ms = 600_000;
+    let mut cluster = Cluster::start_with(consortium, milliseconds(125));
+    (0..4).for_each(|index| cluster.stop(index));
+    cluster.run_to(seconds(7 * 24 * 3_600));
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.wait_for_report(1_008, seconds(600));
+}

@@ -1,0 +1,179 @@
+//! Restarts, lost disks, catch-up and backfill (rules R1 to R6).
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use zkpot_consensus::{
+    Ballot, BallotCertificate, Event, Heartbeat, History, Message, Refusal, Response, RoundMessage,
+    SignedBallot,
+};
+use zkpot_ledger::{BootId, FinalRecord};
+
+use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
+
+fn wait_for_recovery(cluster: &mut Cluster, index: usize) {
+    cluster.run_until(seconds(5), |cluster| !cluster.get_status(index).is_recovering);
+}
+
+#[test]
+fn refuses_clients_until_a_quorum_has_answered() {
+    let mut cluster = Cluster::start(4);
+    cluster.partition([0, 1]);
+    cluster.restart(0);
+    cluster.run_for(seconds(5));
+    let transaction = cluster.sign_submission(0, 1);
+    assert_eq!(cluster.submit(0, &transaction), Response::Refused(Refusal::Recovering));
+    cluster.heal();
+    wait_for_recovery(&mut cluster, 0);
+    cluster.save(0, &transaction);
+}
+
+#[test]
+fn a_restart_of_all_validators_at_any_moment_after_the_deadline_loses_nothing() {
+    for delay_ms in 0..20 {
+        let mut cluster = Cluster::start(4);
+        let id = cluster.save(0, &cluster.sign_submission(0, 1));
+        cluster.run_to(ROUND_DURATION + milliseconds(delay_ms));
+        (0..4).for_each(|index| cluster.stop(index));
+        (1..4).for_each(|index| cluster.restart(index));
+        assert_eq!(cluster.wait_for_report(1, seconds(2)), [id], "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn wiping_every_validator_in_turn_loses_nothing() {
+    let mut cluster = Cluster::start(4);
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    for index in 0..4 {
+        cluster.wipe(index);
+        wait_for_recovery(&mut cluster, index);
+    }
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+    assert!(cluster.nodes.iter().all(|node| node.disk.has_proof(1, id)));
+}
+
+#[test]
+fn a_wiped_validator_does_not_nullify_a_view_that_it_voted_to_finalize() {
+    let mut cluster = Cluster::start(4);
+    let ballots = Rc::new(RefCell::new(BTreeSet::new()));
+    let observed_ballots = Rc::clone(&ballots);
+    // Only the `Finalize` of validator 3 arrives, so the round stays open.
+    cluster.drop_messages(move |from, _, message| match message {
+        Message::Round(_, RoundMessage::Ballot(signed)) if from == 3 => {
+            observed_ballots.borrow_mut().insert(signed.get_ballot());
+            false
+        }
+        Message::Round(_, RoundMessage::Ballot(SignedBallot::Finalize(_))) => true,
+        _ => false,
+    });
+    cluster.run_to(ROUND_DURATION + milliseconds(100));
+    let finalize =
+        ballots.take().into_iter().find(|ballot| matches!(ballot, Ballot::Finalize(0, _)));
+    cluster.wipe(3);
+    cluster.run_for(seconds(5));
+    assert!(ballots.borrow().contains(&finalize.expect("validator 3 voted to finalize view 0")));
+    assert!(!ballots.borrow().contains(&Ballot::Nullify(0)));
+    cluster.heal();
+    cluster.wait_for_report(1, seconds(5));
+}
+
+#[test]
+fn recovers_through_a_relay_when_exactly_a_quorum_is_up_and_a_link_is_down() {
+    let mut cluster = Cluster::start(4);
+    // Only validator 1 will hold this admission.
+    cluster.drop_messages(|_, _, message| {
+        matches!(message, Message::Round(_, RoundMessage::Admission(_)))
+    });
+    assert_eq!(cluster.submit(1, &cluster.sign_submission(0, 1)), Response::Unknown);
+    cluster.stop(3);
+    cluster.drop_messages(|from, to, _| from + to == 1);
+    cluster.wipe(0);
+    wait_for_recovery(&mut cluster, 0);
+    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 1);
+}
+
+#[test]
+fn an_empty_validator_catches_up_and_backfills_every_proof() {
+    let mut cluster = Cluster::start(4);
+    let mut proofs = Vec::new();
+    for round in 1..=6 {
+        for bank_index in 0..[40, 0, 1][round as usize % 3] {
+            proofs.push((round, cluster.save(0, &cluster.sign_submission(bank_index, round))));
+        }
+        cluster.wait_for_report(round, ROUND_DURATION + seconds(1));
+    }
+    cluster.wipe(3);
+    wait_for_recovery(&mut cluster, 3);
+    assert_eq!(cluster.nodes[3].reported_round, 6);
+    cluster.run_until(seconds(1), |cluster| cluster.get_status(3).backfilled_round == 6);
+    assert!(proofs.into_iter().all(|(round, id)| cluster.nodes[3].disk.has_proof(round, id)));
+}
+
+#[test]
+fn a_validator_that_rejoins_obtains_the_open_rounds_proofs_before_the_deadline() {
+    let mut cluster = Cluster::start(4);
+    cluster.partition([3]);
+    cluster.run_for(seconds(2));
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.heal();
+    cluster.run_until(seconds(1), |cluster| cluster.nodes[3].disk.has_proof(1, id));
+}
+
+#[test]
+fn a_peer_that_announces_a_false_round_does_not_block_catch_up() {
+    let mut cluster = Cluster::start(4);
+    cluster.partition([3]);
+    cluster.run_to(3 * ROUND_DURATION + seconds(1));
+    cluster.stop(0);
+    let heartbeat = Heartbeat {
+        boot_id: BootId([99; 16]),
+        sequence_number: u64::MAX,
+        link_epoch: u64::MAX,
+        final_round: u64::MAX,
+        backfilled_round: u64::MAX,
+        is_recovering: false,
+        is_receiving: true,
+        sent_at_us: u64::MAX,
+        echo: Some((cluster.get_status(3).boot_id, u64::MAX)),
+    };
+    cluster.deliver(3, Event::Message(cluster.get_key(0), Message::Heartbeat(heartbeat)));
+    cluster.heal();
+    cluster.wait_for_report(3, milliseconds(500));
+}
+
+#[test]
+fn rejects_a_fetched_record_that_was_altered() {
+    let mut cluster = Cluster::start(4);
+    cluster.partition([3]);
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION + seconds(1));
+    let genuine = FinalRecord::clone(&cluster.nodes[0].disk.read_record(1).expect("it is final"));
+    let alterations: [fn(&mut FinalRecord); 5] = [
+        |altered| altered.record.header.proposer_order.reverse(),
+        |altered| altered.record.entries.clear(),
+        |altered| altered.certificate.signatures.truncate(2),
+        |altered| altered.certificate.claim.view += 1,
+        |_| {},
+    ];
+    let final_rounds = alterations.map(|alter| {
+        let mut record = genuine.clone();
+        alter(&mut record);
+        cluster.deliver(3, Event::Message(cluster.get_key(0), Message::Records(vec![record])));
+        cluster.run_for(milliseconds(10));
+        cluster.get_status(3).final_round
+    });
+    assert_eq!(final_rounds, [0, 0, 0, 0, 1]);
+}
+
+#[test]
+fn a_validator_that_misses_the_proposal_and_the_ballots_fetches_the_record() {
+    let mut cluster = Cluster::start(4);
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.drop_messages(|_, to, message| match message {
+        Message::Round(_, RoundMessage::BallotCertificate(BallotCertificate::Finalize(_))) => false,
+        message => to == 3 && matches!(message, Message::Round(..)),
+    });
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(50)), [id]);
+}
