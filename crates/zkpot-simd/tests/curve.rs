@@ -72,7 +72,7 @@ fn hash_to_group_matches_dalek() {
     seeds.extend((0..1001).map(|_| rng.random::<[u8; 64]>()));
     let expected: Vec<_> = seeds.iter().map(RistrettoPoint::from_uniform_bytes).collect();
     run_on_each_configuration(|backend| {
-        let points = PointList::from_uniform_bytes(backend, seeds.len(), |index| seeds[index]);
+        let points = PointList::from_uniform_bytes(backend, seeds.len(), &|index| seeds[index]);
         assert_eq!(points.compress(), compress_points(&expected));
     });
 }

@@ -1,6 +1,5 @@
 //! The column generators and the prover's large group operations on them.
 
-use std::borrow::Cow;
 use std::sync::{LazyLock, OnceLock};
 
 use ark_ff::PrimeField;
@@ -37,7 +36,7 @@ pub(crate) fn load_generators(column_count: usize) -> &'static PointList {
     let column_bits = column_count.next_power_of_two().ilog2() as usize;
     PREFIXES[column_bits..].iter().find_map(OnceLock::get).unwrap_or_else(|| {
         get_or_compute(&PREFIXES[column_bits], || {
-            PointList::from_uniform_bytes(Backend::select(), 1 << column_bits, derive_column_seed)
+            PointList::from_uniform_bytes(Backend::select(), 1 << column_bits, &derive_column_seed)
         })
     })
 }
@@ -63,9 +62,9 @@ pub(crate) fn commit_digit_rows(rows: &[&[u8]], blindings: &[Field]) -> Vec<Comp
 
 /// The generator vector of the inner-product argument, which each challenge halves.
 pub(crate) struct FoldedGenerators {
-    /// Generator `i` is `sum_k factor_k * points[k * length + i]`, where the factors are the
-    /// folding table of `pending_challenges`.
-    points: Cow<'static, PointList>,
+    original_points: &'static PointList,
+    /// The result of the last fold, which replaces `original_points`.
+    folded_points: Option<PointList>,
     length: usize,
     /// The latest first.
     pending_challenges: Vec<Field>,
@@ -74,8 +73,14 @@ pub(crate) struct FoldedGenerators {
 impl FoldedGenerators {
     /// Starts from `G[..length]`.
     pub fn new(length: usize) -> Self {
-        let points = Cow::Borrowed(load_generators(length));
-        Self { points, length, pending_challenges: Vec::new() }
+        let original_points = load_generators(length);
+        Self { original_points, folded_points: None, length, pending_challenges: Vec::new() }
+    }
+
+    /// Generator `i` is `sum_k factor_k * points[k * length + i]`, where the factors are the
+    /// folding table of `pending_challenges`.
+    fn get_points(&self) -> &PointList {
+        self.folded_points.as_ref().unwrap_or(self.original_points)
     }
 
     /// Returns `<high half of values, G_low>` and `<low half of values, G_high>`.
@@ -83,7 +88,7 @@ impl FoldedGenerators {
         let (low, high) = values.split_at(self.length / 2);
         let terms =
             rayon::join(|| self.expand_terms(high, 0), || self.expand_terms(low, low.len()));
-        self.points.compute_msms([&terms.0, &terms.1])
+        self.get_points().compute_msms([&terms.0, &terms.1])
     }
 
     /// Replaces the generators by `G_low + challenge * G_high`.
@@ -95,19 +100,19 @@ impl FoldedGenerators {
         if self.length == HINT_LENGTH || (self.length > HINT_LENGTH && is_batch_full) {
             let factors = build_folding_table(&std::mem::take(&mut self.pending_challenges));
             let factors: Vec<_> = factors.iter().map(|factor| factor.into_bigint().0).collect();
-            self.points = Cow::Owned(self.points.fold(self.length, &factors));
+            self.folded_points = Some(self.get_points().fold(self.length, &factors));
         }
     }
 
     /// Returns the generators when [`HINT_LENGTH`] of them remain.
     pub fn get_hint(&self) -> Vec<CompressedRistretto> {
-        assert_eq!((self.length, self.points.get_point_count()), (HINT_LENGTH, HINT_LENGTH));
-        self.points.compress()
+        assert_eq!((self.length, self.get_points().get_point_count()), (HINT_LENGTH, HINT_LENGTH));
+        self.get_points().compress()
     }
 
     /// Returns the only generator that remains after the last round.
     pub fn compute_final_generator(&self) -> RistrettoPoint {
-        let [generator] = self.points.compute_msms([&self.expand_terms(&[ONE], 0)]);
+        let [generator] = self.get_points().compute_msms([&self.expand_terms(&[ONE], 0)]);
         generator
     }
 

@@ -14,7 +14,7 @@ use std::mem::transmute;
 use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
 use super::{
-    GROUP_ORDER, LANE_COUNT, LaneMask, Lanes, MONTGOMERY_FACTOR, Word, build_array,
+    GROUP_ORDER, LaneMask, Lanes, MONTGOMERY_FACTOR, Word, build_array, for_each_limb,
     propagate_carries,
 };
 
@@ -108,6 +108,24 @@ impl IfmaWord {
         })
     }
 
+    #[inline(always)]
+    fn transpose(rows: [Self; 8]) -> [Self; 8] {
+        let mut pairs = rows;
+        for i in [0, 2, 4, 6] {
+            pairs[i] = call_intrinsic!(_mm512_unpacklo_epi64, rows[i].0, rows[i + 1].0);
+            pairs[i + 1] = call_intrinsic!(_mm512_unpackhi_epi64, rows[i].0, rows[i + 1].0);
+        }
+        let mut quads = pairs;
+        for i in [0, 1, 4, 5] {
+            (quads[i], quads[i + 2]) = pairs[i].deinterleave_blocks(pairs[i + 2]);
+        }
+        let mut columns = quads;
+        for i in 0..4 {
+            (columns[i], columns[i + 4]) = quads[i].deinterleave_blocks(quads[i + 4]);
+        }
+        columns
+    }
+
     /// Returns the even and the odd 128-bit blocks of the concatenation of `self` and `other`.
     #[inline(always)]
     fn deinterleave_blocks(self, other: Self) -> (Self, Self) {
@@ -118,21 +136,9 @@ impl IfmaWord {
     }
 }
 
-/// Repeats `$body` for the five limb indices. The compiler does not fully unroll nested loops of
-/// this size, and would keep the columns in memory.
-macro_rules! for_each_limb {
-    (|$index:ident| $body:expr) => {
-        for_each_limb!(@repeat $index, $body, 0 1 2 3 4)
-    };
-    (@repeat $index:ident, $body:expr, $($value:literal)+) => {{
-        $({
-            let $index: usize = $value;
-            $body;
-        })+
-    }};
-}
-
 impl Word for IfmaWord {
+    const LANE_COUNT: usize = 8;
+
     #[inline(always)]
     fn run<R>(kernel: impl FnOnce() -> R) -> R {
         // SAFETY: by the dispatch invariant the processor has the enabled features.
@@ -157,6 +163,11 @@ impl Word for IfmaWord {
     }
 
     #[inline(always)]
+    fn broadcast_lane(&self, lane: usize) -> Self {
+        call_intrinsic!(_mm512_permutexvar_epi64, Self::splat(lane as u64).0, self.0)
+    }
+
+    #[inline(always)]
     fn blend(self, mask: LaneMask, other: Self) -> Self {
         call_intrinsic!(_mm512_mask_blend_epi64, mask, self.0, other.0)
     }
@@ -167,21 +178,16 @@ impl Word for IfmaWord {
     }
 
     #[inline(always)]
-    fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT] {
-        let mut pairs = rows;
-        for i in [0, 2, 4, 6] {
-            pairs[i] = call_intrinsic!(_mm512_unpacklo_epi64, rows[i].0, rows[i + 1].0);
-            pairs[i + 1] = call_intrinsic!(_mm512_unpackhi_epi64, rows[i].0, rows[i + 1].0);
+    fn gather<'a>(get_record: impl Fn(usize) -> &'a Lanes) -> [Self; 8] {
+        Self::transpose(build_array!(8, |lane| Self::load(get_record(lane))))
+    }
+
+    #[inline(always)]
+    fn scatter(words: [Self; 8], mut store_record: impl FnMut(usize, Lanes)) {
+        let records = Self::transpose(words);
+        for (lane, record) in records.iter().enumerate() {
+            store_record(lane, record.to_lanes());
         }
-        let mut quads = pairs;
-        for i in [0, 1, 4, 5] {
-            (quads[i], quads[i + 2]) = pairs[i].deinterleave_blocks(pairs[i + 2]);
-        }
-        let mut columns = quads;
-        for i in 0..4 {
-            (columns[i], columns[i + 4]) = quads[i].deinterleave_blocks(quads[i + 4]);
-        }
-        columns
     }
 
     #[inline(always)]

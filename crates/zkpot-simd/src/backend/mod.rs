@@ -2,13 +2,14 @@
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod ifma;
-pub(crate) mod portable;
+mod portable;
 
+use std::any::Any;
 use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 use std::sync::LazyLock;
 
-/// The number of independent values in a [`Word`].
-pub(crate) const LANE_COUNT: usize = 8;
+/// The number of lanes of the widest [`Word`].
+pub(crate) const MAX_LANE_COUNT: usize = 8;
 
 /// The order of ristretto255, in radix 2^52.
 pub(crate) const GROUP_ORDER: [u64; 5] = [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x14def9, 0, 1 << 44];
@@ -22,12 +23,12 @@ pub(crate) const SCALAR_LIMB_MASK: u64 = (1 << 52) - 1;
 /// One bit per lane, with lane 0 in the least significant bit.
 pub(crate) type LaneMask = u8;
 
-/// The layout of a [`Word`] in memory, which is the same for every backend.
+/// Eight integers in one cache line: the lanes of a [`Word`], or a record that belongs to one lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C, align(64))]
-pub(crate) struct Lanes(pub [u64; LANE_COUNT]);
+pub(crate) struct Lanes(pub [u64; MAX_LANE_COUNT]);
 
-/// Eight 64-bit lanes.
+/// One or more 64-bit lanes. A "chunk" is a group of values that has one in each lane.
 ///
 /// Generic code gets a backend's instructions only where it is inlined into [`Word::run`]. Hence
 /// the small functions of this crate are `#[inline(always)]`, and the large ones call `run`.
@@ -35,6 +36,7 @@ pub(crate) trait Word:
     Copy
     + Send
     + Sync
+    + 'static
     + Add<Output = Self>
     + Sub<Output = Self>
     + BitAnd<Output = Self>
@@ -42,14 +44,22 @@ pub(crate) trait Word:
     + Shl<u32, Output = Self>
     + Shr<u32, Output = Self>
 {
+    /// A divisor of [`MAX_LANE_COUNT`].
+    const LANE_COUNT: usize;
+
     /// Calls `kernel` from a function that is compiled with the backend's instruction set.
     fn run<R>(kernel: impl FnOnce() -> R) -> R;
 
     fn splat(value: u64) -> Self;
 
+    /// Reads the first `LANE_COUNT` entries.
     fn load(lanes: &Lanes) -> Self;
 
+    /// Pads the lanes with zeros.
     fn to_lanes(self) -> Lanes;
+
+    /// Copies `lane` into all lanes.
+    fn broadcast_lane(&self, lane: usize) -> Self;
 
     /// Takes the lanes that are set in `mask` from `other`.
     fn blend(self, mask: LaneMask, other: Self) -> Self;
@@ -57,7 +67,11 @@ pub(crate) trait Word:
     /// Returns `self + left * right`. Both factors and their product must be below 2^52.
     fn add_small_product(self, left: Self, right: Self) -> Self;
 
-    fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT];
+    /// Returns the words whose lane `k` holds the eight entries of `get_record(k)`.
+    fn gather<'a>(get_record: impl Fn(usize) -> &'a Lanes) -> [Self; 8];
+
+    /// The inverse of `gather`: calls `store_record(k, record)` for each lane `k`.
+    fn scatter(words: [Self; 8], store_record: impl FnMut(usize, Lanes));
 
     /// Returns the even and the odd lanes of the concatenation of `self` and `other`.
     fn deinterleave(self, other: Self) -> (Self, Self);
@@ -112,6 +126,21 @@ macro_rules! build_array {
 }
 pub(crate) use build_array;
 
+/// Repeats `$body` for the five limb indices. The compiler does not fully unroll nested loops of
+/// this size, and would keep the columns in memory.
+macro_rules! for_each_limb {
+    (|$index:ident| $body:expr) => {
+        for_each_limb!(@repeat $index, $body, 0 1 2 3 4)
+    };
+    (@repeat $index:ident, $body:expr, $($value:literal)+) => {{
+        $({
+            let $index: usize = $value;
+            $body;
+        })+
+    }};
+}
+use for_each_limb;
+
 /// Evaluates `$body` with `$word` naming the [`Word`] type of `$backend`.
 macro_rules! dispatch {
     ($backend:expr, $word:ident => $body:expr) => {
@@ -122,7 +151,7 @@ macro_rules! dispatch {
                 $body
             }
             $crate::backend::InstructionSet::Portable => {
-                type $word = $crate::backend::portable::PortableWord;
+                type $word = u64;
                 $body
             }
         }
@@ -168,5 +197,24 @@ impl Backend {
         let mut backends = vec![Self::detect(), Self::PORTABLE];
         backends.dedup();
         backends
+    }
+}
+
+/// A vector whose element type depends on the backend's [`Word`].
+pub(crate) struct ChunkStorage(Box<dyn Any + Send + Sync>);
+
+const BACKEND_MISMATCH: &str = "all operands must have the same backend";
+
+impl ChunkStorage {
+    pub fn new<T: Any + Send + Sync>(chunks: Vec<T>) -> Self {
+        Self(Box::new(chunks))
+    }
+
+    pub fn as_slice<T: Any>(&self) -> &[T] {
+        self.0.downcast_ref::<Vec<T>>().expect(BACKEND_MISMATCH)
+    }
+
+    pub fn as_mut_vec<T: Any>(&mut self) -> &mut Vec<T> {
+        self.0.downcast_mut().expect(BACKEND_MISMATCH)
     }
 }

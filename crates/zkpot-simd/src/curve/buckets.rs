@@ -1,41 +1,58 @@
 //! Bucket accumulation, the inner loop of row commitments and multi-scalar multiplication.
 //!
-//! Each lane has its own buckets, so one point can be added to eight of them without a conflict.
+//! Each lane has its own buckets, so one point can be added in every lane without a conflict.
+
+use std::marker::PhantomData;
 
 use super::coordinate::Unreduced;
-use super::point::{AffinePoints, Point};
-use crate::backend::{LANE_COUNT, LaneMask, Lanes, Word, build_array};
+use super::point::{AffineAddend, Point};
+use crate::backend::{LaneMask, Lanes, MAX_LANE_COUNT, Word, build_array};
+
+/// The most buckets of one task, over all lanes. They take 1.5 MiB, and more would miss the L2 cache
+/// too often.
+pub(super) const MAX_BUCKET_COUNT: usize = 8192;
 
 /// How many additions ahead of its use a bucket is prefetched.
 const PREFETCH_DISTANCE: usize = 2;
 
-/// The 20 limbs of one point, padded to whole words.
+/// The 20 limbs of one point, padded to whole cache lines.
 type Bucket = [Lanes; 3];
+
+/// One index per lane; the rest are unused.
+type BucketIndices = [u16; MAX_LANE_COUNT];
 
 /// One addition of a point to a bucket of every lane.
 #[derive(Clone, Copy)]
 pub(super) struct BucketUpdate {
-    pub bucket_indices: [u16; LANE_COUNT],
+    pub bucket_indices: BucketIndices,
     pub point_index: u32,
     /// The lanes that subtract the point.
     pub negative_lanes: LaneMask,
 }
 
-pub(super) struct Buckets(Vec<[Bucket; LANE_COUNT]>);
+pub(super) struct Buckets<W> {
+    /// By bucket index, then by lane.
+    entries: Vec<Bucket>,
+    word: PhantomData<W>,
+}
 
-impl Buckets {
+impl<W: Word> Buckets<W> {
     /// Creates `bucket_count` buckets per lane that hold the identity.
-    pub fn new<W: Word>(bucket_count: usize) -> Self {
-        let mut buckets = Self(vec![Default::default()]);
-        buckets.store(&[0; LANE_COUNT], &Point::<W>::identity());
-        buckets.0.resize(bucket_count, buckets.0[0]);
+    pub fn new(bucket_count: usize) -> Self {
+        let entries = vec![Bucket::default(); W::LANE_COUNT];
+        let mut buckets = Self { entries, word: PhantomData };
+        W::run(
+            #[inline(always)]
+            || buckets.store(&BucketIndices::default(), &Point::identity()),
+        );
+        buckets.entries.resize(bucket_count * W::LANE_COUNT, buckets.entries[0]);
         buckets
     }
 
     /// Applies `updates`. If `IS_SIGNED` is false, their `negative_lanes` are not read.
-    pub fn accumulate<W: Word, const IS_SIGNED: bool>(
+    pub fn accumulate<const IS_SIGNED: bool>(
         &mut self,
-        points: &[AffinePoints],
+        points: &[AffineAddend<W>],
         updates: &[BucketUpdate],
     ) {
         W::run(
@@ -43,10 +60,11 @@ impl Buckets {
             || {
                 for (position, update) in updates.iter().enumerate() {
                     if let Some(later_update) = updates.get(position + PREFETCH_DISTANCE) {
-                        self.prefetch::<W>(&later_update.bucket_indices);
+                        self.prefetch(&later_update.bucket_indices);
                     }
                     let index = update.point_index as usize;
-                    let addend = points[index / LANE_COUNT].load_lane::<W>(index % LANE_COUNT);
+                    let addend =
+                        points[index / W::LANE_COUNT].broadcast_lane(index % W::LANE_COUNT);
                     let negative_lanes = if IS_SIGNED { update.negative_lanes } else { 0 };
                     let sum = self.load(&update.bucket_indices).add_affine(&addend, negative_lanes);
                     self.store(&update.bucket_indices, &sum);
@@ -56,27 +74,31 @@ impl Buckets {
     }
 
     /// Returns the bucket at `index` of every lane.
-    pub fn get_bucket<W: Word>(&self, index: usize) -> Point<W> {
+    pub fn get_bucket(&self, index: usize) -> Point<W> {
         W::run(
             #[inline(always)]
-            || self.load(&[index as u16; LANE_COUNT]),
+            || self.load(&[index as u16; MAX_LANE_COUNT]),
         )
     }
 
     #[inline(always)]
-    fn prefetch<W: Word>(&self, indices: &[u16; LANE_COUNT]) {
-        for (lane, &index) in indices.iter().enumerate() {
-            for part in &self.0[usize::from(index)][lane] {
+    fn locate_entry(indices: &BucketIndices, lane: usize) -> usize {
+        usize::from(indices[lane]) * W::LANE_COUNT + lane
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, indices: &BucketIndices) {
+        for lane in 0..W::LANE_COUNT {
+            for part in &self.entries[Self::locate_entry(indices, lane)] {
                 W::prefetch(part);
             }
         }
     }
 
     #[inline(always)]
-    fn load<W: Word>(&self, indices: &[u16; LANE_COUNT]) -> Point<W> {
-        let buckets = build_array!(LANE_COUNT, |lane| &self.0[usize::from(indices[lane])][lane]);
+    fn load(&self, indices: &BucketIndices) -> Point<W> {
         let limbs = build_array!(3, |part| {
-            W::transpose(build_array!(LANE_COUNT, |lane| W::load(&buckets[lane][part])))
+            W::gather(|lane| &self.entries[Self::locate_entry(indices, lane)][part])
         });
         let limbs = limbs.as_flattened();
         let [x, y, z, t] =
@@ -85,14 +107,13 @@ impl Buckets {
     }
 
     #[inline(always)]
-    fn store<W: Word>(&mut self, indices: &[u16; LANE_COUNT], point: &Point<W>) {
+    fn store(&mut self, indices: &BucketIndices, point: &Point<W>) {
         let limbs = [point.x.0, point.y.0, point.z.0, point.t.0, [W::splat(0); 5]];
-        let limbs = limbs.as_flattened();
-        let parts = build_array!(3, |part| {
-            W::transpose(build_array!(LANE_COUNT, |i| limbs[LANE_COUNT * part + i]))
-        });
-        for (lane, &index) in indices.iter().enumerate() {
-            self.0[usize::from(index)][lane] = build_array!(3, |part| parts[part][lane].to_lanes());
+        let (limbs, entries) = (limbs.as_flattened(), &mut self.entries[..]);
+        for (part, &words) in limbs.as_chunks().0.iter().enumerate() {
+            W::scatter(words, |lane, record| {
+                entries[Self::locate_entry(indices, lane)][part] = record
+            });
         }
     }
 }

@@ -10,13 +10,10 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
 
-use super::buckets::{BucketUpdate, Buckets};
-use super::point::{AffinePoints, Point};
+use super::buckets::{BucketUpdate, Buckets, MAX_BUCKET_COUNT};
+use super::point::{AffineAddend, Point};
 use super::{PointList, Schedule};
-use crate::backend::{Backend, LANE_COUNT, Word, build_array, dispatch};
-
-/// With more rows per lane, the buckets exceed the cache by too much.
-const MAX_STACK_HEIGHT: usize = 5;
+use crate::backend::{Backend, MAX_LANE_COUNT, Word, build_array, dispatch};
 
 /// The number of base-4 digits in a blinding factor.
 const BLINDING_DIGIT_COUNT: usize = 128;
@@ -61,26 +58,28 @@ impl PointList {
             .map(|scalar| std::array::from_fn(|i| scalar.as_bytes()[i / 4] >> (2 * (i % 4)) & 3))
             .collect();
         let blinding_rows: Vec<&[u8]> = blinding_digits.iter().map(|row| &row[..]).collect();
-        let digits = DigitMatrix { rows, generators: &self.chunks };
-        let blinding = DigitMatrix { rows: &blinding_rows, generators: &blinding_base.0.chunks };
-        dispatch!(self.backend, W => commit_matrices::<W>(digits, blinding, column_count))
+        dispatch!(self.backend, W => {
+            let digits = DigitMatrix { rows, generators: self.get_chunks::<W>() };
+            let generators = blinding_base.0.get_chunks();
+            commit_matrices(digits, DigitMatrix { rows: &blinding_rows, generators }, column_count)
+        })
     }
 }
 
 #[derive(Clone, Copy)]
-struct DigitMatrix<'a> {
+struct DigitMatrix<'a, W> {
     rows: &'a [&'a [u8]],
-    generators: &'a [AffinePoints],
+    generators: &'a [AffineAddend<W>],
 }
 
-impl DigitMatrix<'_> {
+impl<W: Word> DigitMatrix<'_, W> {
     fn select_rows(self, rows: Range<usize>) -> Self {
         Self { rows: &self.rows[rows], ..self }
     }
 
-    /// Adds the generators of `columns` to the buckets. Row `i` is digit `i / 8` of the bucket
-    /// indices of lane `i % 8`.
-    fn accumulate_columns<W: Word>(self, buckets: &mut Buckets, columns: Range<usize>) {
+    /// Adds the generators of `columns` to the buckets. Rows are assigned to lanes round-robin, and
+    /// the `k`-th row of a lane is digit `k` of its bucket indices.
+    fn accumulate_columns(self, buckets: &mut Buckets<W>, columns: Range<usize>) {
         let mut updates = Vec::with_capacity(TILE_WIDTH);
         for start in columns.clone().step_by(TILE_WIDTH) {
             let tile = start..columns.end.min(start + TILE_WIDTH);
@@ -90,22 +89,22 @@ impl DigitMatrix<'_> {
             );
             updates.clear();
             updates.extend(tile.map(|column| BucketUpdate {
-                bucket_indices: build_array!(LANE_COUNT, |lane| indices[lane][column - start]),
+                bucket_indices: build_array!(MAX_LANE_COUNT, |lane| indices[lane][column - start]),
                 point_index: column as u32,
                 negative_lanes: 0,
             }));
-            buckets.accumulate::<W, false>(self.generators, &updates);
+            buckets.accumulate::<false>(self.generators, &updates);
         }
     }
 
     #[inline(always)]
-    fn compute_bucket_indices(self, tile: Range<usize>) -> [[u16; TILE_WIDTH]; LANE_COUNT] {
-        let mut indices = [[0; TILE_WIDTH]; LANE_COUNT];
+    fn compute_bucket_indices(self, tile: Range<usize>) -> [[u16; TILE_WIDTH]; MAX_LANE_COUNT] {
+        let mut indices = [[0; TILE_WIDTH]; MAX_LANE_COUNT];
         let mut max_digit = 0;
         for (row_index, row) in self.rows.iter().enumerate() {
             let digits = &row[tile.start.min(row.len())..tile.end.min(row.len())];
-            for (index, &digit) in indices[row_index % LANE_COUNT].iter_mut().zip(digits) {
-                *index |= u16::from(digit) << (2 * (row_index / LANE_COUNT));
+            for (index, &digit) in indices[row_index % W::LANE_COUNT].iter_mut().zip(digits) {
+                *index |= u16::from(digit) << (2 * (row_index / W::LANE_COUNT));
                 max_digit = max_digit.max(digit);
             }
         }
@@ -115,26 +114,27 @@ impl DigitMatrix<'_> {
 }
 
 fn commit_matrices<W: Word>(
-    digits: DigitMatrix,
-    blinding: DigitMatrix,
+    digits: DigitMatrix<W>,
+    blinding: DigitMatrix<W>,
     column_count: usize,
 ) -> Vec<CompressedRistretto> {
-    // A level is 8 rows, one per lane.
+    // A level has one row per lane.
     let row_count = digits.rows.len();
-    let level_count = row_count.div_ceil(LANE_COUNT);
+    let level_count = row_count.div_ceil(W::LANE_COUNT);
+    let max_height = (MAX_BUCKET_COUNT / W::LANE_COUNT).ilog(4) as usize;
     let Schedule { group_count, slice_count, .. } =
-        Schedule::choose(1..=MAX_STACK_HEIGHT, column_count, |height| {
+        Schedule::choose(1..=max_height, column_count, |height| {
             (level_count.div_ceil(height), 1 << (2 * height))
         });
     let commit_group = |group: usize| {
         let get_first_level = |group| level_count * group / group_count;
         let levels = get_first_level(group)..get_first_level(group + 1);
-        let rows = LANE_COUNT * levels.start..row_count.min(LANE_COUNT * levels.end);
+        let rows = W::LANE_COUNT * levels.start..row_count.min(W::LANE_COUNT * levels.end);
         let commit_slice = |slice: usize| {
-            let mut buckets = Buckets::new::<W>(1 << (2 * levels.len()));
+            let mut buckets = Buckets::new(1 << (2 * levels.len()));
             for (matrix, width) in [(digits, column_count), (blinding, BLINDING_DIGIT_COUNT)] {
                 let columns = width * slice / slice_count..width * (slice + 1) / slice_count;
-                matrix.select_rows(rows.clone()).accumulate_columns::<W>(&mut buckets, columns);
+                matrix.select_rows(rows.clone()).accumulate_columns(&mut buckets, columns);
             }
             sum_buckets_by_index_bit::<W>(&buckets, 0, 2 * levels.len()).1
         };
@@ -155,7 +155,7 @@ fn commit_matrices<W: Word>(
 /// For the `2^bit_count` buckets from `start`, returns their sum and, for each index bit, the sum of
 /// those that have the bit set. It takes two additions per bucket.
 fn sum_buckets_by_index_bit<W: Word>(
-    buckets: &Buckets,
+    buckets: &Buckets<W>,
     start: usize,
     bit_count: usize,
 ) -> (Point<W>, Vec<Point<W>>) {

@@ -7,20 +7,20 @@ use std::array;
 use std::ops::{Add, Mul, Neg, Sub};
 
 use super::constants::SQRT_M1;
-use crate::backend::{LANE_COUNT, LaneMask, Lanes, Word, build_array};
+use crate::backend::{LaneMask, Lanes, Word, build_array};
 
 const LIMB_BITS: u32 = 51;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 const MODULUS: [u64; 5] = [LIMB_MASK - 18, LIMB_MASK, LIMB_MASK, LIMB_MASK, LIMB_MASK];
 
-/// A [`Coordinate`] in memory.
-pub(super) type StoredCoordinate = [Lanes; 5];
+/// The limbs of a [`Coordinate`], accessible by lane.
+type StoredCoordinate = [Lanes; 5];
 
-/// Eight field elements whose limbs are below 2^52.
+/// One field element per lane, whose limbs are below 2^52.
 #[derive(Clone, Copy)]
 pub(super) struct Coordinate<W>([W; 5]);
 
-/// Eight field elements whose limbs may use all 64 bits.
+/// One field element per lane, whose limbs may use all 64 bits.
 ///
 /// The limbs of a product are below 267 * 2^52 < 2^60.1, and a subtraction adds less than 2^61, so
 /// any expression of up to five products is in range.
@@ -74,18 +74,18 @@ impl<W: Word> Coordinate<W> {
     }
 
     #[inline(always)]
-    pub fn load(stored: &StoredCoordinate) -> Self {
+    fn load(stored: &StoredCoordinate) -> Self {
         Self(build_array!(5, |i| W::load(&stored[i])))
     }
 
-    /// Copies one lane of `stored` into all lanes.
+    /// Copies `lane` into all lanes.
     #[inline(always)]
-    pub fn load_lane(stored: &StoredCoordinate, lane: usize) -> Self {
-        Self::splat(build_array!(5, |i| stored[i].0[lane]))
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        Self(build_array!(5, |i| self.0[i].broadcast_lane(lane)))
     }
 
     #[inline(always)]
-    pub fn to_stored(self) -> StoredCoordinate {
+    fn to_stored(self) -> StoredCoordinate {
         build_array!(5, |i| self.0[i].to_lanes())
     }
 
@@ -110,15 +110,20 @@ impl<W: Word> Coordinate<W> {
         Unreduced(W::square_coordinate(self.0))
     }
 
-    /// Reads little-endian integers, ignoring bit 255.
-    pub fn from_bytes(encodings: &[[u8; 32]; LANE_COUNT]) -> Self {
+    /// Reads one little-endian integer per lane, ignoring bit 255.
+    pub fn from_bytes(get_encoding: impl Fn(usize) -> [u8; 32]) -> Self {
         let read_limb = |bytes: &[u8; 32], first_bit: usize| {
             let start = (first_bit / 8).min(24);
             u64::from_le_bytes(array::from_fn(|i| bytes[start + i])) >> (first_bit - 8 * start)
         };
-        Self::load(&array::from_fn(|limb| {
-            Lanes(encodings.each_ref().map(|bytes| read_limb(bytes, 51 * limb) & LIMB_MASK))
-        }))
+        let mut stored = StoredCoordinate::default();
+        for lane in 0..W::LANE_COUNT {
+            let bytes = get_encoding(lane);
+            for (limb, word) in stored.iter_mut().enumerate() {
+                word.0[lane] = read_limb(&bytes, 51 * limb) & LIMB_MASK;
+            }
+        }
+        Self::load(&stored)
     }
 
     /// Returns the limbs of the representatives below `p`.
@@ -143,9 +148,9 @@ impl<W: Word> Coordinate<W> {
     }
 
     /// Returns the canonical little-endian encodings.
-    pub fn to_bytes(self) -> [[u8; 32]; LANE_COUNT] {
+    pub fn to_encodings(self) -> impl Iterator<Item = [u8; 32]> {
         let limbs = self.to_canonical();
-        array::from_fn(|lane| {
+        (0..W::LANE_COUNT).map(move |lane| {
             let words: [u64; 4] = array::from_fn(|i| {
                 limbs[i].0[lane] >> (13 * i) | limbs[i + 1].0[lane] << (51 - 13 * i)
             });
@@ -156,12 +161,12 @@ impl<W: Word> Coordinate<W> {
     /// Returns the lanes whose canonical representative is odd, which RFC 9496 calls negative.
     pub fn find_negative_lanes(self) -> LaneMask {
         let [lowest_limb, ..] = self.to_canonical();
-        build_mask(|lane| lowest_limb.0[lane] & 1 == 1)
+        build_mask::<W>(|lane| lowest_limb.0[lane] & 1 == 1)
     }
 
     fn find_equal_lanes(self, other: Self) -> LaneMask {
         let difference = (self - other).to_canonical();
-        build_mask(|lane| difference.iter().all(|limb| limb.0[lane] == 0))
+        build_mask::<W>(|lane| difference.iter().all(|limb| limb.0[lane] == 0))
     }
 
     /// Returns whichever of `self` and `-self` is nonnegative.
@@ -215,8 +220,8 @@ impl<W: Word> Coordinate<W> {
     }
 }
 
-fn build_mask(is_set: impl Fn(usize) -> bool) -> LaneMask {
-    (0..LANE_COUNT).fold(0, |mask, lane| mask | LaneMask::from(is_set(lane)) << lane)
+fn build_mask<W: Word>(is_set: impl Fn(usize) -> bool) -> LaneMask {
+    (0..W::LANE_COUNT).fold(0, |mask, lane| mask | LaneMask::from(is_set(lane)) << lane)
 }
 
 /// Defines an operator that reduces its result and can be called from outside [`Word::run`]. The
@@ -255,21 +260,22 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::backend::{Backend, dispatch};
+    use crate::backend::{Backend, MAX_LANE_COUNT, dispatch};
 
     fn get_modulus() -> BigUint {
         (BigUint::from(1u8) << 255) - 19u8
     }
 
-    fn to_integers(limbs: StoredCoordinate) -> [BigUint; LANE_COUNT] {
+    fn to_integers(limbs: StoredCoordinate) -> [BigUint; MAX_LANE_COUNT] {
         array::from_fn(|lane| (0..5).map(|i| BigUint::from(limbs[i].0[lane]) << (51 * i)).sum())
     }
 
     /// Mixes random limbs with those at which a carry or a bound changes.
     fn sample_limbs(rng: &mut ChaCha8Rng) -> StoredCoordinate {
         const MAXIMUM: u64 = (1 << 52) - 1;
+        let kinds: [u8; MAX_LANE_COUNT] = array::from_fn(|_| rng.random_range(0..8));
         array::from_fn(|i| {
-            Lanes(array::from_fn(|lane| match lane {
+            Lanes(kinds.map(|kind| match kind {
                 0 => MAXIMUM,
                 1 => MODULUS[i] + if i == 0 { rng.random_range(0..40) } else { 0 },
                 2 => MODULUS[i] - if i == 0 { rng.random_range(0..2) } else { 0 },
@@ -281,8 +287,8 @@ mod tests {
 
     fn assert_congruent<W: Word>(actual: Coordinate<W>, get_expected: impl Fn(usize) -> BigUint) {
         assert!(actual.to_stored().iter().flat_map(|limb| limb.0).all(|limb| limb < 1 << 52));
-        for (lane, bytes) in actual.to_bytes().iter().enumerate() {
-            assert_eq!(BigUint::from_bytes_le(bytes), get_expected(lane) % get_modulus());
+        for (lane, bytes) in actual.to_encodings().enumerate() {
+            assert_eq!(BigUint::from_bytes_le(&bytes), get_expected(lane) % get_modulus());
         }
     }
 
@@ -293,7 +299,10 @@ mod tests {
             assert!(product.0.iter().flat_map(|limb| limb.to_lanes().0).all(|x| x < 267 << 52));
         }
         assert_congruent(left, |lane| a[lane].clone());
-        assert_congruent(Coordinate::<W>::from_bytes(&left.to_bytes()), |lane| a[lane].clone());
+        let encodings: Vec<_> = left.to_encodings().collect();
+        assert_congruent(Coordinate::<W>::from_bytes(|lane| encodings[lane]), |lane| {
+            a[lane].clone()
+        });
         assert_congruent(left + right, |lane| &a[lane] + &b[lane]);
         assert_congruent(left - right, |lane| &a[lane] + get_modulus() * 4u8 - &b[lane]);
         assert_congruent(left * right, |lane| &a[lane] * &b[lane]);
@@ -309,7 +318,7 @@ mod tests {
     fn arithmetic_matches_big_integers_at_the_limb_bounds() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for backend in Backend::list_supported() {
-            for _ in 0..500 {
+            for _ in 0..2000 {
                 let (left, right) = (sample_limbs(&mut rng), sample_limbs(&mut rng));
                 dispatch!(backend, W => check_arithmetic::<W>(left, right));
             }
@@ -318,7 +327,7 @@ mod tests {
 
     #[test]
     fn reduces_limbs_of_64_bits() {
-        let [expected, ..] = to_integers([Lanes([u64::MAX; LANE_COUNT]); 5]);
+        let [expected, ..] = to_integers([Lanes([u64::MAX; MAX_LANE_COUNT]); 5]);
         for backend in Backend::list_supported() {
             dispatch!(backend, W => {
                 assert_congruent(Unreduced([W::splat(u64::MAX); 5]).reduce(), |_| expected.clone());

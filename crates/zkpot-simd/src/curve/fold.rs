@@ -4,7 +4,7 @@
 
 use super::point::{Point, ProjectiveAddend};
 use super::{PointList, ScalarLimbs, assert_scalar_range};
-use crate::backend::{LANE_COUNT, LaneMask, Word, dispatch};
+use crate::backend::{LaneMask, MAX_LANE_COUNT, Word, dispatch};
 
 /// The width of the non-adjacent form: digits are odd and below `2^(WINDOW_BITS - 1)` in magnitude.
 const WINDOW_BITS: usize = 5;
@@ -25,7 +25,7 @@ impl PointList {
     /// factor is not below 2^253.
     pub fn fold(&self, block_length: usize, factors: &[ScalarLimbs]) -> Self {
         assert!(
-            block_length.is_multiple_of(LANE_COUNT) && block_length * factors.len() <= self.len,
+            block_length.is_multiple_of(MAX_LANE_COUNT) && block_length * factors.len() <= self.len,
             "cannot fold {} blocks of {block_length} points from {} points",
             factors.len(),
             self.len
@@ -41,10 +41,10 @@ impl PointList {
             table_lengths[step.block] = table_lengths[step.block].max(step.get_table_index() + 1);
         }
         dispatch!(self.backend, W => Self::build(self.backend, block_length, |chunk| {
-            let points = self.chunks[chunk..].iter().step_by(block_length / LANE_COUNT);
+            let points = self.get_chunks::<W>()[chunk..].iter().step_by(block_length / W::LANE_COUNT);
             let tables: Vec<_> = points
                 .zip(&table_lengths)
-                .map(|(points, &length)| compute_odd_multiples::<W>(points.load_point(), length))
+                .map(|(points, &length)| compute_odd_multiples(points.convert_to_point(), length))
                 .collect();
             apply_steps(&steps, &tables)
         }))

@@ -19,21 +19,21 @@ use rayon::prelude::*;
 
 pub use self::commitment::BlindingBase;
 pub use self::msm::MsmTerm;
-use self::point::{AffinePoints, Point};
-use crate::backend::{Backend, LANE_COUNT, Word, dispatch};
+use self::point::{AffineAddend, Point};
+use crate::backend::{Backend, ChunkStorage, Word, dispatch};
 
 /// An integer below 2^253, such as a canonical scalar, in little-endian 64-bit limbs.
 pub type ScalarLimbs = [u64; 4];
 
-/// The largest number of point vectors that share one inversion.
+/// The largest number of chunks that share one inversion.
 const MAX_NORMALIZATION_BATCH: usize = 32;
 
 /// An immutable list of ristretto255 points, stored in the form that is cheapest to add.
-#[derive(Clone)]
 pub struct PointList {
     backend: Backend,
     len: usize,
-    chunks: Vec<AffinePoints>,
+    /// Of [`AffineAddend`].
+    chunks: ChunkStorage,
 }
 
 impl PointList {
@@ -41,37 +41,28 @@ impl PointList {
     pub fn from_uniform_bytes(
         backend: Backend,
         point_count: usize,
-        get_seed: impl Fn(usize) -> [u8; 64] + Sync,
-    ) -> Self {
-        let get_seeds = |chunk: usize| {
-            std::array::from_fn(|lane| get_seed((LANE_COUNT * chunk + lane).min(point_count - 1)))
-        };
-        Self::map_seeds(backend, point_count, &get_seeds)
-    }
-
-    /// Not generic, so that the curve code is compiled in this crate alone.
-    fn map_seeds(
-        backend: Backend,
-        point_count: usize,
-        get_seeds: &(dyn Fn(usize) -> [[u8; 64]; LANE_COUNT] + Sync),
+        get_seed: &(dyn Fn(usize) -> [u8; 64] + Sync),
     ) -> Self {
         dispatch!(backend, W => Self::build(backend, point_count, |chunk| {
-            Point::<W>::from_uniform_bytes(&get_seeds(chunk))
+            let indices = (W::LANE_COUNT * chunk..).take(W::LANE_COUNT);
+            let seeds: Vec<_> = indices.map(|index| get_seed(index.min(point_count - 1))).collect();
+            Point::<W>::from_uniform_bytes(&seeds)
         }))
     }
 
     /// Converts `points` from curve25519-dalek.
     pub fn from_points(backend: Backend, points: &[RistrettoPoint]) -> Self {
         dispatch!(backend, W => Self::build(backend, points.len(), |chunk| {
-            Point::<W>::from_dalek(&points[LANE_COUNT * chunk..])
+            Point::<W>::from_dalek(&points[W::LANE_COUNT * chunk..])
         }))
     }
 
     /// Returns the canonical encodings of the points.
     pub fn compress(&self) -> Vec<CompressedRistretto> {
-        let compress_chunk =
-            |chunk: &AffinePoints| dispatch!(self.backend, W => chunk.load_point::<W>().compress());
-        let mut encodings: Vec<_> = self.chunks.par_iter().flat_map_iter(compress_chunk).collect();
+        let mut encodings: Vec<_> = dispatch!(self.backend, W => {
+            let chunks = self.get_chunks::<W>().par_iter();
+            chunks.flat_map_iter(|chunk| chunk.convert_to_point().compress()).collect()
+        });
         encodings.truncate(self.len);
         encodings
     }
@@ -81,21 +72,26 @@ impl PointList {
         self.len
     }
 
-    /// Collects `len` points, of which `compute_chunk(i)` returns the eight from index `8 i`.
+    fn get_chunks<W: Word>(&self) -> &[AffineAddend<W>] {
+        self.chunks.as_slice()
+    }
+
+    /// Collects `len` points from the chunks that `compute_chunk` returns.
     fn build<W: Word>(
         backend: Backend,
         len: usize,
         compute_chunk: impl Fn(usize) -> Point<W> + Sync,
     ) -> Self {
-        let mut chunks = vec![AffinePoints::default(); len.div_ceil(LANE_COUNT)];
+        let chunk_count = len.div_ceil(W::LANE_COUNT);
         let batch_length =
-            (chunks.len() / (4 * rayon::current_num_threads())).clamp(1, MAX_NORMALIZATION_BATCH);
+            (chunk_count / (4 * rayon::current_num_threads())).clamp(1, MAX_NORMALIZATION_BATCH);
+        let mut chunks = vec![AffineAddend::identity(); chunk_count];
         chunks.par_chunks_mut(batch_length).enumerate().for_each(|(index, batch)| {
             let points: Vec<_> =
                 (index * batch_length..).take(batch.len()).map(&compute_chunk).collect();
-            batch.copy_from_slice(&AffinePoints::from_points(&points));
+            batch.copy_from_slice(&AffineAddend::from_points(&points));
         });
-        Self { backend, len, chunks }
+        Self { backend, len, chunks: ChunkStorage::new(chunks) }
     }
 }
 
@@ -104,7 +100,7 @@ fn assert_scalar_range(scalar: &ScalarLimbs) {
 }
 
 /// How a bucket method is divided into parallel tasks. A task has its own buckets, and adds one
-/// slice of the points to them for one group of eight windows.
+/// slice of the points to them for one group of windows, one per lane.
 #[derive(Clone, Copy)]
 struct Schedule {
     window_size: usize,

@@ -1,11 +1,11 @@
-//! Points of the twisted Edwards curve `-x^2 + y^2 = 1 + d x^2 y^2`, eight at a time.
+//! Points of the twisted Edwards curve `-x^2 + y^2 = 1 + d x^2 y^2`, one per lane.
 //!
 //! The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited".
 //! They are complete on this curve, so equal operands and the identity need no special case.
 
 use super::constants::{DOUBLED_EDWARDS_D, EDWARDS_D, ONE_HALF};
-use super::coordinate::{Coordinate, StoredCoordinate, Unreduced};
-use crate::backend::{LANE_COUNT, LaneMask, Word, build_array};
+use super::coordinate::{Coordinate, Unreduced};
+use crate::backend::{LaneMask, Word, build_array};
 
 /// Extended coordinates, with `x = X / Z`, `y = Y / Z` and `x y = T / Z`. Each is a single product
 /// or a reduced value, so it may be subtracted.
@@ -19,7 +19,7 @@ pub(super) struct Point<W> {
 
 /// The right operand of an addition: `(Y - X, Y + X, 2 d T)` for a `Z` that is held separately.
 #[derive(Clone, Copy)]
-pub(super) struct Addend<W> {
+struct Addend<W> {
     difference: Coordinate<W>,
     sum: Coordinate<W>,
     scaled_t: Coordinate<W>,
@@ -32,27 +32,28 @@ pub(super) struct ProjectiveAddend<W> {
     doubled_z: Coordinate<W>,
 }
 
-/// An [`Addend`] in memory, scaled to `2 Z = 1`, which saves one multiplication of eight.
-#[derive(Clone, Copy, Default)]
-pub(super) struct AffinePoints([StoredCoordinate; 3]);
+/// An [`Addend`] that is scaled to `2 Z = 1`, which saves one multiplication of eight.
+#[derive(Clone, Copy)]
+pub(super) struct AffineAddend<W>(Addend<W>);
 
-impl AffinePoints {
-    #[inline(always)]
-    pub fn load<W: Word>(&self) -> Addend<W> {
-        let [difference, sum, scaled_t] = build_array!(3, |i| Coordinate::load(&self.0[i]));
-        Addend { difference, sum, scaled_t }
+impl<W: Word> AffineAddend<W> {
+    pub fn identity() -> Self {
+        let half = Coordinate::splat(ONE_HALF);
+        Self(Addend { difference: half, sum: half, scaled_t: Coordinate::zero() })
     }
 
     /// Copies the point in `lane` into all lanes.
     #[inline(always)]
-    pub fn load_lane<W: Word>(&self, lane: usize) -> Addend<W> {
-        let [difference, sum, scaled_t] =
-            build_array!(3, |i| Coordinate::load_lane(&self.0[i], lane));
-        Addend { difference, sum, scaled_t }
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        Self(Addend {
+            difference: self.0.difference.broadcast_lane(lane),
+            sum: self.0.sum.broadcast_lane(lane),
+            scaled_t: self.0.scaled_t.broadcast_lane(lane),
+        })
     }
 
     /// Normalizes `points` with one shared inversion.
-    pub fn from_points<W: Word>(points: &[Point<W>]) -> Vec<Self> {
+    pub fn from_points(points: &[Point<W>]) -> Vec<Self> {
         let points: Vec<_> = points.iter().map(Point::reduce_coordinates).collect();
         let mut product = Coordinate::one();
         let mut prefix_products = Vec::with_capacity(points.len());
@@ -61,20 +62,24 @@ impl AffinePoints {
             product = product * z;
         }
         let mut inverse = product.invert();
-        let mut normalized = vec![Self::default(); points.len()];
-        for (index, &[x, y, z, t]) in points.iter().enumerate().rev() {
-            let z_inverse = inverse * prefix_products[index];
+        let mut normalized = Vec::with_capacity(points.len());
+        for (&[x, y, z, t], &prefix_product) in points.iter().zip(&prefix_products).rev() {
+            let z_inverse = inverse * prefix_product;
             inverse = inverse * z;
             let scale = z_inverse * Coordinate::splat(ONE_HALF);
             let scaled_t = t * z_inverse * Coordinate::splat(EDWARDS_D);
-            normalized[index] =
-                Self([(y - x) * scale, (y + x) * scale, scaled_t].map(Coordinate::to_stored));
+            normalized.push(Self(Addend {
+                difference: (y - x) * scale,
+                sum: (y + x) * scale,
+                scaled_t,
+            }));
         }
+        normalized.reverse();
         normalized
     }
 
-    pub fn load_point<W: Word>(&self) -> Point<W> {
-        let Addend { difference, sum, .. } = self.load();
+    pub fn convert_to_point(&self) -> Point<W> {
+        let Addend { difference, sum, .. } = self.0;
         let (x, y) = (sum - difference, sum + difference);
         Point::from_coordinates([x, y, Coordinate::one(), x * y])
     }
@@ -110,10 +115,10 @@ impl<W: Word> Point<W> {
         ProjectiveAddend { addend, doubled_z: (self.z + self.z).reduce() }
     }
 
-    /// Adds an addend from [`AffinePoints`], or subtracts it in the lanes of `negative_lanes`.
+    /// Adds `other`, or subtracts it in the lanes of `negative_lanes`.
     #[inline(always)]
-    pub fn add_affine(&self, other: &Addend<W>, negative_lanes: LaneMask) -> Self {
-        self.add_with_z_product(other, self.z, negative_lanes)
+    pub fn add_affine(&self, other: &AffineAddend<W>, negative_lanes: LaneMask) -> Self {
+        self.add_with_z_product(&other.0, self.z, negative_lanes)
     }
 
     /// Adds `other`, or subtracts it in the lanes of `negative_lanes`.
@@ -179,11 +184,9 @@ impl<W: Word> Point<W> {
 
     /// Returns each lane's point, copied into all lanes.
     pub fn split_lanes(&self) -> impl DoubleEndedIterator<Item = Self> {
-        let stored = self.reduce_coordinates().map(Coordinate::to_stored);
-        (0..LANE_COUNT).map(move |lane| {
-            Self::from_coordinates(
-                stored.each_ref().map(|limbs| Coordinate::load_lane(limbs, lane)),
-            )
+        let coordinates = self.reduce_coordinates();
+        (0..W::LANE_COUNT).map(move |lane| {
+            Self::from_coordinates(coordinates.map(|coordinate| coordinate.broadcast_lane(lane)))
         })
     }
 }

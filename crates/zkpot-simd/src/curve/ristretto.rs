@@ -10,15 +10,15 @@ use super::constants::{
 };
 use super::coordinate::Coordinate;
 use super::point::Point;
-use crate::backend::{LANE_COUNT, Word};
+use crate::backend::Word;
 
 impl<W: Word> Point<W> {
-    /// Decodes the encodings of up to eight points (section 4.3.1); other lanes are the identity.
+    /// Decodes the encodings of the first `points` (section 4.3.1); unused lanes are the identity.
     /// The encodings are valid by construction, so the section's checks do not apply.
     pub fn from_dalek(points: &[RistrettoPoint]) -> Self {
-        let s = Coordinate::<W>::from_bytes(&array::from_fn(|lane| {
+        let s = Coordinate::<W>::from_bytes(|lane| {
             points.get(lane).map_or([0; 32], |point| point.compress().to_bytes())
-        }));
+        });
         let one = Coordinate::one();
         let (u1, u2) = (one - s * s, one + s * s);
         let v = -(Coordinate::splat(EDWARDS_D) * u1 * u1) - u2 * u2;
@@ -30,7 +30,7 @@ impl<W: Word> Point<W> {
     }
 
     /// Section 4.3.2.
-    pub fn compress(&self) -> [CompressedRistretto; LANE_COUNT] {
+    pub fn compress(&self) -> impl Iterator<Item = CompressedRistretto> + use<W> {
         let [x0, y0, z0, t0] = self.reduce_coordinates();
         let sqrt_m1 = Coordinate::splat(SQRT_M1);
         let (u1, u2) = ((z0 + y0) * (z0 - y0), x0 * y0);
@@ -41,14 +41,15 @@ impl<W: Word> Point<W> {
         let (x, y) = (x0.blend(rotate, y0 * sqrt_m1), y0.blend(rotate, x0 * sqrt_m1));
         let den_inv = den2.blend(rotate, den1 * Coordinate::splat(INVSQRT_A_MINUS_D));
         let y = y.blend((x * z_inv).find_negative_lanes(), -y);
-        (den_inv * (z0 - y)).to_absolute().to_bytes().map(CompressedRistretto)
+        (den_inv * (z0 - y)).to_absolute().to_encodings().map(CompressedRistretto)
     }
 
-    /// Section 4.3.4.
-    pub fn from_uniform_bytes(seeds: &[[u8; 64]; LANE_COUNT]) -> Self {
+    /// Section 4.3.4, for one seed per lane.
+    pub fn from_uniform_bytes(seeds: &[[u8; 64]]) -> Self {
         let [low, high] = [0, 32].map(|start| {
-            let halves = seeds.each_ref().map(|seed| array::from_fn(|i| seed[start + i]));
-            Self::map_to_curve(Coordinate::from_bytes(&halves))
+            Self::map_to_curve(Coordinate::from_bytes(|lane| {
+                array::from_fn(|i| seeds[lane][start + i])
+            }))
         });
         low.add_point(&high)
     }

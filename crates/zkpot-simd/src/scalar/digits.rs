@@ -7,8 +7,8 @@ use rayon::prelude::*;
 
 use super::packed::{Limbs, PackedField, ProductSum, convert_to_limbs};
 use super::rounds::compute_range_round;
-use super::{Field, FieldVector};
-use crate::backend::{Backend, LANE_COUNT, Lanes, Word, build_array, dispatch, propagate_carries};
+use super::{Field, FieldVector, PaddedChunks};
+use crate::backend::{Backend, Lanes, Word, build_array, dispatch, propagate_carries};
 
 const DIGITS_PER_BYTE: usize = 4;
 
@@ -62,9 +62,9 @@ impl DigitLookup {
     pub fn evaluate_groups(&self, packed_digits: &[u8]) -> FieldVector {
         dispatch!(self.backend, W => FieldVector::build::<W>(
             self.backend,
-            packed_digits.len().div_ceil(LANE_COUNT * self.tables.len()),
+            packed_digits.len().div_ceil(W::LANE_COUNT * self.tables.len()),
             #[inline(always)]
-            |index| self.look_up_groups(packed_digits, LANE_COUNT * index, 1),
+            |index| self.look_up_groups(packed_digits, W::LANE_COUNT * index, 1),
         ))
     }
 
@@ -72,11 +72,11 @@ impl DigitLookup {
     /// the values.
     pub fn compute_range_round(&self, packed_digits: &[u8], weights: &FieldVector) -> [Field; 5] {
         dispatch!(self.backend, W => compute_range_round::<W>(
-            packed_digits.len().div_ceil(2 * LANE_COUNT * self.tables.len()),
-            weights,
+            packed_digits.len().div_ceil(2 * W::LANE_COUNT * self.tables.len()),
+            weights.get_chunks(),
             #[inline(always)]
             |index| {
-                let first_group = 2 * LANE_COUNT * index;
+                let first_group = 2 * W::LANE_COUNT * index;
                 let low = self.look_up_groups(packed_digits, first_group, 2);
                 (low, self.look_up_groups(packed_digits, first_group + 1, 2))
             },
@@ -90,15 +90,15 @@ impl DigitLookup {
         first_group: usize,
         stride: usize,
     ) -> PackedField<W> {
-        let mut sums = [W::splat(0); LANE_COUNT];
+        let mut limbs = [W::splat(0); 5];
         for (offset, table) in self.tables.iter().enumerate() {
-            for (lane, sum) in sums.iter_mut().enumerate() {
+            let entries = W::gather(|lane| {
                 let index = (first_group + stride * lane) * self.tables.len() + offset;
-                *sum = *sum + W::load(&table[usize::from(bytes.get(index).copied().unwrap_or(0))]);
-            }
+                &table[usize::from(bytes.get(index).copied().unwrap_or(0))]
+            });
+            limbs = build_array!(5, |i| limbs[i] + entries[i]);
         }
-        let limbs = W::transpose(sums);
-        PackedField(propagate_carries(build_array!(5, |i| limbs[i])))
+        PackedField(propagate_carries(limbs))
     }
 }
 
@@ -123,19 +123,23 @@ pub fn accumulate_pattern_weights(
         let build_histogram = |task: usize| {
             let mut histogram = Histogram(vec![Lanes::default(); PATTERN_COUNT]);
             for (plane, weights) in planes.iter().zip(plane_weights) {
-                let get_boundary = |task| plane.len().div_ceil(LANE_COUNT) * task / task_count;
+                let get_boundary = |task| plane.len().div_ceil(W::LANE_COUNT) * task / task_count;
                 let chunks = get_boundary(task)..get_boundary(task + 1);
-                histogram.add_samples::<W>(plane, chunks, weights.map(convert_to_limbs), sample_weights);
+                histogram.add_samples::<W>(plane, chunks, weights.map(convert_to_limbs), sample_weights.get_chunks());
             }
             histogram
         };
         let histograms: Vec<_> = (0..task_count).into_par_iter().map(build_histogram).collect();
-        let starts = (0..PATTERN_COUNT).into_par_iter().step_by(LANE_COUNT);
-        starts.map(|start| merge_entries::<W>(&histograms, start)).collect::<Vec<_>>().into_flattened()
+        let mut totals = vec![Field::ZERO; PATTERN_COUNT];
+        totals.par_chunks_mut(W::LANE_COUNT).enumerate().for_each(|(index, totals)| {
+            let sums = merge_entries::<W>(&histograms, index * W::LANE_COUNT).convert_elements();
+            totals.iter_mut().zip(sums).for_each(|(total, sum)| *total = sum);
+        });
+        totals
     })
 }
 
-/// One word per pattern, with a sum in eight limbs of radix 2^32. An update is then one addition.
+/// One sum per pattern, in eight limbs of radix 2^32, so that an update needs no carry.
 struct Histogram(Vec<Lanes>);
 
 impl Histogram {
@@ -144,7 +148,7 @@ impl Histogram {
         plane: &[[u8; 4]],
         chunks: std::ops::Range<usize>,
         half_weights: [Limbs; 2],
-        sample_weights: &FieldVector,
+        sample_weights: PaddedChunks<W>,
     ) {
         let get_pattern = |sample: &[u8; 4], half: usize| {
             usize::from(u16::from_le_bytes([sample[2 * half], sample[2 * half + 1]]))
@@ -153,18 +157,21 @@ impl Histogram {
             #[inline(always)]
             || {
                 for index in chunks {
-                    let samples = &plane[LANE_COUNT * index..];
+                    let samples = &plane[W::LANE_COUNT * index..];
                     for (half, half_weight) in half_weights.iter().enumerate() {
-                        for later_sample in samples.iter().skip(2 * LANE_COUNT).take(LANE_COUNT) {
+                        for later_sample in
+                            samples.iter().skip(2 * W::LANE_COUNT).take(W::LANE_COUNT)
+                        {
                             W::prefetch(&self.0[get_pattern(later_sample, half)]);
                         }
                         let weights =
-                            sample_weights.load_chunk::<W>(index) * PackedField::splat(half_weight);
-                        let weights = W::transpose(change_radix(&weights.0, 52, 32));
-                        for (sample, weight) in samples.iter().zip(weights) {
-                            let entry = &mut self.0[get_pattern(sample, half)];
-                            *entry = (W::load(entry) + weight).to_lanes();
-                        }
+                            sample_weights.load_chunk(index) * PackedField::splat(half_weight);
+                        W::scatter(change_radix(&weights.0, 52, 32), |lane, weight| {
+                            if let Some(sample) = samples.get(lane) {
+                                let entry = &mut self.0[get_pattern(sample, half)];
+                                *entry = Lanes(build_array!(8, |i| entry.0[i] + weight.0[i]));
+                            }
+                        });
                     }
                 }
             },
@@ -172,40 +179,48 @@ impl Histogram {
     }
 }
 
-/// Returns the totals over `histograms` of the eight patterns from `start`.
-fn merge_entries<W: Word>(histograms: &[Histogram], start: usize) -> [Field; LANE_COUNT] {
-    let columns = W::run(
+/// Returns the totals over `histograms` of one chunk of patterns from `start`.
+fn merge_entries<W: Word>(histograms: &[Histogram], start: usize) -> ProductSum<W> {
+    W::run(
         #[inline(always)]
         || {
-            let mut entries = [W::splat(0); LANE_COUNT];
+            let mut limbs = [W::splat(0); 9];
             for histogram in histograms {
-                entries =
-                    build_array!(LANE_COUNT, |i| entries[i] + W::load(&histogram.0[start + i]));
+                for (limb, entry) in
+                    limbs.iter_mut().zip(W::gather(|lane| &histogram.0[start + lane]))
+                {
+                    *limb = *limb + entry;
+                }
             }
-            let mut limbs = [W::splat(0); LANE_COUNT + 1];
-            for (i, limb) in W::transpose(entries).into_iter().enumerate() {
-                let sum = limbs[i] + limb;
-                (limbs[i], limbs[i + 1]) = (sum & W::splat(u32::MAX.into()), sum >> 32);
+            for i in 0..8 {
+                limbs[i + 1] = limbs[i + 1] + (limbs[i] >> 32);
+                limbs[i] = limbs[i] & W::splat(u32::MAX.into());
             }
-            change_radix(&limbs, 32, 52)
+            ProductSum(change_radix(&limbs, 32, 52))
         },
-    );
-    ProductSum(columns).convert_elements()
+    )
 }
 
-/// Regroups limbs of `input_bits` bits into the first `N` limbs of `output_bits` bits.
+/// Regroups `limbs` of `input_bits` bits into the first `N` limbs of `output_bits` bits.
 #[inline(always)]
-fn change_radix<W: Word, const N: usize>(limbs: &[W], input_bits: u32, output_bits: u32) -> [W; N] {
-    let mut output = [W::splat(0); N];
-    for (output_limb, output_start) in output.iter_mut().zip((0..).map(|i| i * output_bits)) {
-        for (&limb, start) in limbs.iter().zip((0..).map(|i| i * input_bits)) {
-            if start <= output_start && output_start < start + input_bits {
-                *output_limb = *output_limb | limb >> (output_start - start);
-            } else if output_start < start && start < output_start + output_bits {
-                *output_limb = *output_limb | limb << (start - output_start);
+fn change_radix<W: Word, const N: usize>(
+    limbs: &[W],
+    input_bits: usize,
+    output_bits: usize,
+) -> [W; N] {
+    let get_limb = |index: usize| limbs.get(index).copied();
+    build_array!(N, |i| {
+        let (first, skipped_bits) = (i * output_bits / input_bits, i * output_bits % input_bits);
+        let mut bits = get_limb(first).unwrap_or(W::splat(0)) >> skipped_bits as u32;
+        // Neither radix is twice the other, so an output limb overlaps at most three input limbs.
+        for offset in 1..3 {
+            let shift = offset * input_bits - skipped_bits;
+            if shift < output_bits
+                && let Some(limb) = get_limb(first + offset)
+            {
+                bits = bits | limb << shift as u32;
             }
         }
-        *output_limb = *output_limb & W::splat((1 << output_bits) - 1);
-    }
-    output
+        bits & W::splat((1 << output_bits) - 1)
+    })
 }

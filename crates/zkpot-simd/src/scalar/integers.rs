@@ -4,7 +4,7 @@ use ark_ff::AdditiveGroup;
 
 use super::Field;
 use super::packed::{ProductSum, split_representation};
-use crate::backend::{Backend, LANE_COUNT, Lanes, Word, build_array, dispatch};
+use crate::backend::{Backend, Lanes, MAX_LANE_COUNT, Word, build_array, dispatch};
 
 /// The most terms between two reductions. Each adds less than 2^53 to a column.
 const BLOCK_LENGTH: usize = 1024;
@@ -29,7 +29,7 @@ pub fn combine_integer_rows<T: Copy + Into<u64>>(
 }
 
 fn add_block<W: Word, T: Copy + Into<u64>>(totals: &mut [Field], terms: &[(&Field, &[T])]) {
-    let mut sums = vec![ProductSum::<W>::zero(); totals.len() / LANE_COUNT];
+    let mut sums = vec![ProductSum::<W>::zero(); totals.len() / W::LANE_COUNT];
     let entry_bits = W::run(
         #[inline(always)]
         || {
@@ -37,8 +37,9 @@ fn add_block<W: Word, T: Copy + Into<u64>>(totals: &mut [Field], terms: &[(&Fiel
             for (weight, row) in terms {
                 assert_whole_words(row.len());
                 let weight = split_representation(weight);
-                for (sum, entries) in sums.iter_mut().zip(row.as_chunks::<LANE_COUNT>().0) {
-                    let entries = W::load(&Lanes(build_array!(LANE_COUNT, |i| entries[i].into())));
+                for (sum, entries) in sums.iter_mut().zip(row.chunks_exact(W::LANE_COUNT)) {
+                    let lanes = build_array!(MAX_LANE_COUNT, |i| entries[i % W::LANE_COUNT].into());
+                    let entries = W::load(&Lanes(lanes));
                     sum.add_integer_product(&weight, entries);
                     entry_bits = entry_bits | entries;
                 }
@@ -53,5 +54,8 @@ fn add_block<W: Word, T: Copy + Into<u64>>(totals: &mut [Field], terms: &[(&Fiel
 
 #[inline(always)]
 fn assert_whole_words(length: usize) {
-    assert!(length.is_multiple_of(LANE_COUNT), "length {length} is not a multiple of {LANE_COUNT}");
+    assert!(
+        length.is_multiple_of(MAX_LANE_COUNT),
+        "length {length} is not a multiple of {MAX_LANE_COUNT}"
+    );
 }

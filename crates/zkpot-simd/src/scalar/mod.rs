@@ -9,8 +9,8 @@ use rayon::prelude::*;
 
 pub use self::digits::{DigitLookup, accumulate_pattern_weights};
 pub use self::integers::combine_integer_rows;
-use self::packed::{PackedField, ProductSum, StoredField, convert_to_limbs};
-use crate::backend::{Backend, LANE_COUNT, Word, dispatch};
+use self::packed::{PackedField, ProductSum, convert_to_limbs};
+use crate::backend::{Backend, ChunkStorage, MAX_LANE_COUNT, Word, dispatch};
 
 /// An integer modulo the order `l` of ristretto255.
 pub type Field = ark_curve25519::Fr;
@@ -22,20 +22,20 @@ const MIN_TASK_CHUNK_COUNT: usize = 256;
 const MAX_COMBINED_VECTOR_COUNT: usize = 128;
 
 /// A table of field elements that is implicitly followed by zeros.
-#[derive(Clone)]
 pub struct FieldVector {
     backend: Backend,
-    /// Eight elements each, represented by integers below `4 l`.
-    chunks: Vec<StoredField>,
+    /// Of [`PackedField`], with integers below `4 l`.
+    chunks: ChunkStorage,
 }
 
 impl FieldVector {
     /// Converts `values`.
     pub fn from_fields(backend: Backend, values: &[Field]) -> Self {
-        let chunks = values.par_chunks(LANE_COUNT).with_min_len(MIN_TASK_CHUNK_COUNT).map(
-            |values| dispatch!(backend, W => PackedField::<W>::from_fields(values).to_stored()),
-        );
-        Self { backend, chunks: chunks.collect() }
+        dispatch!(backend, W => {
+            let chunks = values.par_chunks(W::LANE_COUNT).with_min_len(MIN_TASK_CHUNK_COUNT);
+            let chunks = ChunkStorage::new(chunks.map(PackedField::<W>::from_fields).collect());
+            Self { backend, chunks }
+        })
     }
 
     /// Returns the table whose entry `j * low.len() + i` is `low[i] * high[j]`.
@@ -45,18 +45,21 @@ impl FieldVector {
     /// If `high` has several entries and the length of `low` is not a multiple of 8.
     pub fn from_outer_product(backend: Backend, low: &[Field], high: &[Field]) -> Self {
         assert!(
-            high.len() <= 1 || low.len().is_multiple_of(LANE_COUNT),
-            "length {} of low is not a multiple of {LANE_COUNT}",
+            high.len() <= 1 || low.len().is_multiple_of(MAX_LANE_COUNT),
+            "length {} of low is not a multiple of {MAX_LANE_COUNT}",
             low.len()
         );
-        let low = Self::from_fields(backend, low).chunks;
+        let low = Self::from_fields(backend, low);
         let high: Vec<_> = high.iter().copied().map(convert_to_limbs).collect();
-        dispatch!(backend, W => Self::build::<W>(
-            backend,
-            low.len() * high.len(),
-            #[inline(always)]
-            |index| PackedField::load(&low[index % low.len()]) * PackedField::splat(&high[index / low.len()]),
-        ))
+        dispatch!(backend, W => {
+            let low = low.get_chunks::<W>().0;
+            Self::build(
+                backend,
+                low.len() * high.len(),
+                #[inline(always)]
+                |index| low[index % low.len()] * PackedField::splat(&high[index / low.len()]),
+            )
+        })
     }
 
     /// Returns `sum_k factors[k] * vectors[k]`.
@@ -74,47 +77,32 @@ impl FieldVector {
             return Self::combine(backend, &sums, &vec![Field::from(1); sums.len()]);
         }
         let factors: Vec<_> = factors.iter().copied().map(convert_to_limbs).collect();
-        let chunk_count = vectors.iter().map(|vector| vector.chunks.len()).max().unwrap_or(0);
-        dispatch!(backend, W => Self::build::<W>(
-            backend,
-            chunk_count,
-            #[inline(always)]
-            |index| {
-                let mut sum = ProductSum::zero();
-                for (vector, factor) in vectors.iter().zip(&factors) {
-                    sum.add_product(vector.load_chunk(index), PackedField::splat(factor));
-                }
-                sum.reduce()
-            },
-        ))
+        dispatch!(backend, W => {
+            let vectors: Vec<_> = vectors.iter().map(Self::get_chunks::<W>).collect();
+            Self::build(
+                backend,
+                vectors.iter().map(|vector| vector.0.len()).max().unwrap_or(0),
+                #[inline(always)]
+                |index| {
+                    let mut sum = ProductSum::zero();
+                    for (vector, factor) in vectors.iter().zip(&factors) {
+                        sum.add_product(vector.load_chunk(index), PackedField::splat(factor));
+                    }
+                    sum.reduce()
+                },
+            )
+        })
     }
 
     /// Returns the element at `index`.
     pub fn get_element(&self, index: usize) -> Field {
-        dispatch!(self.backend, W => {
-            self.load_chunk::<W>(index / LANE_COUNT).to_fields()[index % LANE_COUNT]
-        })
+        dispatch!(self.backend, W => self.get_chunks::<W>().get_element(index))
     }
 
     /// Replaces each pair of adjacent elements by `low + challenge * (high - low)`, which binds the
     /// lowest variable of the table's multilinear extension.
     pub fn bind_variable(&mut self, challenge: Field) {
-        let low_factor = convert_to_limbs(Field::from(1) - challenge);
-        let high_factor = convert_to_limbs(challenge);
-        let chunk_count = self.count_pair_chunks();
-        dispatch!(self.backend, W => W::run(
-            #[inline(always)]
-            || {
-                for index in 0..chunk_count {
-                    let (low, high) = self.load_pairs::<W>(index);
-                    let mut sum = ProductSum::zero();
-                    sum.add_product(low, PackedField::splat(&low_factor));
-                    sum.add_product(high, PackedField::splat(&high_factor));
-                    self.chunks[index] = sum.reduce().to_stored();
-                }
-            },
-        ));
-        self.chunks.truncate(chunk_count);
+        dispatch!(self.backend, W => bind_chunks::<W>(self.chunks.as_mut_vec(), challenge));
     }
 
     fn build<W: Word>(
@@ -126,27 +114,60 @@ impl FieldVector {
         let chunks = indices.map(|index| {
             W::run(
                 #[inline(always)]
-                || compute_chunk(index).to_stored(),
+                || compute_chunk(index),
             )
         });
-        Self { backend, chunks: chunks.collect() }
+        Self { backend, chunks: ChunkStorage::new(chunks.collect()) }
     }
 
-    fn count_pair_chunks(&self) -> usize {
-        self.chunks.len().div_ceil(2)
+    fn get_chunks<W: Word>(&self) -> PaddedChunks<'_, W> {
+        PaddedChunks(self.chunks.as_slice())
+    }
+}
+
+fn bind_chunks<W: Word>(chunks: &mut Vec<PackedField<W>>, challenge: Field) {
+    let [low_factor, high_factor] = [Field::from(1) - challenge, challenge].map(convert_to_limbs);
+    let chunk_count = PaddedChunks(chunks).count_pair_chunks();
+    W::run(
+        #[inline(always)]
+        || {
+            for index in 0..chunk_count {
+                let (low, high) = PaddedChunks(chunks).load_pairs(index);
+                let mut sum = ProductSum::zero();
+                sum.add_product(low, PackedField::splat(&low_factor));
+                sum.add_product(high, PackedField::splat(&high_factor));
+                chunks[index] = sum.reduce();
+            }
+        },
+    );
+    chunks.truncate(chunk_count);
+}
+
+/// The chunks of a [`FieldVector`] and the zeros that follow them.
+#[derive(Clone, Copy)]
+struct PaddedChunks<'a, W>(&'a [PackedField<W>]);
+
+impl<W: Word> PaddedChunks<'_, W> {
+    fn get_element(self, index: usize) -> Field {
+        let mut lanes = self.load_chunk(index / W::LANE_COUNT).to_fields();
+        lanes.nth(index % W::LANE_COUNT).expect("a chunk has LANE_COUNT elements")
+    }
+
+    fn count_pair_chunks(self) -> usize {
+        self.0.len().div_ceil(2)
     }
 
     #[inline(always)]
-    fn load_chunk<W: Word>(&self, index: usize) -> PackedField<W> {
-        match self.chunks.get(index) {
-            Some(chunk) => PackedField::load(chunk),
+    fn load_chunk(self, index: usize) -> PackedField<W> {
+        match self.0.get(index) {
+            Some(chunk) => *chunk,
             None => PackedField::splat(&[0; 5]),
         }
     }
 
-    /// Returns the low and the high elements of pairs `8 index..8 index + 8`.
+    /// Returns the low and the high elements of one chunk of pairs.
     #[inline(always)]
-    fn load_pairs<W: Word>(&self, index: usize) -> (PackedField<W>, PackedField<W>) {
-        self.load_chunk::<W>(2 * index).deinterleave(self.load_chunk(2 * index + 1))
+    fn load_pairs(self, index: usize) -> (PackedField<W>, PackedField<W>) {
+        self.load_chunk(2 * index).deinterleave(self.load_chunk(2 * index + 1))
     }
 }

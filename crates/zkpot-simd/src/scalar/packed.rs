@@ -1,4 +1,4 @@
-//! Eight elements of the scalar field, modulo the group order `l`, in five limbs of radix 2^52.
+//! Elements of the scalar field, modulo the group order `l`, in five limbs of radix 2^52.
 //!
 //! An element `x` is represented by an integer congruent to `2^260 x`. As `2^260 > 255 l`, sums need
 //! no modular reduction, and reducing a sum of products `s` leaves less than `s / (255 l) + l`.
@@ -8,15 +8,10 @@ use std::ops::{Add, Mul, Sub};
 use ark_ff::{BigInt, BigInteger, PrimeField};
 
 use super::Field;
-use crate::backend::{
-    GROUP_ORDER, LANE_COUNT, Lanes, SCALAR_LIMB_MASK, Word, build_array, propagate_carries,
-};
+use crate::backend::{GROUP_ORDER, Lanes, SCALAR_LIMB_MASK, Word, build_array, propagate_carries};
 
 /// One integer in radix 2^52.
 pub(super) type Limbs = [u64; 5];
-
-/// A [`PackedField`] in memory.
-pub(super) type StoredField = [Lanes; 5];
 
 // Powers of two modulo `l`, which convert from and to the representation `2^256 x` of `Field`.
 const POWER_256: Limbs =
@@ -52,7 +47,7 @@ pub(super) fn convert_to_limbs(value: Field) -> Limbs {
     split_representation(&(value * const { ark_ff::MontFp!("16") }))
 }
 
-/// Eight field elements. Every limb is below 2^52; callers keep the integers below 2^260.
+/// One field element per lane. Every limb is below 2^52; callers keep the integers below 2^260.
 #[derive(Clone, Copy)]
 pub(super) struct PackedField<W>(pub [W; 5]);
 
@@ -62,19 +57,9 @@ impl<W: Word> PackedField<W> {
         Self(build_array!(5, |i| W::splat(limbs[i])))
     }
 
-    #[inline(always)]
-    pub fn load(stored: &StoredField) -> Self {
-        Self(build_array!(5, |i| W::load(&stored[i])))
-    }
-
-    #[inline(always)]
-    pub fn to_stored(self) -> StoredField {
-        build_array!(5, |i| self.0[i].to_lanes())
-    }
-
-    /// Converts up to eight `values`; the other lanes are zero. The integers are below `2 l`.
+    /// Converts at most one of `values` per lane; the other lanes are zero. The integers are below `2 l`.
     pub fn from_fields(values: &[Field]) -> Self {
-        let mut stored = StoredField::default();
+        let mut stored = [Lanes::default(); 5];
         for (lane, value) in values.iter().enumerate() {
             for (word, limb) in stored.iter_mut().zip(split_representation(value)) {
                 word.0[lane] = limb;
@@ -82,21 +67,25 @@ impl<W: Word> PackedField<W> {
         }
         W::run(
             #[inline(always)]
-            || Self::load(&stored) * Self::splat(&POWER_264),
+            || Self(build_array!(5, |i| W::load(&stored[i]))) * Self::splat(&POWER_264),
         )
     }
 
-    pub fn to_fields(self) -> [Field; LANE_COUNT] {
+    pub fn to_fields(self) -> impl Iterator<Item = Field> + use<W> {
         self.convert_with_factor(&POWER_256)
     }
 
     /// Converts the product with `factor`, read as the representation of a `Field`.
-    fn convert_with_factor(self, factor: &Limbs) -> [Field; LANE_COUNT] {
+    fn convert_with_factor(self, factor: &Limbs) -> impl Iterator<Item = Field> + use<W> {
         let stored = W::run(
             #[inline(always)]
-            || (self * Self::splat(factor)).to_stored(),
+            || {
+                let product = self * Self::splat(factor);
+                build_array!(5, |i| product.0[i].to_lanes())
+            },
         );
-        std::array::from_fn(|lane| join_representation(build_array!(5, |i| stored[i].0[lane])))
+        (0..W::LANE_COUNT)
+            .map(move |lane| join_representation(build_array!(5, |i| stored[i].0[lane])))
     }
 
     /// Returns the even and the odd elements of the concatenation of `self` and `other`.
@@ -184,7 +173,7 @@ impl<W: Word> ProductSum<W> {
     }
 
     /// Reduces, multiplies by `factor` and reads the result as the representation of a `Field`.
-    fn convert_with_factor(&self, factor: &Limbs) -> [Field; LANE_COUNT] {
+    fn convert_with_factor(&self, factor: &Limbs) -> impl Iterator<Item = Field> + use<W> {
         let reduced = W::run(
             #[inline(always)]
             || self.reduce(),
@@ -193,17 +182,17 @@ impl<W: Word> ProductSum<W> {
     }
 
     /// Converts a sum made with [`Self::add_product`].
-    pub fn convert_products(&self) -> [Field; LANE_COUNT] {
+    pub fn convert_products(&self) -> impl Iterator<Item = Field> + use<W> {
         self.convert_with_factor(&POWER_256)
     }
 
     /// Converts a sum made with [`Self::add_element`], or other columns that hold `2^260 x`.
-    pub fn convert_elements(&self) -> [Field; LANE_COUNT] {
+    pub fn convert_elements(&self) -> impl Iterator<Item = Field> + use<W> {
         self.convert_with_factor(&POWER_516)
     }
 
     /// Converts a sum made with [`Self::add_integer_product`].
-    pub fn convert_integer_products(&self) -> [Field; LANE_COUNT] {
+    pub fn convert_integer_products(&self) -> impl Iterator<Item = Field> + use<W> {
         self.convert_with_factor(&POWER_520)
     }
 }

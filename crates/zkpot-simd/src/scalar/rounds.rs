@@ -10,8 +10,8 @@ use ark_ff::{AdditiveGroup, MontFp};
 use rayon::prelude::*;
 
 use super::packed::{MAX_TERM_COUNT, PackedField, ProductSum, convert_to_limbs};
-use super::{Field, FieldVector};
-use crate::backend::{LANE_COUNT, Word, dispatch};
+use super::{Field, FieldVector, PaddedChunks};
+use crate::backend::{Word, dispatch};
 
 /// With `q = (d - 3/2)^2 - 5/4`, the range polynomial `d (d - 1) (d - 2) (d - 3)` is `q^2 - 1`.
 const MINUS_THREE_HALVES: Field =
@@ -22,80 +22,88 @@ const MINUS_FIVE_QUARTERS: Field =
 impl FieldVector {
     /// Returns `sum_i weights[i] * P(self_i(t))` for `P(d) = d (d - 1) (d - 2) (d - 3)`.
     pub fn compute_range_round(&self, weights: &Self) -> [Field; 5] {
-        dispatch!(self.backend, W => compute_range_round::<W>(
-            self.count_pair_chunks(),
-            weights,
-            #[inline(always)]
-            |index| self.load_pairs(index),
-        ))
+        dispatch!(self.backend, W => {
+            let values = self.get_chunks::<W>();
+            compute_range_round(
+                values.count_pair_chunks(),
+                weights.get_chunks(),
+                #[inline(always)]
+                |index| values.load_pairs(index),
+            )
+        })
     }
 
     /// Returns `sum_i weights[i] * self_i(t) * other_i(t)`. Without `weights`, each is 1.
     pub fn compute_product_round(&self, other: &Self, weights: Option<&Self>) -> [Field; 3] {
-        let chunk_count = self.count_pair_chunks().min(other.count_pair_chunks());
-        let [at_zero, at_one, leading] = sum_blocks(
-            chunk_count,
-            |block| dispatch!(self.backend, W => self.sum_product_block::<W>(other, weights, block)),
-        );
+        let [at_zero, at_one, leading] = dispatch!(self.backend, W => {
+            let (left, right) = (self.get_chunks::<W>(), other.get_chunks());
+            sum_blocks(left.count_pair_chunks().min(right.count_pair_chunks()), |block| {
+                sum_product_block(left, right, weights.map(Self::get_chunks), block)
+            })
+        });
         [at_zero, at_one - at_zero - leading, leading]
     }
 
     /// Returns `sum_i weights[i] * self_i(t)`.
     pub fn compute_linear_round(&self, weights: &Self) -> [Field; 2] {
-        let [at_zero, at_one] = sum_blocks(
-            self.count_pair_chunks(),
-            |block| dispatch!(self.backend, W => self.sum_linear_block::<W>(weights, block)),
-        );
+        let [at_zero, at_one] = dispatch!(self.backend, W => {
+            let (values, weights) = (self.get_chunks::<W>(), weights.get_chunks());
+            sum_blocks(values.count_pair_chunks(), |block| sum_linear_block(values, weights, block))
+        });
         [at_zero, at_one - at_zero]
     }
+}
 
-    fn sum_linear_block<W: Word>(&self, weights: &Self, block: Range<usize>) -> [Field; 2] {
-        let mut sums = [ProductSum::zero(); 2];
-        W::run(
-            #[inline(always)]
-            || {
-                for index in block {
-                    let (low, high) = self.load_pairs::<W>(index);
-                    sums[0].add_product(low, weights.load_chunk(index));
-                    sums[1].add_product(high, weights.load_chunk(index));
-                }
-            },
-        );
-        sums.map(|sum| sum_lanes(sum.convert_products()))
-    }
+fn sum_linear_block<W: Word>(
+    values: PaddedChunks<W>,
+    weights: PaddedChunks<W>,
+    block: Range<usize>,
+) -> [Field; 2] {
+    let mut sums = [ProductSum::zero(); 2];
+    W::run(
+        #[inline(always)]
+        || {
+            for index in block {
+                let (low, high) = values.load_pairs(index);
+                sums[0].add_product(low, weights.load_chunk(index));
+                sums[1].add_product(high, weights.load_chunk(index));
+            }
+        },
+    );
+    sums.map(|sum| sum.convert_products().sum())
+}
 
-    fn sum_product_block<W: Word>(
-        &self,
-        other: &Self,
-        weights: Option<&Self>,
-        block: Range<usize>,
-    ) -> [Field; 3] {
-        let mut sums = [ProductSum::zero(); 3];
-        W::run(
-            #[inline(always)]
-            || {
-                for index in block {
-                    let (mut low, mut high) = self.load_pairs::<W>(index);
-                    if let Some(weights) = weights {
-                        let weight = weights.load_chunk(index);
-                        (low, high) = (low * weight, high * weight);
-                    }
-                    let (other_low, other_high) = other.load_pairs(index);
-                    sums[0].add_product(low, other_low);
-                    sums[1].add_product(high, other_high);
-                    // Each difference is below 12 l.
-                    sums[2].add_product(high - low, other_high - other_low);
+fn sum_product_block<W: Word>(
+    left: PaddedChunks<W>,
+    right: PaddedChunks<W>,
+    weights: Option<PaddedChunks<W>>,
+    block: Range<usize>,
+) -> [Field; 3] {
+    let mut sums = [ProductSum::zero(); 3];
+    W::run(
+        #[inline(always)]
+        || {
+            for index in block {
+                let (mut low, mut high) = left.load_pairs(index);
+                if let Some(weights) = weights {
+                    let weight = weights.load_chunk(index);
+                    (low, high) = (low * weight, high * weight);
                 }
-            },
-        );
-        sums.map(|sum| sum_lanes(sum.convert_products()))
-    }
+                let (right_low, right_high) = right.load_pairs(index);
+                sums[0].add_product(low, right_low);
+                sums[1].add_product(high, right_high);
+                // Each difference is below 12 l.
+                sums[2].add_product(high - low, right_high - right_low);
+            }
+        },
+    );
+    sums.map(|sum| sum.convert_products().sum())
 }
 
 /// The range round of the pairs that `load_pairs` returns for `0..chunk_count`, all below `4 l`.
 pub(super) fn compute_range_round<W: Word>(
     chunk_count: usize,
-    weights: &FieldVector,
+    weights: PaddedChunks<W>,
     load_pairs: impl Fn(usize) -> (PackedField<W>, PackedField<W>) + Sync,
 ) -> [Field; 5] {
     // q(t) = a (1 - t) + b t + c (t^2 - t), and `aa` is the weighted sum of a^2, and so on.
@@ -109,7 +117,7 @@ pub(super) fn compute_range_round<W: Word>(
 
 fn sum_range_block<W: Word>(
     block: Range<usize>,
-    weights: &FieldVector,
+    weights: PaddedChunks<W>,
     load_pairs: &impl Fn(usize) -> (PackedField<W>, PackedField<W>),
 ) -> [Field; 7] {
     let [shift, offset] = [MINUS_THREE_HALVES, MINUS_FIVE_QUARTERS].map(convert_to_limbs);
@@ -134,16 +142,10 @@ fn sum_range_block<W: Word>(
             }
         },
     );
-    array::from_fn(|index| {
-        sum_lanes(
-            sums.get(index)
-                .map_or_else(|| weight_sum.convert_elements(), ProductSum::convert_products),
-        )
+    array::from_fn(|index| match sums.get(index) {
+        Some(sum) => sum.convert_products().sum(),
+        None => weight_sum.convert_elements().sum(),
     })
-}
-
-fn sum_lanes(lanes: [Field; LANE_COUNT]) -> Field {
-    lanes.into_iter().sum()
 }
 
 /// Adds the results of `sum_block` over blocks of `0..chunk_count` that fit a [`ProductSum`].
