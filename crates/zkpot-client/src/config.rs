@@ -2,8 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use serde::de::Error as _;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use zkpot_files::{FileError, read_toml};
 
 /// Where a participant keeps its files. In the file, paths are relative to the file's directory.
@@ -11,8 +10,8 @@ use zkpot_files::{FileError, read_toml};
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     /// The format version.
-    #[serde(default = "get_version", deserialize_with = "deserialize_version")]
-    pub version: u32,
+    #[serde(default)]
+    pub version: FormatVersion,
     /// The trusted configuration: the genesis, or a checkpoint.
     pub genesis: PathBuf,
     /// The participant's secret key. A loopback API can be read without one.
@@ -28,13 +27,10 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
-    /// The format version that this release reads.
-    pub const VERSION: u32 = 1;
-
     /// Returns the defaults for the given files.
     pub fn new(genesis: impl Into<PathBuf>, key: Option<PathBuf>) -> Self {
         Self {
-            version: Self::VERSION,
+            version: FormatVersion,
             genesis: genesis.into(),
             key,
             state_directory: get_default_state_directory(),
@@ -46,7 +42,7 @@ impl ClientConfig {
     /// Reads the file at `path`, and resolves the paths in it.
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        let directory = path.parent().unwrap_or(Path::new(""));
+        let directory = get_directory(path);
         let Self { genesis, key, state_directory, benchmarks, .. } = &mut config;
         for path in [genesis, state_directory].into_iter().chain(key).chain(benchmarks) {
             *path = directory.join(&*path);
@@ -55,21 +51,35 @@ impl ClientConfig {
     }
 }
 
-fn get_version() -> u32 {
-    ClientConfig::VERSION
-}
-
 fn get_default_state_directory() -> PathBuf {
     "state".into()
 }
 
-fn deserialize_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
-    match u32::deserialize(deserializer)? {
-        ClientConfig::VERSION => Ok(ClientConfig::VERSION),
-        actual => Err(D::Error::custom(format!(
-            "format version {actual} is not supported; this release reads version {}",
-            ClientConfig::VERSION
-        ))),
+/// Returns the directory that paths in the TOML file at `path` are relative to.
+pub(crate) fn get_directory(path: &Path) -> &Path {
+    path.parent().unwrap_or(Path::new(""))
+}
+
+/// The `version` key of a TOML file. Only the version that this release reads can be decoded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct FormatVersion;
+
+const FORMAT_VERSION: u32 = 1;
+
+impl TryFrom<u32> for FormatVersion {
+    type Error = String;
+
+    fn try_from(actual: u32) -> Result<Self, String> {
+        (actual == FORMAT_VERSION).then_some(Self).ok_or_else(|| {
+            format!("format version {actual} is not supported, expected {FORMAT_VERSION}")
+        })
+    }
+}
+
+impl From<FormatVersion> for u32 {
+    fn from(_: FormatVersion) -> Self {
+        FORMAT_VERSION
     }
 }
 

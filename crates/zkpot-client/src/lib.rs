@@ -5,21 +5,35 @@
 //! - [`Client::submit`] fails over between gateways until it holds a verified receipt.
 //! - [`Client::fetch_record`] and the other reads verify certificates and follow configuration
 //!   changes.
+//! - [`audit`] replays the ledger, from the validators or from an export.
 //!
-//! An [`Endpoint`] is the unverified API of one validator.
+//! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
+//! [`Endpoint`] is the unverified API of one validator.
 
+pub mod audit;
 mod client;
 mod config;
 mod endpoint;
+pub mod governance;
+mod outbox;
+mod proving;
+mod query;
 mod reads;
 mod receipt;
+mod release;
+mod session;
 mod submit;
+pub mod treasury;
 
 pub use client::{Client, get_time_ms};
-pub use config::ClientConfig;
+pub use config::{ClientConfig, FormatVersion};
 pub use endpoint::{Endpoint, RequestError, RoundSelector};
-pub use reads::{QuorumRead, ReadError};
+pub use outbox::{Outbox, TransactionKind};
+pub use proving::{SubmissionError, prove_submission, verify_submission};
+pub use query::{QuorumRead, ReadError};
 pub use receipt::{StoredReceipt, verify_admission};
+pub use release::{ReleaseError, ReleaseReport};
+pub use session::{Session, SessionError};
 pub use submit::{
     Answer, AttemptRecord, FailoverPolicy, SubmitError, SubmitOptions, SubmitOutcome, SubmitReport,
 };

@@ -72,7 +72,7 @@ pub(super) fn is_transient(code: ErrorCode) -> bool {
             | Recovering
             | Overloaded
             | RoundNotOpen
-            | StaleBootId
+            | StaleBootId | ReplayedAttempt
             | WrongGateway
             | BenchmarkUnavailable
     )
@@ -136,8 +136,9 @@ impl Failover {
         gateway.activity = status.map_or(Activity::Idle, Activity::Answered);
         if let Some(status) = status.filter(|_| gateway.is_ready()) {
             let round_trip = now - gateway.probe_time.unwrap_or(now);
-            let duration =
-                round_trip + 2 * Duration::from_micros(status.quorum_round_trip_us.into());
+            // Admission takes two round trips to a quorum, even at a gateway that has been idle.
+            let admission_us = status.admission_time_us.max(status.quorum_round_trip_us.saturating_mul(2));
+            let duration = round_trip + Duration::from_micros(admission_us.into());
             let index = self.expected_durations.partition_point(|other| *other < duration);
             self.expected_durations.insert(index, duration);
             self.first_ready_time.get_or_insert(now);

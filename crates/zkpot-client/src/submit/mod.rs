@@ -3,6 +3,8 @@
 mod failover;
 mod policy;
 mod report;
+#[cfg(test)]
+mod simulation;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,8 +22,9 @@ use zkpot_ledger::{
 use self::failover::{Action, Failover, Schedule};
 pub use self::policy::FailoverPolicy;
 pub use self::report::{Answer, AttemptRecord, SubmitOutcome, SubmitReport};
-use crate::reads::{check_answer, receive_until};
-use crate::{Client, Endpoint, RequestError, get_time_ms};
+use crate::query::receive_until;
+use crate::reads::check_answer;
+use crate::{Client, Endpoint, RequestError, get_time_ms, verify_admission};
 
 /// `round_not_open` is retried only if the round opens within this time by the local clock.
 const MAX_OPENING_WAIT: Duration = Duration::from_secs(5);
@@ -86,9 +89,8 @@ impl Client {
         header: &Header,
         proof: AdmissionProof,
     ) -> Result<AdmissionProof, RequestError> {
-        let admitted_header = self
-            .verify_answer(endpoint, |chain| crate::receipt::verify_admission(chain, &proof))
-            .await?;
+        let admitted_header =
+            self.verify_answer(endpoint, |chain| verify_admission(chain, &proof)).await?;
         check_answer(admitted_header == header, "the receipt of another transaction")?;
         Ok(proof)
     }

@@ -24,12 +24,18 @@ pub struct Arguments {
 enum Command {
     /// Quantize a labelled CSV file into a benchmark.
     Create(CreateArguments),
+    /// Publish a scheduled benchmark to the validators; a holdout once its cut-off round is final.
+    Release(super::holdout::ReleaseArguments),
+    /// Download a round's benchmark from the validators.
+    Fetch(super::holdout::FetchArguments),
 }
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         match self.command {
             Command::Create(arguments) => output.print_report(&arguments.create_benchmark()?)?,
+            Command::Release(arguments) => return arguments.run(output),
+            Command::Fetch(arguments) => return arguments.run(output),
         }
         Ok(ExitCode::SUCCESS)
     }

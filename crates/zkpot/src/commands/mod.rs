@@ -1,10 +1,25 @@
 //! One module per command. Each has an `Arguments` type with a `run` method.
 
+mod agent;
+mod audit;
 mod benchmark;
+mod change;
+mod client_arguments;
 mod csv_arguments;
 mod devnet;
+mod genesis;
+mod holdout;
+mod key;
+mod ledger;
 mod model;
 mod validator;
+mod prove;
+mod receipt;
+mod register;
+mod send;
+mod status;
+mod submit;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -14,12 +29,34 @@ use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Create the labelled rows on which models are scored.
+    /// Create, release or fetch the labelled rows on which models are scored.
     Benchmark(benchmark::Arguments),
-    /// Train, import or evaluate a bank's model.
+    /// Train, import, evaluate or register a bank's model.
     Model(model::Arguments),
     /// Run a validator until SIGTERM or SIGINT.
     Validator(validator::Arguments),
+    /// Prove a model's score, and write the signed submission.
+    Prove(prove::Arguments),
+    /// Send a submission until a quorum has signed its receipt.
+    Submit(submit::Arguments),
+    /// Prove and submit the current model in every round, unattended.
+    Agent(agent::Arguments),
+    /// Check a submission's signature and proof, offline.
+    Verify(verify::Arguments),
+    /// Explain a receipt.
+    Receipt(receipt::Arguments),
+    /// Read or export verified records, balances and payouts.
+    Ledger(ledger::Arguments),
+    /// Replay the ledger: every certificate, hash link, signature, proof, rank and reward.
+    Audit(audit::Arguments),
+    /// Show whether rounds finalize, and which validators are unreachable.
+    Status(status::Arguments),
+    /// Create or show a key.
+    Key(key::Arguments),
+    /// Create or show a consortium's first configuration.
+    Genesis(genesis::Arguments),
+    /// Propose, approve and submit a configuration change.
+    Change(change::Arguments),
     /// Run a consortium on this machine, one process per validator.
     Devnet(devnet::Arguments),
 }
@@ -30,6 +67,17 @@ impl Command {
             Self::Benchmark(arguments) => arguments.run(output),
             Self::Model(arguments) => arguments.run(output),
             Self::Validator(arguments) => arguments.run(output),
+            Self::Prove(arguments) => arguments.run(output),
+            Self::Submit(arguments) => arguments.run(output),
+            Self::Agent(arguments) => arguments.run(output),
+            Self::Verify(arguments) => arguments.run(output),
+            Self::Receipt(arguments) => arguments.run(output),
+            Self::Ledger(arguments) => arguments.run(output),
+            Self::Audit(arguments) => arguments.run(output),
+            Self::Status(arguments) => arguments.run(output),
+            Self::Key(arguments) => arguments.run(output),
+            Self::Genesis(arguments) => arguments.run(output),
+            Self::Change(arguments) => arguments.run(output),
             Self::Devnet(arguments) => arguments.run(output),
         }
     }

@@ -37,6 +37,8 @@ enum Command {
     Import(ImportArguments),
     /// Show the score that a proof of a model would state, next to the float model's score.
     Evaluate(EvaluateArguments),
+    /// Commit to the model that holdout rounds will score, until another is registered.
+    Register(super::register::Arguments),
 }
 
 impl Arguments {
@@ -45,6 +47,7 @@ impl Arguments {
             Command::Train(arguments) => arguments.train_model()?,
             Command::Import(arguments) => arguments.import_model()?,
             Command::Evaluate(arguments) => arguments.evaluate_model()?,
+            Command::Register(arguments) => return arguments.run(output),
         })?;
         Ok(ExitCode::SUCCESS)
     }

@@ -1,0 +1,262 @@
+//! The TOML files that describe a genesis and a configuration change. They hold no secret.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rand::RngExt;
+use serde::Deserialize;
+use zkpot_files::{FileError, FileFormat, read_toml};
+use zkpot_ledger::{
+    Bank, BenchmarkDigest, ChainId, Change, ChangeError, Configuration, ConfigurationError,
+    DEFAULT_MAX_HIDDEN_UNITS, Digest, Edit, Evaluation, Participant, PublicKey, RewardRule, Round,
+    ScheduledBenchmark, Settings, Timing, Validator,
+};
+use zkpot_model::Benchmark;
+
+use crate::config::get_directory;
+use crate::{FormatVersion, get_time_ms};
+
+/// Validators finalize every round since the start, so a mistyped year must not pass.
+const MAX_START_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Why a description is invalid.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum GovernanceError {
+    #[error("start_time {value}: expected a time with an offset, such as 2030-01-31T09:00:00Z")]
+    InvalidStartTime { value: String },
+    #[error("start_time {0} is more than a day in the past")]
+    PastStartTime(jiff::Timestamp),
+    #[error("the benchmark with first_round {first_round}: {cause}")]
+    InvalidBenchmark { first_round: Round, cause: &'static str },
+    #[error(
+        "there is no [[benchmarks]] entry; choose evaluation = \"public\" or \"holdout\" in one"
+    )]
+    NoBenchmark,
+    #[error("no [[benchmarks]] entry has a `file`, so `schema_digest` is required")]
+    NoSchema,
+    #[error("{}: the feature schema is {actual}, expected {expected}", path.display())]
+    WrongSchema { path: PathBuf, expected: Digest, actual: Digest },
+    #[error("validator {name:?}: {field} is {value:?}, expected {expected}")]
+    InvalidAddress { name: String, field: &'static str, value: String, expected: &'static str },
+    #[error("the file has no [[edits]] or [[benchmarks]] entry")]
+    NoEdits,
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Configuration(#[from] ConfigurationError),
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GenesisFile {
+    #[serde(default, rename = "version")]
+    _version: FormatVersion,
+    /// A TOML date and time, or the same in quotes.
+    start_time: Option<toml::Value>,
+    round_seconds: u32,
+    schema_digest: Option<Digest>,
+    max_hidden_units: Option<u32>,
+    #[serde(default)]
+    reward_rule: RewardRule,
+    #[serde(default)]
+    benchmarks: Vec<BenchmarkEntry>,
+    validators: Vec<Validator>,
+    #[serde(default)]
+    banks: Vec<BankEntry>,
+    #[serde(default)]
+    auditors: Vec<Participant>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangeFile {
+    #[serde(default, rename = "version")]
+    _version: FormatVersion,
+    #[serde(default)]
+    edits: Vec<Edit>,
+    #[serde(default)]
+    benchmarks: Vec<BenchmarkEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BankEntry {
+    name: String,
+    public_key: PublicKey,
+    delegate: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum EvaluationKind {
+    Public,
+    Holdout,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BenchmarkEntry {
+    first_round: Round,
+    evaluation: EvaluationKind,
+    file: Option<PathBuf>,
+    digest: Option<BenchmarkDigest>,
+    cutoff_round: Option<Round>,
+    curator: Option<PublicKey>,
+}
+
+impl BenchmarkEntry {
+    /// Returns the schedule entry. A file must have `schema_digest`, and sets it if it is `None`.
+    fn resolve_entry(
+        self,
+        directory: &Path,
+        schema_digest: &mut Option<Digest>,
+    ) -> Result<ScheduledBenchmark, GovernanceError> {
+        let first_round = self.first_round;
+        let reject = |cause| Err(GovernanceError::InvalidBenchmark { first_round, cause });
+        let evaluation = match (self.evaluation, self.cutoff_round, self.curator) {
+            (EvaluationKind::Public, None, None) => Evaluation::Public,
+            (EvaluationKind::Holdout, Some(cutoff_round), Some(curator)) => {
+                Evaluation::Holdout { cutoff_round, curator }
+            }
+            (EvaluationKind::Public, ..) => {
+                return reject("only a holdout has `cutoff_round` and `curator`");
+            }
+            (EvaluationKind::Holdout, ..) => {
+                return reject("a holdout needs `cutoff_round` and `curator`");
+            }
+        };
+        let path = match (self.file, self.digest) {
+            (None, Some(digest)) => {
+                return Ok(ScheduledBenchmark { first_round, digest, evaluation });
+            }
+            (Some(file), None) => directory.join(file),
+            _ => return reject("expected either `file` or `digest`"),
+        };
+        let benchmark = Benchmark::read_file(&path)?;
+        match (self.evaluation, benchmark.is_salted()) {
+            (EvaluationKind::Holdout, false) => {
+                return reject("a holdout must be salted; use `benchmark create --holdout`");
+            }
+            (EvaluationKind::Public, true) => {
+                return reject(
+                    "the file is a holdout, and public evaluation would publish its rows",
+                );
+            }
+            _ => {}
+        }
+        let actual = Digest(benchmark.get_schema().get_digest());
+        let expected = *schema_digest.get_or_insert(actual);
+        if actual != expected {
+            return Err(GovernanceError::WrongSchema { path, expected, actual });
+        }
+        Ok(ScheduledBenchmark {
+            first_round,
+            digest: BenchmarkDigest(benchmark.get_digest()),
+            evaluation,
+        })
+    }
+}
+
+/// Builds a genesis with a fresh chain id from the description at `path`.
+pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
+    let file: GenesisFile = read_toml(path)?;
+    file.validators.iter().try_for_each(check_addresses)?;
+    let mut schema_digest = file.schema_digest;
+    let mut schedule = resolve_entries(file.benchmarks, path, &mut schema_digest)?;
+    if schedule.is_empty() {
+        return Err(GovernanceError::NoBenchmark);
+    }
+    schedule.sort_by_key(|entry| entry.first_round);
+    let mut default_delegates =
+        file.validators.iter().cycle().map(|validator| validator.name.clone());
+    let banks = file.banks.into_iter().map(|BankEntry { name, public_key, delegate }| Bank {
+        name,
+        public_key: Some(public_key),
+        delegate: delegate.or_else(|| default_delegates.next()),
+    });
+    let settings = Settings {
+        chain_id: ChainId(rand::rng().random()),
+        parent_hash: None,
+        activation_round: 1,
+        timing: Timing {
+            start_time_ms: file.start_time.map_or_else(|| Ok(get_time_ms()), parse_start_time)?,
+            round_duration_ms: u64::from(file.round_seconds) * 1000,
+        },
+        banks: banks.collect(),
+        validators: file.validators,
+        auditors: file.auditors,
+        schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,
+        schedule,
+        reward_rule: file.reward_rule,
+        max_hidden_units: file.max_hidden_units.unwrap_or(DEFAULT_MAX_HIDDEN_UNITS),
+    };
+    Ok(settings.try_into()?)
+}
+
+/// Builds the change of `parent` that the file at `path` describes, and checks that it would be
+/// valid from `activation_round` on.
+pub fn create_change(
+    path: &Path,
+    parent: &Configuration,
+    activation_round: Round,
+) -> Result<Change, GovernanceError> {
+    let ChangeFile { mut edits, benchmarks, .. } = read_toml(path)?;
+    let schedule = resolve_entries(benchmarks, path, &mut Some(parent.schema_digest))?;
+    edits.extend(schedule.into_iter().map(Edit::ScheduleBenchmark));
+    if edits.is_empty() {
+        return Err(GovernanceError::NoEdits);
+    }
+    for edit in &edits {
+        if let Edit::AddValidator(validator) | Edit::ReplaceValidator(validator) = edit {
+            check_addresses(validator)?;
+        }
+    }
+    let change = Change { parent_hash: parent.get_hash(), edits };
+    change.apply_to(parent, activation_round)?;
+    Ok(change)
+}
+
+fn resolve_entries(
+    entries: Vec<BenchmarkEntry>,
+    path: &Path,
+    schema_digest: &mut Option<Digest>,
+) -> Result<Vec<ScheduledBenchmark>, GovernanceError> {
+    entries
+        .into_iter()
+        .map(|entry| entry.resolve_entry(get_directory(path), schema_digest))
+        .collect()
+}
+
+fn parse_start_time(value: toml::Value) -> Result<u64, GovernanceError> {
+    let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let time: jiff::Timestamp =
+        value.parse().map_err(|_| GovernanceError::InvalidStartTime { value })?;
+    u64::try_from(time.as_millisecond())
+        .ok()
+        .filter(|time_ms| {
+            Duration::from_millis(get_time_ms().saturating_sub(*time_ms)) <= MAX_START_AGE
+        })
+        .ok_or(GovernanceError::PastStartTime(time))
+}
+
+/// A wrong address in a configuration takes a quorum of operators to correct.
+fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
+    let Validator { name, peer_address, api_url, .. } = validator;
+    let reject = |field, value: &String, expected| {
+        let (name, value) = (name.clone(), value.clone());
+        Err(GovernanceError::InvalidAddress { name, field, value, expected })
+    };
+    let peer_url = reqwest::Url::parse(&format!("tcp://{peer_address}"));
+    if !peer_url.is_ok_and(|url| url.port().is_some() && url.authority() == peer_address) {
+        return reject("peer_address", peer_address, "host:port");
+    }
+    let has_scheme = api_url.starts_with("https://") || api_url.starts_with("http://");
+    if !has_scheme || api_url.contains(char::is_whitespace) || reqwest::Url::parse(api_url).is_err()
+    {
+        return reject("api_url", api_url, "https://host:port");
+    }
+    Ok(())
+}

@@ -1,0 +1,202 @@
+//! The durable record of what a participant has sent.
+//!
+//! In the directory of its kind and round, a transaction has these files:
+//!
+//! | File | Written | Removed |
+//! | --- | --- | --- |
+//! | `ID.transaction` | before the first attempt | never |
+//! | `ID.unanswered` | before the first attempt | once it is saved, or known to be absent |
+//! | `ID.receipt` | after the receipt is verified | never |
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
+use zkpot_files::{Access, FileError, FileFormat, IfExists, write_atomically};
+use zkpot_ledger::{Body, Header, InclusionProof, Round, Signer, Transaction};
+
+use crate::session::describe_io;
+use crate::{Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, verify_admission};
+
+const TRANSACTION_EXTENSION: &str = "transaction";
+const UNANSWERED_EXTENSION: &str = "unanswered";
+const RECEIPT_EXTENSION: &str = "receipt";
+
+/// The kinds of [`Body`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants are those of `Body`")]
+pub enum TransactionKind {
+    Submission,
+    Registration,
+    Change,
+}
+
+impl TransactionKind {
+    fn from_body(body: &Body) -> Self {
+        match body {
+            Body::Submission(_) => Self::Submission,
+            Body::Registration(_) => Self::Registration,
+            Body::Change(_) => Self::Change,
+        }
+    }
+
+    fn get_directory_name(self) -> &'static str {
+        match self {
+            Self::Submission => "submissions",
+            Self::Registration => "registrations",
+            Self::Change => "changes",
+        }
+    }
+}
+
+/// The transactions in one session's state directory.
+#[derive(Clone, Copy, Debug)]
+pub struct Outbox<'a> {
+    session: &'a Session,
+}
+
+impl<'a> Outbox<'a> {
+    pub(crate) fn new(session: &'a Session) -> Self {
+        Self { session }
+    }
+
+    /// Stores `transaction`, sends it, and stores its receipt.
+    ///
+    /// The outcome also covers the attempts of earlier calls and processes: while one of those is
+    /// unanswered, a refusal is reported as unknown until the final record settles it.
+    pub async fn send_transaction(
+        &self,
+        transaction: &Transaction,
+        options: &SubmitOptions,
+    ) -> Result<SubmitOutcome, SessionError> {
+        let (key, header) = (self.session.get_key()?, transaction.get_header());
+        if let Some(proof) = self.find_receipt(header) {
+            return Ok(SubmitOutcome::Saved(proof));
+        }
+        let (expected, actual) = (key.get_public_key(), header.sender);
+        if actual != expected {
+            return Err(SessionError::WrongSender { expected, actual });
+        }
+        self.session.store_file(&self.get_path(header, TRANSACTION_EXTENSION), transaction)?;
+        let was_unanswered = self.is_unanswered(header);
+        let marker_path = self.get_path(header, UNANSWERED_EXTENSION);
+        write_atomically(&marker_path, &[], Access::Public, IfExists::Replace)?;
+
+        let report = self.session.get_client().submit(key, transaction, options).await?;
+        let refusal = match report.outcome {
+            SubmitOutcome::Saved(proof) => {
+                self.store_receipt(header, &proof)?;
+                return Ok(SubmitOutcome::Saved(proof));
+            }
+            SubmitOutcome::Unknown { refusal } => refusal,
+            SubmitOutcome::Refused(refusal) if was_unanswered => Some(refusal),
+            SubmitOutcome::Unreachable(_) if was_unanswered => None,
+            outcome => return Ok(self.remove_marker(header).map(|()| outcome)?),
+        };
+        match self.settle_transaction(header).await {
+            Ok(Some(proof)) => Ok(SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into()))),
+            Ok(None) => Ok(SubmitOutcome::Refused(refusal.unwrap_or_else(|| {
+                ApiError::new(ErrorCode::Late, "the round is final without this transaction")
+            }))),
+            Err(SessionError::Read(_)) => Ok(SubmitOutcome::Unknown { refusal }),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Looks a sent transaction up in its round's final record, and stores the result.
+    pub async fn settle_transaction(
+        &self,
+        header: &Header,
+    ) -> Result<Option<InclusionProof>, SessionError> {
+        let client = self.session.get_client();
+        let proof = client.fetch_inclusion_proof(header.round, header.compute_id()).await?;
+        let proof = proof.map(|proof| proof.into_inner());
+        if let Some(proof) = proof.clone().filter(|_| self.find_receipt(header).is_none()) {
+            self.store_receipt(header, &AdmissionProof::Inclusion(proof.into()))?;
+        }
+        self.remove_marker(header)?;
+        Ok(proof)
+    }
+
+    /// Returns the rounds that have stored transactions of `kind`, in ascending order.
+    pub fn list_rounds(&self, kind: TransactionKind) -> Result<Vec<Round>, FileError> {
+        let paths = list_directory(&self.session.get_state_path(kind.get_directory_name()))?;
+        let mut rounds: Vec<_> =
+            paths.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect();
+        rounds.sort_unstable();
+        Ok(rounds)
+    }
+
+    /// Returns this chain's stored transactions of `kind` in `round`.
+    pub fn list_transactions(
+        &self,
+        kind: TransactionKind,
+        round: Round,
+    ) -> Result<Vec<Transaction>, FileError> {
+        let chain_id = self.session.get_client().get_configuration(round).chain_id;
+        list_directory(&self.get_directory(kind, round))?
+            .iter()
+            .filter(|path| path.extension().is_some_and(|name| name == TRANSACTION_EXTENSION))
+            .map(|path| Transaction::read_file(path))
+            .filter(
+                |result| !matches!(result, Ok(other) if other.get_header().chain_id != chain_id),
+            )
+            .collect()
+    }
+
+    /// Returns the stored receipt of `header`, if it verifies.
+    pub fn find_receipt(&self, header: &Header) -> Option<AdmissionProof> {
+        let StoredReceipt(proof) = StoredReceipt::read_file(&self.get_receipt_path(header)).ok()?;
+        let chain = self.session.get_client().get_chain();
+        (verify_admission(&chain, &proof).ok()? == header).then_some(proof)
+    }
+
+    /// Returns whether an attempt for `header` may have succeeded without a receipt arriving.
+    pub fn is_unanswered(&self, header: &Header) -> bool {
+        self.get_path(header, UNANSWERED_EXTENSION).exists()
+    }
+
+    /// Returns where the receipt of `header` is stored.
+    pub fn get_receipt_path(&self, header: &Header) -> PathBuf {
+        self.get_path(header, RECEIPT_EXTENSION)
+    }
+
+    /// Returns where the transaction of `header` is stored.
+    pub fn get_transaction_path(&self, header: &Header) -> PathBuf {
+        self.get_path(header, TRANSACTION_EXTENSION)
+    }
+
+    fn store_receipt(&self, header: &Header, proof: &AdmissionProof) -> Result<(), FileError> {
+        // The receipt may be signed under a configuration that was learned with it.
+        self.session.store_transitions()?;
+        self.session.store_file(&self.get_receipt_path(header), &StoredReceipt(proof.clone()))?;
+        self.remove_marker(header)
+    }
+
+    fn remove_marker(&self, header: &Header) -> Result<(), FileError> {
+        let path = self.get_path(header, UNANSWERED_EXTENSION);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.map_err(describe_io(&path)),
+        }
+    }
+
+    fn get_directory(&self, kind: TransactionKind, round: Round) -> PathBuf {
+        self.session.get_state_path(format!("{}/{round}", kind.get_directory_name()))
+    }
+
+    fn get_path(&self, header: &Header, extension: &str) -> PathBuf {
+        let directory = self.get_directory(TransactionKind::from_body(&header.body), header.round);
+        directory.join(format!("{}.{extension}", header.compute_id()))
+    }
+}
+
+/// Returns the paths in a directory, or none if it does not exist.
+pub(crate) fn list_directory(path: &Path) -> Result<Vec<PathBuf>, FileError> {
+    match fs::read_dir(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .map_err(describe_io(path)),
+    }
+}

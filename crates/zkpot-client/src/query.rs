@@ -1,0 +1,184 @@
+//! The two ways to ask the validators: any one of them, or a quorum.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep_until};
+use zkpot_api::ErrorCode;
+use zkpot_ledger::{ChainError, get_fault_limit, get_quorum_size};
+
+use crate::{Client, Endpoint, RequestError};
+
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// How long to wait for a quorum once f + 1 validators, so at least one correct one, have answered.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Why no validator supplied something.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ReadError {
+    #[error("{resource} is not available: {cause}")]
+    Absent { resource: String, cause: RequestError },
+    #[error("no validator supplied {resource}; {validator}: {cause}")]
+    Failed { resource: String, validator: String, cause: RequestError },
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+}
+
+/// The result of asking all validators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QuorumRead<T> {
+    /// The newest verified answer.
+    pub value: T,
+    /// The number of validators that answered.
+    pub answer_count: usize,
+    /// The number of validators that were asked.
+    pub validator_count: usize,
+}
+
+impl<T> QuorumRead<T> {
+    /// Returns whether a quorum answered. Otherwise the value is authentic, but may be stale.
+    pub fn has_quorum(&self) -> bool {
+        self.answer_count >= get_quorum_size(self.validator_count)
+    }
+
+    pub(crate) fn map_value<U>(self, convert: impl FnOnce(T) -> U) -> QuorumRead<U> {
+        let Self { value, answer_count, validator_count } = self;
+        QuorumRead { value: convert(value), answer_count, validator_count }
+    }
+}
+
+impl Client {
+    /// Returns the validators in random order, with those that answered their last read first.
+    pub(crate) fn order_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        let mut endpoints = self.get_endpoints();
+        endpoints.shuffle(&mut rand::rng());
+        endpoints.sort_by_cached_key(|endpoint| endpoint.get_response_time().is_none());
+        endpoints
+    }
+
+    /// Asks all validators, and returns the successful answers once there is a quorum of them.
+    pub(crate) async fn query_quorum<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        resource: &str,
+        fetch: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<QuorumRead<Vec<T>>, ReadError> {
+        let endpoints = self.get_endpoints();
+        let validator_count = endpoints.len();
+        let mut requests: FuturesUnordered<_> =
+            endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch)).collect();
+        let (mut answers, mut failures, mut end_time) = (Vec::new(), Vec::new(), None);
+        while answers.len() < get_quorum_size(validator_count) {
+            if answers.len() > get_fault_limit(validator_count) {
+                end_time.get_or_insert_with(|| Instant::now() + QUORUM_TIMEOUT);
+            }
+            match receive_until(&mut requests, end_time).await {
+                Some(Ok(answer)) => answers.push(answer),
+                Some(Err(failure)) => failures.push(failure),
+                None => break,
+            }
+        }
+        if answers.is_empty() {
+            return Err(summarize_failures(resource.to_owned(), failures));
+        }
+        Ok(QuorumRead { answer_count: answers.len(), value: answers, validator_count })
+    }
+
+    /// Returns the first successful answer. Each failure or silence involves more validators.
+    pub(crate) async fn query_any<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        resource: String,
+        min_hedge_delay: Duration,
+        fetch: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T, ReadError> {
+        let endpoints = self.order_endpoints();
+        let response_time = endpoints[0].get_response_time().unwrap_or_default();
+        let mut hedge_delay = (min_hedge_delay + 2 * response_time).min(MAX_HEDGE_DELAY);
+        let measure = |endpoint: Arc<Endpoint>| {
+            let read = fetch(Arc::clone(&endpoint));
+            async move { endpoint.measure_read(read).await }
+        };
+        let mut unasked = endpoints.iter().map(|endpoint| name_failure(endpoint, &measure));
+        let mut requests: FuturesUnordered<_> = unasked.by_ref().take(1).collect();
+        let mut hedge_time = Instant::now() + hedge_delay;
+        let (mut failures, mut absence_count) = (Vec::new(), 0);
+        while !requests.is_empty() && absence_count < get_quorum_size(endpoints.len()) {
+            let additional_count = match receive_until(&mut requests, Some(hedge_time)).await {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(failure)) => {
+                    let is_absent = is_absence(&failure.1);
+                    absence_count += usize::from(is_absent);
+                    failures.push(failure);
+                    if is_absent { 2 } else { 1 }
+                }
+                // More than f validators are silent, and one of the others is correct.
+                None if unasked.len() == 0
+                    && absence_count > get_fault_limit(endpoints.len())
+                    && hedge_delay >= MAX_HEDGE_DELAY =>
+                {
+                    break;
+                }
+                None => {
+                    hedge_delay = (2 * hedge_delay).min(MAX_HEDGE_DELAY);
+                    hedge_time = Instant::now() + hedge_delay;
+                    requests.len()
+                }
+            };
+            requests.extend(unasked.by_ref().take(additional_count));
+        }
+        Err(summarize_failures(resource, failures))
+    }
+}
+
+/// A validator's name, and why a request to it failed.
+type Failure = (String, RequestError);
+
+async fn name_failure<T, F: Future<Output = Result<T, RequestError>>>(
+    endpoint: &Arc<Endpoint>,
+    fetch: &impl Fn(Arc<Endpoint>) -> F,
+) -> Result<T, Failure> {
+    fetch(Arc::clone(endpoint))
+        .await
+        .map_err(|cause| (endpoint.get_validator().name.clone(), cause))
+}
+
+/// Returns the next result, or `None` at `end_time` or if there are no requests.
+pub(crate) async fn receive_until<F: Future>(
+    requests: &mut FuturesUnordered<F>,
+    end_time: Option<Instant>,
+) -> Option<F::Output> {
+    tokio::select! {
+        biased;
+        result = requests.next() => result,
+        () = sleep_until(end_time.unwrap_or_else(Instant::now)), if end_time.is_some() => None,
+    }
+}
+
+/// Reports the most informative failure: an absence, then any other answer, then a network error.
+fn summarize_failures(resource: String, failures: Vec<Failure>) -> ReadError {
+    let (validator, cause) = failures
+        .into_iter()
+        .max_by_key(|(_, cause)| {
+            (
+                is_absence(cause),
+                cause.get_code().is_some(),
+                !matches!(cause, RequestError::NotSent(_)),
+            )
+        })
+        .expect("a configuration has at least one validator");
+    if is_absence(&cause) {
+        ReadError::Absent { resource, cause }
+    } else {
+        ReadError::Failed { resource, validator, cause }
+    }
+}
+
+pub(crate) fn is_absence(error: &RequestError) -> bool {
+    matches!(
+        error.get_code(),
+        Some(ErrorCode::NotFinal | ErrorCode::NotFound | ErrorCode::BenchmarkUnavailable)
+    )
+}

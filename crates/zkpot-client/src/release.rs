@@ -1,0 +1,139 @@
+//! Publishing a scheduled benchmark's rows.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+use zkpot_api::{BenchmarkRelease, ErrorCode};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{
+    BenchmarkDigest, Evaluation, PublicKey, Round, ScheduledBenchmark, Signer, get_quorum_size,
+};
+use zkpot_model::Benchmark;
+
+use crate::query::receive_until;
+use crate::{Client, Endpoint, ReadError, RequestError};
+
+/// How long a validator that is down or behind is retried.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long uploads continue after a quorum has the rows. The rest fetch them from their peers.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Why a benchmark was not released.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ReleaseError {
+    #[error("benchmark {0} is not in the schedule; nothing was sent")]
+    NotScheduled(BenchmarkDigest),
+    #[error(
+        "the curator's key is {expected}, but the configured key is {actual}; nothing was sent"
+    )]
+    WrongCurator { expected: PublicKey, actual: PublicKey },
+    #[error("the benchmark is scheduled as a holdout, but is not salted; nothing was sent")]
+    NotSalted,
+    #[error(
+        "release_too_early: cut-off round {cutoff_round} is not final, the latest final round is \
+         {final_round}; nothing was sent"
+    )]
+    TooEarly { cutoff_round: Round, final_round: Round },
+    #[error(
+        "{actual} validators stored the rows, expected {expected}; release them again: {cause}"
+    )]
+    NoQuorum { expected: usize, actual: usize, cause: RequestError },
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+/// A successful release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReleaseReport {
+    /// The benchmark's entry in the schedule.
+    pub scheduled: ScheduledBenchmark,
+    /// The validators that confirmed storing it; at least a quorum.
+    pub stored_count: usize,
+    /// The validators that it was sent to.
+    pub validator_count: usize,
+}
+
+impl Client {
+    /// Returns the entry of `digest` in the newest known schedule.
+    pub fn find_scheduled_benchmark(
+        &self,
+        digest: BenchmarkDigest,
+    ) -> Result<ScheduledBenchmark, ReleaseError> {
+        let chain = self.get_chain();
+        let scheduled = chain.get_newest().schedule.iter().find(|entry| entry.digest == digest);
+        scheduled.copied().ok_or(ReleaseError::NotScheduled(digest))
+    }
+
+    /// Uploads a scheduled benchmark, and returns once a quorum has stored it.
+    ///
+    /// A faulty validator would pass the rows on, so no byte of a holdout benchmark is sent before
+    /// a certificate shows its cut-off round to be final.
+    pub async fn release_benchmark(
+        &self,
+        curator: &dyn Signer,
+        benchmark: &Benchmark,
+    ) -> Result<ReleaseReport, ReleaseError> {
+        let final_round = self.fetch_final_round().await?.value;
+        let digest = BenchmarkDigest(benchmark.get_digest());
+        let scheduled = self.find_scheduled_benchmark(digest)?;
+        if let Evaluation::Holdout { cutoff_round, curator: expected } = scheduled.evaluation {
+            let actual = curator.get_public_key();
+            if actual != expected {
+                return Err(ReleaseError::WrongCurator { expected, actual });
+            }
+            if !benchmark.is_salted() {
+                return Err(ReleaseError::NotSalted);
+            }
+            if final_round < cutoff_round {
+                return Err(ReleaseError::TooEarly { cutoff_round, final_round });
+            }
+        }
+
+        let chain_id = self.get_chain().get_newest().chain_id;
+        let signature = curator.sign_digest(&BenchmarkRelease::compute_digest(chain_id, digest));
+        let release = BenchmarkRelease { signature: Some(signature) };
+        let (endpoints, file) = (self.get_endpoints(), Bytes::from(benchmark.encode_file()));
+        let mut uploads: FuturesUnordered<_> = endpoints
+            .iter()
+            .map(|endpoint| upload_rows(endpoint, digest, release, &file))
+            .collect();
+        let (validator_count, expected) = (endpoints.len(), get_quorum_size(endpoints.len()));
+        let (mut stored_count, mut failure_count, mut end_time) = (0, 0, None);
+        while let Some(result) = receive_until(&mut uploads, end_time).await {
+            stored_count += usize::from(result.is_ok());
+            failure_count += usize::from(result.is_err());
+            if let Some(cause) = result.err().filter(|_| failure_count > validator_count - expected)
+            {
+                return Err(ReleaseError::NoQuorum { expected, actual: stored_count, cause });
+            }
+            if stored_count >= expected {
+                end_time.get_or_insert_with(|| Instant::now() + STRAGGLER_TIMEOUT);
+            }
+        }
+        Ok(ReleaseReport { scheduled, stored_count, validator_count })
+    }
+}
+
+async fn upload_rows(
+    endpoint: &Endpoint,
+    digest: BenchmarkDigest,
+    release: BenchmarkRelease,
+    file: &Bytes,
+) -> Result<(), RequestError> {
+    use ErrorCode::{Overloaded, Recovering, ReleaseTooEarly};
+    let retry_end_time = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        let result = endpoint.store_benchmark(digest, release, file.clone()).await;
+        let is_transient = result.as_ref().is_err_and(|error| {
+            matches!(error.get_code(), None | Some(ReleaseTooEarly | Recovering | Overloaded))
+        });
+        if !is_transient || Instant::now() >= retry_end_time {
+            return result;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}

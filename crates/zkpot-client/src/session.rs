@@ -1,0 +1,195 @@
+//! One participant's client, key and state directory.
+//!
+//! ```text
+//! configurations.zkt       the verified configuration changes since the trusted configuration
+//! benchmarks/DIGEST.zkb    downloaded benchmarks
+//! submissions/ROUND/       see `Outbox`; likewise registrations/ and changes/
+//! ```
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_files::{FileError, FileFormat, IfExists};
+use zkpot_ledger::{
+    BenchmarkDigest, Configuration, ConfigurationTransition, Round, SecretKey, Signer,
+    ValidatorIndex,
+};
+use zkpot_model::Benchmark;
+
+use crate::{Client, ClientConfig, Outbox, QuorumRead, ReadError, SubmitError};
+
+/// Why an operation of a [`Session`] failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum SessionError {
+    #[error("this command signs, so the configuration file needs a `key`")]
+    NoKey,
+    #[error("the configured gateway {0:?} is not the name of a validator")]
+    UnknownGateway(String),
+    #[error("the transaction is signed by key {actual}, but the configured key is {expected}")]
+    WrongSender { expected: zkpot_ledger::PublicKey, actual: zkpot_ledger::PublicKey },
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredTransitions(Vec<ConfigurationTransition>);
+
+impl FileFormat for StoredTransitions {
+    const NAME: &'static str = "configuration history";
+    const MAGIC: [u8; 8] = *b"ZKPOTTRN";
+    const MAX_LENGTH: u64 = 4 << 30;
+}
+
+/// A [`Client`] with the files that a [`ClientConfig`] names.
+#[derive(Debug)]
+pub struct Session {
+    config: ClientConfig,
+    key: Option<SecretKey>,
+    client: Client,
+    stored_transition_count: AtomicUsize,
+}
+
+impl Session {
+    /// Reads the configuration file at `path` and the files that it names, without connecting.
+    pub fn open(path: &Path) -> Result<Self, SessionError> {
+        let config = ClientConfig::read_file(path)?;
+        let trusted = Arc::new(Configuration::read_file(&config.genesis)?);
+        let key = config.key.as_deref().map(SecretKey::read_file).transpose()?;
+        let client = Client::new(trusted, key.as_ref());
+        let mut session = Self { config, key, client, stored_transition_count: 0.into() };
+        // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.
+        let stored = StoredTransitions::read_file(&session.get_transitions_path());
+        for transition in stored.map(|stored| stored.0).unwrap_or_default() {
+            let _ = session.client.add_transition(transition);
+        }
+        session.stored_transition_count = session.client.get_transitions().len().into();
+        Ok(session)
+    }
+
+    /// Returns the client.
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns the participant's key.
+    pub fn get_key(&self) -> Result<&SecretKey, SessionError> {
+        self.key.as_ref().ok_or(SessionError::NoKey)
+    }
+
+    /// Returns the participant's sent transactions.
+    pub fn get_outbox(&self) -> Outbox<'_> {
+        Outbox::new(self)
+    }
+
+    /// Returns the path of `name` in the state directory.
+    pub fn get_state_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.config.state_directory.join(name)
+    }
+
+    /// Writes `value` durably to `path`, a result of [`Session::get_state_path`].
+    pub fn store_file(&self, path: &Path, value: &impl FileFormat) -> Result<(), FileError> {
+        create_directory(path.parent().unwrap_or(path))?;
+        value.write_file(path, IfExists::Replace)
+    }
+
+    /// Learns and stores the configuration changes that a quorum knows of, so that the current
+    /// validators can still be found after those of the trusted configuration have retired.
+    pub async fn synchronize(&self) -> Result<QuorumRead<()>, SessionError> {
+        let read = self.client.synchronize().await;
+        self.store_transitions()?;
+        Ok(read?)
+    }
+
+    /// Stores the configuration changes that any request has learned since the last call.
+    pub(crate) fn store_transitions(&self) -> Result<(), FileError> {
+        let transitions = self.client.get_transitions();
+        let transition_count = transitions.len();
+        if transition_count > self.stored_transition_count.load(Ordering::Relaxed) {
+            self.store_file(&self.get_transitions_path(), &StoredTransitions(transitions))?;
+            self.stored_transition_count.store(transition_count, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the configured gateway in `round`, or else of the bank's delegate.
+    pub fn find_preferred_gateway(
+        &self,
+        round: Round,
+    ) -> Result<Option<ValidatorIndex>, SessionError> {
+        let find_index = |configuration: &Configuration, name: &String| {
+            let mut validators = (0..).zip(&configuration.validators);
+            validators.find(|(_, validator)| validator.name == *name).map(|(index, _)| index)
+        };
+        // A name that once was a validator's is no mistake, and must not stop a submission.
+        if let Some(name) = &self.config.gateway
+            && self
+                .client
+                .get_chain()
+                .get_configurations()
+                .iter()
+                .all(|c| find_index(c, name).is_none())
+        {
+            return Err(SessionError::UnknownGateway(name.clone()));
+        }
+        let configuration = self.client.get_configuration(round);
+        let bank_id = configuration.find_bank_id(&self.get_key()?.get_public_key());
+        let delegate = bank_id.and_then(|id| configuration.banks[id as usize].delegate.as_ref());
+        let mut names = self.config.gateway.iter().chain(delegate);
+        Ok(names.find_map(|name| find_index(&configuration, name)))
+    }
+
+    /// Returns the benchmark with `digest` from the configured files or earlier downloads.
+    pub fn find_benchmark(&self, digest: BenchmarkDigest) -> Result<Option<Benchmark>, FileError> {
+        let has_digest = |benchmark: &Benchmark| benchmark.get_digest() == digest.0;
+        for path in &self.config.benchmarks {
+            if let Some(benchmark) = Some(Benchmark::read_file(path)?).filter(has_digest) {
+                return Ok(Some(benchmark));
+            }
+        }
+        Ok(Benchmark::read_file(&self.get_benchmark_path(digest)).ok().filter(has_digest))
+    }
+
+    /// Returns the benchmark with `digest`, which is downloaded and stored unless it is local.
+    pub async fn load_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, SessionError> {
+        if let Some(benchmark) = self.find_benchmark(digest)? {
+            return Ok(benchmark);
+        }
+        let benchmark = self.client.fetch_benchmark(digest).await?;
+        self.store_file(&self.get_benchmark_path(digest), &benchmark)?;
+        Ok(benchmark)
+    }
+
+    fn get_transitions_path(&self) -> PathBuf {
+        self.get_state_path("configurations.zkt")
+    }
+
+    fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
+        self.get_state_path(format!("benchmarks/{digest}.zkb"))
+    }
+}
+
+/// Creates the directory `path` and its missing ancestors with mode 0700, durably.
+pub(crate) fn create_directory(path: &Path) -> Result<(), FileError> {
+    let create = || {
+        let absolute_path = std::path::absolute(path)?;
+        let missing_count = absolute_path.ancestors().take_while(|path| !path.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let mut parents = absolute_path.ancestors().skip(1).take(missing_count);
+        parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create().map_err(describe_io(path))
+}
+
+/// Returns a function that attaches `path` to an I/O error.
+pub(crate) fn describe_io(path: &Path) -> impl Fn(std::io::Error) -> FileError {
+    move |error| FileError { path: path.to_owned(), kind: error.into() }
+}

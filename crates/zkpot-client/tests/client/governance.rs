@@ -1,0 +1,107 @@
+//! The TOML descriptions of a genesis and of a change.
+
+use std::fs;
+
+use tempfile::TempDir;
+use zkpot_client::governance::{GovernanceError, create_change, create_genesis};
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{Configuration, Signer};
+use zkpot_model::Benchmark;
+use zkpot_train::SyntheticPopulation;
+
+const PUBLIC_ENTRY: &str = "first_round = 1\nevaluation = 'public'\nfile = 'public.zkb'";
+const HOLDOUT_ENTRY: &str = "first_round = 5\nevaluation = 'holdout'\nfile = 'holdout.zkb'\ncutoff_round = 3\ncurator = 'KEY0'";
+const GENESIS: &str = "
+start_time = 2100-01-01T01:00:00+01:00
+round_seconds = 600
+[[validators]]
+name = 'north'
+public_key = 'KEY1'
+operator_key = 'KEY2'
+peer_address = '[::1]:7000'
+api_url = 'https://north.invalid:7001'
+[[banks]]
+name = 'first'
+public_key = 'KEY3'
+[[benchmarks]]
+";
+
+fn write_description(text: &str) -> (TempDir, std::path::PathBuf) {
+    let directory = tempfile::tempdir().unwrap();
+    let files = [
+        ("public.zkb", 1, Benchmark::PUBLIC_SALT),
+        ("holdout.zkb", 1, [1; 32]),
+        ("other.zkb", 2, [1; 32]),
+    ];
+    for (name, seed, salt) in files {
+        let benchmark =
+            SyntheticPopulation::new(seed, 2).unwrap().generate_benchmark(0, 200, salt).unwrap();
+        benchmark.write_file(&directory.path().join(name), IfExists::Fail).unwrap();
+    }
+    let text = (0..5).fold(text.to_owned(), |text, index| {
+        text.replace(
+            &format!("KEY{index}"),
+            &derive_key(1, "any", index).get_public_key().to_string(),
+        )
+    });
+    let path = directory.path().join("description.toml");
+    fs::write(&path, text).unwrap();
+    (directory, path)
+}
+
+fn read_genesis(text: &str) -> Result<Configuration, GovernanceError> {
+    create_genesis(&write_description(text).1)
+}
+
+#[test]
+fn creates_a_genesis_with_defaults() {
+    let genesis =
+        read_genesis(&format!("{GENESIS}{HOLDOUT_ENTRY}\n[[benchmarks]]\n{PUBLIC_ENTRY}")).unwrap();
+    assert_eq!(genesis.timing.get_deadline_ms(1), 4_102_444_800_000 + 600_000);
+    assert_eq!(genesis.banks[0].delegate.as_deref(), Some("north"));
+    let cutoff_rounds: Vec<_> =
+        genesis.schedule.iter().map(|entry| entry.get_cutoff_round()).collect();
+    assert_eq!(cutoff_rounds, [None, Some(3)]);
+}
+
+#[test]
+fn names_the_cause_of_each_mistake() {
+    let valid = format!("{GENESIS}{PUBLIC_ENTRY}\n[[benchmarks]]\n{HOLDOUT_ENTRY}");
+    for (from, to, expected) in [
+        ("evaluation = 'public'", "", "missing field `evaluation`"),
+        ("holdout.zkb", "public.zkb", "a holdout must be salted"),
+        ("public.zkb", "holdout.zkb", "would publish its rows"),
+        ("holdout.zkb", "other.zkb", "the feature schema is"),
+        ("cutoff_round = 3", "", "needs `cutoff_round`"),
+        ("cutoff_round = 3", "cutoff_round = 4", "at least 2 rounds"),
+        ("+01:00", "", "expected a time with an offset"),
+        ("2100", "2010", "more than a day in the past"),
+        ("public_key = 'KEY3'", "", "missing field `public_key`"),
+        ("[::1]:7000", "north.invalid", "expected host:port"),
+        ("https://", "", "expected https://host:port"),
+        ("round_seconds", "round_secs", "unknown field `round_secs`"),
+    ] {
+        let error = read_genesis(&valid.replace(from, to)).unwrap_err().to_string();
+        assert!(error.contains(expected), "{from:?} to {to:?}: {error}");
+    }
+}
+
+#[test]
+fn creates_a_change_only_if_it_applies() {
+    let genesis = read_genesis(&format!("{GENESIS}{PUBLIC_ENTRY}")).unwrap();
+    let text = format!(
+        "[[edits]]\nrotate_bank_key = {{ name = 'first', public_key = 'KEY4' }}\n[[benchmarks]]\n{HOLDOUT_ENTRY}"
+    );
+    let read_change =
+        |text: &str, round| create_change(&write_description(text).1, &genesis, round);
+    let child = read_change(&text, 3).unwrap().apply_to(&genesis, 3).unwrap();
+    assert_eq!(child.find_bank_id(&derive_key(1, "any", 4).get_public_key()), Some(0));
+    assert_eq!(child.get_benchmark(5).unwrap().get_cutoff_round(), Some(3));
+    assert!(matches!(read_change(&text, 4), Err(GovernanceError::Change(_))));
+    assert!(matches!(
+        read_change(&text.replace("'first'", "'second'"), 3),
+        Err(GovernanceError::Change(_))
+    ));
+    assert!(matches!(read_change("", 3), Err(GovernanceError::NoEdits)));
+}

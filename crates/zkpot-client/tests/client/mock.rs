@@ -1,0 +1,275 @@
+//! Validators that serve one shared ledger, each with a behaviour that a test sets.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use borsh::BorshSerialize;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use zkpot_api::{
+    AdmissionProof, ApiError, AttemptRequest, Availability, BalancesResponse, ErrorCode,
+    GatewayStatus,
+};
+use zkpot_client::{Client, ClientConfig, Session, get_time_ms};
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::claims::Ack;
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{
+    BootId, Committee, Configuration, ConfigurationTransition, Ed25519, FinalRecord, Header,
+    LedgerState, PublicKey, Receipt, Record, Round, Transaction, TransactionId,
+};
+use zkpot_model::Benchmark;
+
+pub const ROUND_DURATION_MS: u64 = 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behaviour {
+    Honest,
+    /// It answers nothing.
+    Paused,
+    /// It answers probes, but no attempt.
+    Swallowing,
+    Refusing(ErrorCode),
+    /// It reports only the rounds up to this one.
+    Stale(Round),
+    /// It changes a signed field in everything that it serves.
+    Forging,
+    /// It serves authentic evidence, but for another round.
+    Substituting,
+}
+
+pub struct Ledger {
+    pub consortium: TestConsortium,
+    pub behaviours: Vec<Behaviour>,
+    /// The state after each round, from the genesis on.
+    pub states: Vec<LedgerState>,
+    pub records: Vec<FinalRecord>,
+    pub benchmark: Option<Arc<Benchmark>>,
+    /// The gateway and request of each attempt that arrived.
+    pub attempts: Vec<(usize, AttemptRequest)>,
+    pub upload_count: usize,
+    transactions: HashMap<TransactionId, Transaction>,
+}
+
+impl Ledger {
+    /// Finalizes the next round.
+    pub fn append_round(&mut self, transactions: &[Transaction]) {
+        self.append_altered_round(transactions, |_| {});
+    }
+
+    /// Finalizes the next round as a dishonest quorum would, with `alter` applied to its record.
+    pub fn append_altered_round(&mut self, transactions: &[Transaction], alter: fn(&mut Record)) {
+        let state = self.states.last().unwrap();
+        let (mut record, next) =
+            state.build_record(transactions.iter().map(Transaction::get_header)).unwrap();
+        alter(&mut record);
+        self.records
+            .push(self.consortium.finalize_record(&self.get_committee(next.get_round()), record));
+        self.states.push(next);
+        self.transactions
+            .extend(transactions.iter().map(|t| (t.get_header().compute_id(), t.clone())));
+    }
+
+    fn get_committee(&self, round: Round) -> Committee {
+        let state = &self.states[(round as usize).saturating_sub(2).min(self.states.len() - 1)];
+        Committee::new(round, Arc::clone(state.get_newest_configuration()), &Ed25519)
+    }
+
+    fn answer_attempt(&self, behaviour: Behaviour, mut header: Header) -> Response {
+        if let Behaviour::Refusing(code) = behaviour {
+            return encode_error(code);
+        }
+        header.round += u64::from(behaviour == Behaviour::Substituting);
+        let claim = Ack { transaction_id: header.compute_id() };
+        let mut certificate =
+            self.consortium.certify_claim(&self.get_committee(header.round), claim);
+        certificate.signatures[0].signature.0[0] ^= u8::from(behaviour == Behaviour::Forging);
+        encode_value(AdmissionProof::Receipt(Receipt { header, certificate }.into()))
+    }
+
+    fn answer_read(&self, index: usize, key: PublicKey, segments: &[&str]) -> Option<Response> {
+        let behaviour = self.behaviours[index];
+        let is_forging = behaviour == Behaviour::Forging;
+        let last_round = match behaviour {
+            Behaviour::Stale(round) => round as usize,
+            _ => self.records.len(),
+        };
+        let find_record = |round: &str| {
+            let round = round.parse().unwrap_or(last_round)
+                - usize::from(behaviour == Behaviour::Substituting);
+            let mut record = self.records[..last_round].get(round.checked_sub(1)?)?.clone();
+            record.record.header.unallocated += u64::from(is_forging);
+            Some(record)
+        };
+        Some(match segments {
+            ["gateway"] => encode_value(GatewayStatus {
+                public_key: key,
+                boot_id: BootId([index as u8; 16]),
+                availability: Availability::Ready,
+                open_round: 0,
+                reported_round: last_round as Round,
+                newest_configuration_hash: self.states[last_round]
+                    .get_newest_configuration()
+                    .get_hash(),
+                quorum_round_trip_us: 0,
+                admission_time_us: 0,
+            }),
+            ["configurations"] => {
+                let rounds = self.records.iter().zip(&self.states[1..=last_round]);
+                let changes =
+                    rounds.filter(|(r, _)| r.record.header.scheduled_configuration_hash.is_some());
+                let transitions = changes.map(|(record, state)| ConfigurationTransition {
+                    final_header: record.to_final_header(),
+                    configuration: Arc::clone(state.get_newest_configuration()),
+                });
+                encode_value(transitions.collect::<Vec<_>>())
+            }
+            ["records", round] => encode_value(find_record(round)?),
+            ["records", round, "header"] => encode_value(find_record(round)?.to_final_header()),
+            ["records", round, "entries", id] => {
+                encode_value(find_record(round)?.prove_inclusion(id.parse().unwrap())?)
+            }
+            ["records", _, "proofs", id] => {
+                let mut proof = self.transactions[&id.parse().unwrap()].proof.to_vec();
+                proof.extend(is_forging.then_some(0));
+                proof.into_response()
+            }
+            ["balances"] => {
+                let mut balances = (**self.states[last_round].get_balances()).clone();
+                balances.0[0] += u128::from(is_forging);
+                let final_header = self.records[last_round - 1].to_final_header();
+                encode_value(BalancesResponse { final_header, balances })
+            }
+            ["benchmarks", _] => self.benchmark.as_ref()?.encode_file().into_response(),
+            _ => return None,
+        })
+    }
+}
+
+pub struct MockCluster {
+    pub genesis: Arc<Configuration>,
+    ledger: Arc<Mutex<Ledger>>,
+}
+
+impl MockCluster {
+    /// Starts seven validators, so f is 2, for three banks. `open_round` has just opened.
+    pub async fn start(open_round: Round) -> Self {
+        Self::start_with(open_round, |_| {}).await
+    }
+
+    pub async fn start_with(
+        open_round: Round,
+        customize: impl FnOnce(&mut TestConsortium),
+    ) -> Self {
+        let mut consortium = TestConsortium::new(1, 7, 3);
+        let timing = &mut consortium.settings.timing;
+        timing.round_duration_ms = ROUND_DURATION_MS;
+        timing.start_time_ms = get_time_ms() - (open_round - 1) * ROUND_DURATION_MS;
+        let mut listeners = Vec::new();
+        for validator in &mut consortium.settings.validators {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            validator.api_url = format!("http://{}", listener.local_addr().unwrap());
+            listeners.push((listener, validator.public_key));
+        }
+        customize(&mut consortium);
+        let genesis = consortium.build_genesis();
+        let ledger = Arc::new(Mutex::new(Ledger {
+            consortium,
+            behaviours: vec![Behaviour::Honest; listeners.len()],
+            states: vec![LedgerState::from_genesis(Arc::clone(&genesis))],
+            records: Vec::new(),
+            benchmark: None,
+            attempts: Vec::new(),
+            upload_count: 0,
+            transactions: HashMap::new(),
+        }));
+        for (index, (listener, key)) in listeners.into_iter().enumerate() {
+            let router = Router::new().fallback(handle_request).with_state((
+                Arc::clone(&ledger),
+                index,
+                key,
+            ));
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        Self { genesis, ledger }
+    }
+
+    pub fn lock_ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().unwrap()
+    }
+
+    pub fn get_consortium(&self) -> TestConsortium {
+        self.lock_ledger().consortium.clone()
+    }
+
+    /// Sets the behaviours of the first validators. The others are honest.
+    pub fn set_behaviours(&self, behaviours: &[Behaviour]) {
+        let all = &mut self.lock_ledger().behaviours;
+        all.fill(Behaviour::Honest);
+        all[..behaviours.len()].copy_from_slice(behaviours);
+    }
+
+    pub fn create_client(&self) -> Client {
+        Client::new(Arc::clone(&self.genesis), None)
+    }
+
+    /// Opens the session of bank 0 in `directory`, as a new process would.
+    pub fn open_session(&self, directory: &TempDir) -> Session {
+        let get_path = |name| directory.path().join(name);
+        self.genesis.write_file(&get_path("genesis"), IfExists::Replace).unwrap();
+        self.get_consortium().bank_keys[0].write_file(&get_path("key"), IfExists::Replace).unwrap();
+        let config = ClientConfig::new("genesis", Some("key".into()));
+        std::fs::write(get_path("bank.toml"), toml::to_string(&config).unwrap()).unwrap();
+        Session::open(&get_path("bank.toml")).unwrap()
+    }
+}
+
+async fn handle_request(
+    State((ledger, index, key)): State<(Arc<Mutex<Ledger>>, usize, PublicKey)>,
+    request: Request<Body>,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let response = {
+        let mut ledger = ledger.lock().unwrap();
+        match (ledger.behaviours[index], parts.method) {
+            (Behaviour::Paused, _) => None,
+            (behaviour, Method::POST) => {
+                borsh::from_slice(&body).ok().and_then(|request: AttemptRequest| {
+                    let header = request.transaction.get_header().clone();
+                    ledger.attempts.push((index, request));
+                    (behaviour != Behaviour::Swallowing)
+                        .then(|| ledger.answer_attempt(behaviour, header))
+                })
+            }
+            (Behaviour::Refusing(code), Method::PUT) => Some(encode_error(code)),
+            (_, Method::PUT) => {
+                ledger.upload_count += 1;
+                Some(StatusCode::NO_CONTENT.into_response())
+            }
+            _ => {
+                let segments: Vec<_> = parts.uri.path().split('/').skip(2).collect();
+                let response = ledger.answer_read(index, key, &segments);
+                Some(response.unwrap_or_else(|| encode_error(ErrorCode::NotFinal)))
+            }
+        }
+    };
+    match response {
+        Some(response) => response,
+        None => std::future::pending().await,
+    }
+}
+
+fn encode_value(value: impl BorshSerialize) -> Response {
+    borsh::to_vec(&value).unwrap().into_response()
+}
+
+fn encode_error(code: ErrorCode) -> Response {
+    let status = StatusCode::from_u16(code.get_http_status()).unwrap();
+    (status, Json(ApiError::new(code, "mock\u{1b}[2J"))).into_response()
+}

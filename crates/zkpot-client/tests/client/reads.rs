@@ -1,0 +1,156 @@
+//! Verified reads, the configuration chain and the release of a holdout benchmark.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zkpot_api::ErrorCode;
+use zkpot_client::{Client, ReadError, ReleaseError, SubmitOptions, SubmitOutcome};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{
+    BenchmarkDigest, Body, ChainError, Change, Edit, Evaluation, Round, ScheduledBenchmark,
+    SignedChange, Signer, Transaction,
+};
+use zkpot_train::SyntheticPopulation;
+
+use crate::mock::Behaviour::*;
+use crate::mock::MockCluster;
+
+/// Returns a cluster with three final rounds, each with one submission by bank 0.
+async fn start_cluster() -> MockCluster {
+    let cluster = MockCluster::start(4).await;
+    for round in 1..=3 {
+        let transaction = cluster.get_consortium().sign_submission(0, round, 90, Bytes::new());
+        cluster.lock_ledger().append_round(&[transaction]);
+    }
+    cluster
+}
+
+/// Finalizes the next round, `round`, with a change that removes a validator, and one round more.
+fn remove_validator(cluster: &MockCluster, round: Round, name: &str) {
+    let mut ledger = cluster.lock_ledger();
+    let parent = ledger.states.last().unwrap().get_configuration();
+    let edits = vec![Edit::RemoveValidator { name: name.to_owned() }];
+    let change = Change { parent_hash: parent.get_hash(), edits };
+    let body = Body::Change(SignedChange { change, approvals: Vec::new() }.into());
+    let key = &ledger.consortium.validator_keys[2];
+    let transaction = Transaction::sign(key, parent.chain_id, round, body, Bytes::new());
+    ledger.append_round(&[transaction]);
+    ledger.append_round(&[]);
+}
+
+#[tokio::test]
+async fn two_faulty_validators_cannot_hide_or_alter_anything() {
+    let cluster = start_cluster().await;
+    let expected = cluster.lock_ledger().records[2].clone();
+    let header = &expected.record.entries[0].header;
+    let balances = Arc::clone(cluster.lock_ledger().states[3].get_balances());
+    for behaviour in [Paused, Stale(1), Forging, Substituting] {
+        cluster.set_behaviours(&[behaviour; 2]);
+        // Each client asks the validators in another random order.
+        for _ in 0..8 {
+            let create_client = || cluster.create_client();
+            let latest = create_client().fetch_final_round().await.unwrap();
+            assert!(latest.value == 3 && latest.has_quorum(), "{behaviour:?}: {latest:?}");
+            assert_eq!(*create_client().fetch_record(3).await.unwrap(), expected);
+            assert_eq!(
+                create_client().wait_for_round(3).await.unwrap().header,
+                expected.record.header
+            );
+            assert_eq!(create_client().fetch_balances(3).await.unwrap().balances, *balances);
+            let proof =
+                create_client().fetch_inclusion_proof(3, header.compute_id()).await.unwrap();
+            assert_eq!(proof.unwrap().entry, expected.record.entries[0]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn accepts_nothing_that_is_forged() {
+    let cluster = start_cluster().await;
+    let header = cluster.lock_ledger().records[2].record.entries[0].header.clone();
+    cluster.set_behaviours(&[Forging; 7]);
+    let client = cluster.create_client();
+    let errors = [
+        client.fetch_final_round().await.unwrap_err(),
+        client.fetch_record(3).await.unwrap_err(),
+        client.fetch_balances(3).await.unwrap_err(),
+        client.fetch_proof(&header).await.unwrap_err(),
+        client.fetch_inclusion_proof(3, header.compute_id()).await.unwrap_err(),
+    ];
+    for error in errors {
+        assert!(error.to_string().contains("invalid answer"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn tells_an_unfinished_round_from_a_proven_absence() {
+    let cluster = start_cluster().await;
+    cluster.set_behaviours(&[Paused; 2]);
+    let client = cluster.create_client();
+    let id = cluster.lock_ledger().records[0].record.entries[0].header.compute_id();
+    assert_eq!(client.fetch_inclusion_proof(3, id).await, Ok(None));
+    assert!(matches!(client.fetch_inclusion_proof(4, id).await, Err(ReadError::Absent { .. })));
+}
+
+#[tokio::test]
+async fn says_so_if_fewer_than_a_quorum_answer() {
+    let cluster = start_cluster().await;
+    cluster.set_behaviours(&[Forging; 3]);
+    let latest = cluster.create_client().fetch_final_round().await.unwrap();
+    assert_eq!((latest.value, latest.answer_count, latest.has_quorum()), (3, 4, false));
+}
+
+#[tokio::test]
+async fn follows_configuration_changes_from_the_genesis_or_a_checkpoint() {
+    let cluster = MockCluster::start(6).await;
+    remove_validator(&cluster, 1, "validator-0");
+    remove_validator(&cluster, 3, "validator-1");
+    cluster.lock_ledger().append_round(&[]);
+    assert_eq!(
+        cluster.create_client().fetch_record(5).await.unwrap().certificate.signatures.len(),
+        4
+    );
+
+    let consortium = cluster.get_consortium();
+    let transaction = consortium.sign_submission(0, 6, 90, Bytes::new());
+    let (client, options) = (cluster.create_client(), SubmitOptions::default());
+    let report = client.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
+    assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
+
+    let directory = tempfile::tempdir().unwrap();
+    cluster.open_session(&directory).synchronize().await.unwrap();
+    assert_eq!(cluster.open_session(&directory).get_client().get_endpoints().len(), 5);
+
+    let client = Client::new(client.get_configuration(3), None);
+    assert_eq!(client.fetch_final_round().await.unwrap().value, 5);
+    let expected = ChainError::BeforeCheckpoint { round: 2, first_round: 3 };
+    assert_eq!(client.fetch_record(2).await, Err(expected.into()));
+}
+
+#[tokio::test]
+async fn releases_holdout_rows_only_after_the_cutoff_and_to_a_quorum() {
+    let benchmark =
+        SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]).unwrap();
+    let (curator, other_key) = (derive_key(1, "curator", 0), derive_key(1, "curator", 1));
+    let evaluation = Evaluation::Holdout { cutoff_round: 1, curator: curator.get_public_key() };
+    let scheduled = ScheduledBenchmark {
+        first_round: 3,
+        digest: BenchmarkDigest(benchmark.get_digest()),
+        evaluation,
+    };
+    let cluster = MockCluster::start_with(2, |c| c.settings.schedule.push(scheduled)).await;
+    let client = cluster.create_client();
+
+    let result = client.release_benchmark(&curator, &benchmark).await;
+    assert!(matches!(result, Err(ReleaseError::TooEarly { cutoff_round: 1, final_round: 0 })));
+    cluster.lock_ledger().append_round(&[]);
+    let result = client.release_benchmark(&other_key, &benchmark).await;
+    assert!(matches!(result, Err(ReleaseError::WrongCurator { .. })));
+    assert_eq!(cluster.lock_ledger().upload_count, 0);
+
+    cluster.set_behaviours(&[Refusing(ErrorCode::Internal); 3]);
+    let result = client.release_benchmark(&curator, &benchmark).await;
+    assert!(matches!(result, Err(ReleaseError::NoQuorum { expected: 5, .. })));
+    cluster.set_behaviours(&[Paused; 2]);
+    assert_eq!(client.release_benchmark(&curator, &benchmark).await.unwrap().stored_count, 5);
+}

@@ -1,0 +1,301 @@
+//! `zkpot change`: proposes, approves and submits a configuration change.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use zkpot_client::Session;
+use zkpot_client::governance::create_change;
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{
+    Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit, Outcome, PublicKey,
+    Round, SecretKey, SignatureScheme, SignedChange, Validator, get_quorum_size,
+};
+
+use super::client_arguments::{ConfigArgument, block_on, get_exit_code};
+use super::genesis::{format_benchmark, format_reward_rule};
+use super::prove::get_next_round;
+use super::send::{OutcomeName, SendArguments, SendReport};
+use crate::output::Output;
+
+/// A change that round r records takes effect in round r + 2.
+const ACTIVATION_DELAY: Round = 2;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Turn a TOML file of edits into a change of the newest configuration.
+    Propose {
+        /// The edits; see docs/governance.md.
+        edits: PathBuf,
+        #[command(flatten)]
+        config: ConfigArgument,
+        /// The change file to create.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Show a change's edits and approvals, and whether it can be submitted.
+    Inspect {
+        #[command(flatten)]
+        files: ChangeFiles,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// Add an operator's approval. It needs no network.
+    Sign {
+        #[command(flatten)]
+        files: ChangeFiles,
+        /// The operator's key file.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// The approved change file to create.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Combine the approvals in several files of one change. It needs no network.
+    Merge {
+        #[command(flatten)]
+        files: ChangeFiles,
+        /// The change file to create.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Submit a change that a quorum has approved. The configured key must be an operator's.
+    Submit {
+        #[command(flatten)]
+        files: ChangeFiles,
+        #[command(flatten)]
+        config: ConfigArgument,
+        #[command(flatten)]
+        send: SendArguments,
+        /// Wait until the round is final, and fail unless the change was applied.
+        #[arg(long)]
+        wait: bool,
+    },
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        let (signed_change, path, session) = match self.command {
+            Command::Propose { edits, config, output } => {
+                let session = block_on(config.connect_session())?;
+                let (chain, round) = (session.get_client().get_chain(), get_next_round(&session));
+                let parent = chain.get_newest();
+                let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
+                let change = create_change(&edits, parent, activation_round)?;
+                (SignedChange { change, approvals: Vec::new() }, Some(output), Some(session))
+            }
+            Command::Inspect { files, config } => {
+                (files.read_change(None)?, None, Some(block_on(config.connect_session())?))
+            }
+            Command::Sign { files, key, output } => {
+                (files.read_change(Some(&SecretKey::read_file(&key)?))?, Some(output), None)
+            }
+            Command::Merge { files, output } => (files.read_change(None)?, Some(output), None),
+            Command::Submit { files, config, send, wait } => {
+                return block_on(submit_change(
+                    files.read_change(None)?,
+                    &config,
+                    &send,
+                    wait,
+                    output,
+                ));
+            }
+        };
+        if let Some(path) = path {
+            signed_change.write_file(&path, IfExists::Fail)?;
+        }
+        output.print_report(&Report::new(signed_change, session.as_ref()))?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+struct ChangeFiles {
+    /// The change. The approvals of several files of the same change are combined.
+    #[arg(required = true, value_name = "CHANGE")]
+    paths: Vec<PathBuf>,
+}
+
+impl ChangeFiles {
+    /// Returns the change with one approval per key, including that of `signer`.
+    fn read_change(&self, signer: Option<&SecretKey>) -> anyhow::Result<SignedChange> {
+        let change = SignedChange::read_file(&self.paths[0])?.change;
+        let expected = change.compute_hash();
+        let mut approvals = BTreeMap::new();
+        for path in &self.paths {
+            let (file, path) = (SignedChange::read_file(path)?, path.display());
+            let actual = file.change.compute_hash();
+            ensure!(actual == expected, "{path}: the change is {actual}, expected {expected}");
+            for approval @ Approval { operator_key, signature } in file.approvals {
+                let is_valid = Ed25519.is_valid(&expected, &operator_key, &signature);
+                ensure!(is_valid, "{path}: the signature of key {operator_key} is invalid");
+                approvals.insert(operator_key, approval);
+            }
+        }
+        let own_approval = signer.map(|signer| change.create_approval(signer));
+        approvals.extend(own_approval.map(|approval| (approval.operator_key, approval)));
+        Ok(SignedChange { change, approvals: approvals.into_values().collect() })
+    }
+}
+
+async fn submit_change(
+    signed_change: SignedChange,
+    config: &ConfigArgument,
+    send: &SendArguments,
+    wait: bool,
+    output: Output,
+) -> anyhow::Result<ExitCode> {
+    let session = config.connect_session().await?;
+    let sent = send.send_body(&session, Body::Change(signed_change.into())).await?;
+    if !wait || sent.outcome != OutcomeName::Saved {
+        return sent.print(output);
+    }
+    let round = sent.header.round;
+    eprintln!("The change is saved. Waiting until round {round} is final");
+    session.get_client().wait_for_round(round).await?;
+    let inclusion = session.get_outbox().settle_transaction(&sent.header).await?;
+    let entry = inclusion.context("the final record lacks the change, despite its receipt")?.entry;
+    let is_applied = entry.outcome == Outcome::Change(ChangeResult::Applied);
+    let result = if is_applied { ChangeResult::Applied } else { ChangeResult::Superseded };
+    let activation_round = is_applied.then_some(round + ACTIVATION_DELAY);
+    output.print_report(&FinalReport { sent, result, activation_round })?;
+    Ok(get_exit_code(is_applied))
+}
+
+#[derive(Serialize)]
+struct FinalReport {
+    #[serde(flatten)]
+    sent: SendReport,
+    result: ChangeResult,
+    activation_round: Option<Round>,
+}
+
+impl fmt::Display for FinalReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.sent)?;
+        match self.activation_round {
+            Some(round) => writeln!(formatter, "Result:  applied, active from round {round}"),
+            None => writeln!(formatter, "Result:  superseded by another change; propose it again"),
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    change_hash: Digest,
+    parent_hash: ConfigurationHash,
+    edits: Vec<Edit>,
+    approved_keys: Vec<PublicKey>,
+    #[serde(flatten)]
+    readiness: Option<Readiness>,
+}
+
+/// How the change stands against the newest configuration.
+#[derive(Serialize)]
+struct Readiness {
+    required_approval_count: usize,
+    /// The validators whose operators have not approved.
+    missing_approvals: Vec<String>,
+    /// Why validators would refuse it now, or `None` if they would admit it.
+    refusal: Option<String>,
+}
+
+impl Report {
+    fn new(signed_change: SignedChange, session: Option<&Session>) -> Self {
+        let approved_keys: Vec<_> =
+            signed_change.approvals.iter().map(|a| a.operator_key).collect();
+        let readiness = session.map(|session| {
+            let (chain, round) = (session.get_client().get_chain(), get_next_round(session));
+            let parent = chain.get_newest();
+            let check = (signed_change.change.apply_to(parent, round + ACTIVATION_DELAY))
+                .and_then(|_| signed_change.verify_approvals(parent, &Ed25519));
+            let too_early = (round < parent.activation_round).then(|| {
+                format!(
+                    "its parent configuration is active only from round {}",
+                    parent.activation_round
+                )
+            });
+            let missing =
+                parent.validators.iter().filter(|v| !approved_keys.contains(&v.operator_key));
+            Readiness {
+                required_approval_count: get_quorum_size(parent.validators.len()),
+                missing_approvals: missing.map(|validator| validator.name.clone()).collect(),
+                refusal: check.err().map(|error| error.to_string()).or(too_early),
+            }
+        });
+        let change = signed_change.change;
+        let (change_hash, parent_hash) = (change.compute_hash(), change.parent_hash);
+        Self { change_hash, parent_hash, edits: change.edits, approved_keys, readiness }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Change:    {}", self.change_hash)?;
+        writeln!(formatter, "Parent:    {}", self.parent_hash)?;
+        for (number, edit) in (1..).zip(&self.edits) {
+            writeln!(formatter, "  {number}. {}", describe_edit(edit))?;
+        }
+        writeln!(formatter, "Approvals: {}", self.approved_keys.len())?;
+        if let Some(Readiness { required_approval_count, missing_approvals, refusal }) =
+            &self.readiness
+        {
+            writeln!(formatter, "Required:  {required_approval_count}")?;
+            writeln!(formatter, "Missing:   {missing_approvals:?}")?;
+            match refusal {
+                Some(refusal) => writeln!(formatter, "Not ready to submit: {refusal}")?,
+                None => writeln!(formatter, "Ready to submit")?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Names come from the proposer, so they are printed quoted and escaped.
+fn describe_edit(edit: &Edit) -> String {
+    let describe_delegate =
+        |name: &Option<String>| name.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
+    let describe_validator = |validator: &Validator| {
+        let Validator { name, public_key, operator_key, peer_address, api_url } = validator;
+        format!(
+            "{name:?}: key {public_key}, operator key {operator_key}, {peer_address:?}, {api_url:?}"
+        )
+    };
+    match edit {
+        Edit::AddBank { name, public_key, delegate } => {
+            format!("Add bank {name:?}: key {public_key}, delegate {}", describe_delegate(delegate))
+        }
+        Edit::RemoveBank { name } => format!("Remove bank {name:?}"),
+        Edit::RotateBankKey { name, public_key } => {
+            format!("Set the key of bank {name:?} to {public_key}")
+        }
+        Edit::SetDelegate { name, delegate } => {
+            format!("Set the delegate of bank {name:?} to {}", describe_delegate(delegate))
+        }
+        Edit::AddValidator(validator) => format!("Add validator {}", describe_validator(validator)),
+        Edit::ReplaceValidator(validator) => {
+            format!("Replace validator {}", describe_validator(validator))
+        }
+        Edit::RemoveValidator { name } => format!("Remove validator {name:?}"),
+        Edit::AddAuditor(auditor) => {
+            format!("Add auditor {:?}: key {}", auditor.name, auditor.public_key)
+        }
+        Edit::RemoveAuditor { name } => format!("Remove auditor {name:?}"),
+        Edit::ScheduleBenchmark(entry) => format!("Schedule benchmark {}", format_benchmark(entry)),
+        Edit::UnscheduleBenchmark { first_round } => {
+            format!("Unschedule the benchmark with first round {first_round}")
+        }
+        Edit::SetRewardRule(rule) => format!("Set the rewards to {}", format_reward_rule(rule)),
+        Edit::SetMaxHiddenUnits(limit) => format!("Limit models to {limit} hidden units"),
+    }
+}

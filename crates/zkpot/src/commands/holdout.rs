@@ -1,0 +1,111 @@
+//! `zkpot benchmark release` and `zkpot benchmark fetch`: move rows to and from the validators.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Args, value_parser};
+use serde::Serialize;
+use zkpot_client::ReleaseReport;
+use zkpot_files::{FileFormat, IfExists, check_absent};
+use zkpot_ledger::{BenchmarkDigest, Round};
+use zkpot_model::Benchmark;
+
+use super::client_arguments::{ConfigArgument, block_on};
+use super::prove::{get_benchmark_digest, get_next_round};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct ReleaseArguments {
+    /// The scheduled benchmark.
+    benchmark: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Wait until the cut-off round is final, instead of failing before then.
+    #[arg(long)]
+    wait: bool,
+}
+
+impl ReleaseArguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        let benchmark = Benchmark::read_file(&self.benchmark)?;
+        let digest = BenchmarkDigest(benchmark.get_digest());
+        let ReleaseReport { scheduled, stored_count, validator_count } = block_on(async {
+            let session = self.config.connect_session().await?;
+            let (client, key) = (session.get_client(), session.get_key()?);
+            loop {
+                match client.release_benchmark(key, &benchmark).await {
+                    Err(zkpot_client::ReleaseError::TooEarly { cutoff_round, .. }) if self.wait => {
+                        eprintln!("Waiting until cut-off round {cutoff_round} is final");
+                        client.wait_for_round(cutoff_round).await?;
+                    }
+                    result => return Ok(result?),
+                }
+            }
+        })?;
+        let first_round = scheduled.first_round;
+        output.print_report(&Released { digest, first_round, stored_count, validator_count })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Serialize)]
+struct Released {
+    digest: BenchmarkDigest,
+    first_round: Round,
+    stored_count: usize,
+    validator_count: usize,
+}
+
+impl fmt::Display for Released {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { digest, first_round, stored_count, validator_count } = self;
+        writeln!(formatter, "Released benchmark {digest}, which round {first_round} uses first")?;
+        writeln!(formatter, "{stored_count} of {validator_count} validators have stored it")
+    }
+}
+
+#[derive(Args)]
+pub struct FetchArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The round whose benchmark to fetch [default: the open round].
+    #[arg(long, value_parser = value_parser!(Round).range(1..))]
+    round: Option<Round>,
+    /// The benchmark file to create.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+impl FetchArguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        check_absent(&self.output)?;
+        let report = block_on(async {
+            let session = self.config.connect_session().await?;
+            let round = self.round.unwrap_or_else(|| get_next_round(&session));
+            let configuration = session.get_client().get_configuration(round);
+            let digest = get_benchmark_digest(&configuration, round)?;
+            let benchmark = session.load_benchmark(digest).await?;
+            benchmark.write_file(&self.output, IfExists::Fail)?;
+            Ok(Fetched { round, digest, row_count: benchmark.get_row_count(), output: self.output })
+        })?;
+        output.print_report(&report)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Serialize)]
+struct Fetched {
+    round: Round,
+    digest: BenchmarkDigest,
+    row_count: usize,
+    output: PathBuf,
+}
+
+impl fmt::Display for Fetched {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { round, digest, row_count, output } = self;
+        writeln!(formatter, "Wrote the {row_count} rows of round {round} to {}", output.display())?;
+        writeln!(formatter, "Digest: {digest}")
+    }
+}

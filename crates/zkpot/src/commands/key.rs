@@ -1,0 +1,73 @@
+//! `zkpot key`: creates and shows the key of a bank, validator, operator, auditor or curator.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
+use zkpot_ledger::{PublicKey, SecretKey, Signer};
+
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create a secret key, and print its public key.
+    Generate {
+        /// The key file to create. It is secret, and has mode 0600.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Print the public key of a secret key.
+    Show {
+        /// The key file.
+        key: PathBuf,
+    },
+    /// Write a key as a TLS client certificate, for tools such as `curl --cert`.
+    ExportPem {
+        /// The key file.
+        key: PathBuf,
+        /// The PEM file to create. It is secret, and has mode 0600.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        let key = match self.command {
+            Command::Generate { output } => {
+                let key = SecretKey::generate();
+                key.write_file(&output, IfExists::Fail)?;
+                key
+            }
+            Command::Show { key } => SecretKey::read_file(&key)?,
+            Command::ExportPem { key, output } => {
+                let key = SecretKey::read_file(&key)?;
+                let pem = zkpot_tls::encode_identity_pem(key.expose_seed());
+                write_atomically(&output, pem.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
+                key
+            }
+        };
+        output.print_report(&Report { public_key: key.get_public_key() })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    public_key: PublicKey,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.public_key.fmt(formatter)
+    }
+}

@@ -1,0 +1,62 @@
+//! `zkpot ledger balances`: the verified balances after the latest final round.
+
+use std::fmt;
+
+use clap::Args;
+use serde::Serialize;
+use zkpot_ledger::{BankId, Round};
+
+use crate::commands::client_arguments::{ConfigArgument, accept_read, format_table};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+impl Arguments {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let session = self.config.connect_session().await?;
+        let client = session.get_client();
+        let (round, amounts) = match accept_read(client.fetch_final_round().await?) {
+            0 => (0, Vec::new()),
+            final_round => {
+                let response = client.fetch_balances(final_round).await?;
+                (response.final_header.header.round, response.balances.0)
+            }
+        };
+        let configuration = client.get_configuration(round);
+        let balances = (0..).zip(&configuration.banks).map(|(bank_id, bank)| Row {
+            bank_id,
+            bank: bank.name.clone(),
+            balance: amounts.get(bank_id as usize).copied().unwrap_or(0),
+        });
+        let total = amounts.iter().sum();
+        output.print_report(&Report { round, total, balances: balances.collect() })
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    round: Round,
+    total: u128,
+    balances: Vec<Row>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    bank_id: BankId,
+    bank: String,
+    balance: u128,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.balances.iter();
+        let rows =
+            rows.map(|row| [row.bank_id.to_string(), row.bank.clone(), row.balance.to_string()]);
+        writeln!(formatter, "{}", format_table(["Id", "Bank", "Balance"], rows))?;
+        writeln!(formatter, "Total after round {}: {}", self.round, self.total)
+    }
+}

@@ -1,0 +1,125 @@
+//! The `zkpot ledger` commands that write files.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use serde::Serialize;
+use zkpot_client::audit::export_rounds;
+use zkpot_client::treasury::{ReportKind, Totals, write_report};
+use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
+use zkpot_ledger::Round;
+
+use crate::commands::client_arguments::{
+    ConfigArgument, RangeArguments, accept_read, create_round_progress,
+};
+use crate::commands::genesis::ConfigurationReport;
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct CsvArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    #[command(flatten)]
+    range: RangeArguments,
+    /// Report only the bank with this name.
+    #[arg(long, value_name = "NAME")]
+    bank: Option<String>,
+    /// The CSV file to create, with mode 0600.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+impl CsvArguments {
+    pub async fn run(self, kind: ReportKind, output: Output) -> anyhow::Result<()> {
+        check_absent(&self.output)?;
+        let session = self.config.connect_session().await?;
+        let rounds = self.range.resolve_range(&session).await?;
+        let (client, (first_round, last_round)) =
+            (session.get_client(), rounds.clone().into_inner());
+        let find_bank = |name: &String| {
+            let chain = client.get_chain();
+            let bank = (0..).zip(&chain.get_newest().banks).find(|(_, bank)| bank.name == *name);
+            bank.map(|(id, _)| id).with_context(|| format!("there is no bank named {name:?}"))
+        };
+        let bank_id = self.bank.as_ref().map(find_bank).transpose()?;
+        let (progress, mut csv) = (create_round_progress(last_round + 1 - first_round), Vec::new());
+        let totals =
+            write_report(client, kind, rounds, bank_id, &mut csv, |_| progress.inc(1)).await?;
+        drop(progress);
+        write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
+        let totals = Some(totals);
+        output.print_report(&Report { first_round, last_round, output: self.output, totals })
+    }
+}
+
+#[derive(Args)]
+pub struct RoundsArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    #[command(flatten)]
+    range: RangeArguments,
+    /// The directory to create, with mode 0700.
+    #[arg(long, value_name = "DIRECTORY")]
+    output: PathBuf,
+}
+
+impl RoundsArguments {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let session = self.config.connect_session().await?;
+        let rounds = self.range.resolve_range(&session).await?;
+        let (first_round, last_round) = rounds.clone().into_inner();
+        let progress = create_round_progress(last_round);
+        let report_progress = move |round| progress.set_position(round);
+        export_rounds(session.get_client(), &self.output, rounds, report_progress).await?;
+        output.print_report(&Report { first_round, last_round, output: self.output, totals: None })
+    }
+}
+
+#[derive(Args)]
+pub struct CheckpointArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The checkpoint file to create.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+impl CheckpointArguments {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let session = self.config.connect_session().await?;
+        let client = session.get_client();
+        let configuration =
+            client.get_configuration(accept_read(client.fetch_final_round().await?));
+        configuration.write_file(&self.output, IfExists::Fail)?;
+        output.print_report(&ConfigurationReport::new(&configuration))
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    first_round: Round,
+    last_round: Round,
+    output: PathBuf,
+    #[serde(flatten)]
+    totals: Option<Totals>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { first_round, last_round, output, totals } = self;
+        writeln!(formatter, "Wrote rounds {first_round} to {last_round} to {}", output.display())?;
+        if let Some(totals) = totals {
+            writeln!(
+                formatter,
+                "In the file: {} in {} rows",
+                totals.total_reported, totals.row_count
+            )?;
+            writeln!(formatter, "All rewards: {}", totals.total_rewards)?;
+            writeln!(formatter, "Unallocated: {}", totals.total_unallocated)?;
+            writeln!(formatter, "Pools:       {}", totals.total_pool)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! `zkpot ledger`: verified reads and exports.
+
+mod balances;
+mod export;
+mod show;
+
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+use zkpot_client::treasury::ReportKind;
+
+use super::client_arguments::block_on;
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show the ranks and rewards of a final round.
+    Show(show::Arguments),
+    /// Show every bank's cumulative rewards.
+    Balances(balances::Arguments),
+    /// Write each bank's rank and reward per round as CSV.
+    Statement(export::CsvArguments),
+    /// Write each bank's total reward for a range of rounds as CSV.
+    Payouts(export::CsvArguments),
+    /// Download a range of rounds with their proofs, for an offline audit.
+    Export(export::RoundsArguments),
+    /// Write the current configuration, which a client can trust in place of the genesis.
+    Checkpoint(export::CheckpointArguments),
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        block_on(async {
+            match self.command {
+                Command::Show(arguments) => arguments.run(output).await,
+                Command::Balances(arguments) => arguments.run(output).await,
+                Command::Statement(arguments) => arguments.run(ReportKind::Statement, output).await,
+                Command::Payouts(arguments) => arguments.run(ReportKind::Payouts, output).await,
+                Command::Export(arguments) => arguments.run(output).await,
+                Command::Checkpoint(arguments) => arguments.run(output).await,
+            }
+        })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}

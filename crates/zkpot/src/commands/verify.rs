@@ -1,0 +1,66 @@
+//! `zkpot verify`: checks a submission file without a network.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde::Serialize;
+use zkpot_client::verify_submission;
+use zkpot_files::FileFormat;
+use zkpot_ledger::{BenchmarkDigest, Transaction};
+use zkpot_model::Benchmark;
+use zkpot_proof::Verifier;
+
+use super::client_arguments::ConfigArgument;
+use super::prove::{SubmissionReport, get_benchmark_digest};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// A file from `prove`, or a transaction in the state directory.
+    submission: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The round's benchmark [default: a configured or downloaded one].
+    #[arg(long, value_name = "FILE")]
+    benchmark: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        let session = self.config.open_session()?;
+        let transaction = Transaction::read_file(&self.submission)?;
+        let submission = SubmissionReport::new(&session, &transaction)?;
+        let round = transaction.get_header().round;
+        let committee = session.get_client().get_chain().get_committee(round)?;
+        let expected = get_benchmark_digest(committee.get_configuration(), round)?;
+        let benchmark = match &self.benchmark {
+            Some(path) => Benchmark::read_file(path)?,
+            None => session.find_benchmark(expected)?.with_context(|| {
+                format!("benchmark {expected} is not on this machine; give it with --benchmark")
+            })?,
+        };
+        let actual = BenchmarkDigest(benchmark.get_digest());
+        ensure!(actual == expected, "the benchmark is {actual}, but round {round} uses {expected}");
+        let verifier = Verifier::new(Arc::new(benchmark));
+        verify_submission(&verifier, committee.get_configuration(), &transaction)?;
+        output.print_report(&Report { submission })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "result", rename = "valid")]
+struct Report {
+    #[serde(flatten)]
+    submission: SubmissionReport,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "The signature and the proof are valid.\n{}", self.submission)
+    }
+}
