@@ -1,8 +1,8 @@
 //! Creating and checking one submission, without a network.
 
 use zkpot_ledger::{
-    BankId, BenchmarkDigest, Configuration, Digest, Ed25519, Header, HeaderError, Round, SignedHeader, SignatureScheme,
-    Signer, Transaction,
+    BankId, BenchmarkDigest, Configuration, Digest, Ed25519, Header, HeaderError, Round,
+    SignatureScheme, SignedHeader, Signer, Transaction,
 };
 use zkpot_model::PrivateModel;
 use zkpot_proof::{ProofContext, ProveError, Prover, Verifier, VerifyError};

@@ -16,8 +16,8 @@ use serde::Serialize;
 use tokio::task::{spawn, spawn_blocking};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, Ed25519, Entry, HeaderError, LedgerState, Outcome,
-    RecordError, RecordHash, Round, RoundContext, Header, TransactionId,
+    BenchmarkDigest, ChainError, Configuration, Ed25519, Entry, Header, HeaderError, LedgerState,
+    Outcome, RecordError, RecordHash, Round, RoundContext, TransactionId,
 };
 use zkpot_proof::Verifier;
 
@@ -178,10 +178,15 @@ fn check_transaction(
     verifier: Option<&Verifier>,
 ) -> Result<(), SubmissionError> {
     if let zkpot_ledger::Body::Change(change) = &header.body {
-        change.verify_approvals(context.get_configuration(), &Ed25519).map_err(HeaderError::from)?;
+        change
+            .verify_approvals(context.get_configuration(), &Ed25519)
+            .map_err(HeaderError::from)?;
     }
     if header.get_submission().is_none() {
-        return Ok(header.matches_proof(proof).then_some(()).ok_or(HeaderError::ProofHashMismatch)?);
+        return Ok(header
+            .matches_proof(proof)
+            .then_some(())
+            .ok_or(HeaderError::ProofHashMismatch)?);
     }
     let verifier = verifier.ok_or(HeaderError::NoBenchmark(context.get_round()))?;
     verify_proof(verifier, context.get_configuration(), header, proof)

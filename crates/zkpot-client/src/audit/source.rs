@@ -65,7 +65,8 @@ impl Source {
         let mut proofs = None;
         if needs_proofs {
             let entries = final_record.record.entries.iter();
-            let downloads: Vec<_> = entries.map(|entry| load_proof(&client, &entry.header)).collect();
+            let downloads: Vec<_> =
+                entries.map(|entry| load_proof(&client, &entry.header)).collect();
             let downloads = stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT);
             proofs = Some(downloads.try_collect().await?);
         }

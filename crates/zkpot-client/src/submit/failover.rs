@@ -72,7 +72,8 @@ pub(super) fn is_transient(code: ErrorCode) -> bool {
             | Recovering
             | Overloaded
             | RoundNotOpen
-            | StaleBootId | ReplayedAttempt
+            | StaleBootId
+            | ReplayedAttempt
             | WrongGateway
             | BenchmarkUnavailable
     )
@@ -137,7 +138,8 @@ impl Failover {
         if let Some(status) = status.filter(|_| gateway.is_ready()) {
             let round_trip = now - gateway.probe_time.unwrap_or(now);
             // Admission takes two round trips to a quorum, even at a gateway that has been idle.
-            let admission_us = status.admission_time_us.max(status.quorum_round_trip_us.saturating_mul(2));
+            let admission_us =
+                status.admission_time_us.max(status.quorum_round_trip_us.saturating_mul(2));
             let duration = round_trip + Duration::from_micros(admission_us.into());
             let index = self.expected_durations.partition_point(|other| *other < duration);
             self.expected_durations.insert(index, duration);

@@ -139,8 +139,12 @@ impl Scenario {
                     trace.end_time = now;
                     while let Some(entry) = events.first_entry().filter(|e| e.key().0 == now) {
                         match entry.remove_entry() {
-                            ((_, gateway), Event::Probe(status)) => failover.handle_probe(gateway, status, now),
-                            ((_, gateway), Event::Failure(code)) => failover.handle_failure(gateway, code),
+                            ((_, gateway), Event::Probe(status)) => {
+                                failover.handle_probe(gateway, status, now)
+                            }
+                            ((_, gateway), Event::Failure(code)) => {
+                                failover.handle_failure(gateway, code)
+                            }
                             ((_, gateway), Event::Receipt) => {
                                 return Trace { saving_gateway: Some(gateway), ..trace };
                             }
@@ -162,7 +166,8 @@ fn sends_one_attempt_to_the_live_first_choice() {
 
 #[test]
 fn ten_dead_gateways_cost_no_timeout() {
-    for (behaviour, expected_ms) in [(Killed, 12), (Paused, 17), (IsolatedUntil(Duration::MAX), 12)] {
+    for (behaviour, expected_ms) in [(Killed, 12), (Paused, 17), (IsolatedUntil(Duration::MAX), 12)]
+    {
         let trace = Scenario::new(10, behaviour).run();
         assert_eq!((trace.saving_gateway, trace.attempts.len()), (Some(10), 1), "{behaviour:?}");
         assert_eq!(trace.end_time, from_ms(expected_ms), "{behaviour:?}");
@@ -171,7 +176,9 @@ fn ten_dead_gateways_cost_no_timeout() {
 
 #[test]
 fn reaches_a_correct_gateway_past_ten_liars_within_the_last_second() {
-    for behaviour in [PARTITIONED, Swallowing(from_ms(3_600_000)), Refusing(ErrorCode::InvalidProof)] {
+    for behaviour in
+        [PARTITIONED, Swallowing(from_ms(3_600_000)), Refusing(ErrorCode::InvalidProof)]
+    {
         let schedule = Schedule { deadline: from_ms(1000), retry_end_time: from_ms(1000) };
         let trace = Scenario { schedule, ..Scenario::new(10, behaviour) }.run();
         assert_eq!(trace.saving_gateway, Some(10), "{behaviour:?}");
@@ -225,11 +232,13 @@ fn sends_a_late_submission_to_eleven_gateways() {
 #[test]
 fn terminates_and_is_saved_under_any_ten_faults() {
     let codes = [ErrorCode::Late, ErrorCode::Overloaded, ErrorCode::StaleBootId].map(Refusing);
-    let others = [Killed, Paused, PARTITIONED, Swallowing(from_ms(60_000)), IsolatedUntil(Duration::MAX)];
+    let others =
+        [Killed, Paused, PARTITIONED, Swallowing(from_ms(60_000)), IsolatedUntil(Duration::MAX)];
     let faults = [&codes[..], &others].concat();
     for seed in 0..3000 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let (faulty_count, deadline) = (rng.random_range(0..=31), from_ms(rng.random_range(1000..4000)));
+        let (faulty_count, deadline) =
+            (rng.random_range(0..=31), from_ms(rng.random_range(1000..4000)));
         let mut scenario = Scenario::new(0, Live);
         scenario.gateways[..faulty_count].fill_with(|| faults[rng.random_range(0..faults.len())]);
         let shuffled_start = rng.random_range(0..31);
