@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use ndarray::{Array1, Array2, ArrayView2, Axis};
+use ndarray::{Array1, Array2, ArrayView2, Zip};
 use rayon::prelude::*;
 use zkpot_model::{
     Benchmark, BenchmarkError, FeatureColumn, FeatureSchema, MAX_FEATURE_MAGNITUDE, SchemaError,
@@ -54,9 +54,9 @@ impl Dataset {
     pub fn quantize_rows(self, schema: &FeatureSchema) -> QuantizedDataset {
         let columns = schema.get_columns();
         assert_eq!(self.features.ncols(), columns.len(), "feature count");
-        let features = Array2::from_shape_fn(self.features.raw_dim(), |(row, column)| {
-            quantize_feature(&columns[column], self.features[(row, column)])
-        });
+        let features = Zip::from(&self.features)
+            .and_broadcast(ndarray::aview1(columns))
+            .map_collect(|&raw_value, column| quantize_feature(column, raw_value));
         QuantizedDataset { features, labels: self.labels }
     }
 
@@ -98,12 +98,6 @@ pub fn view_features(benchmark: &Benchmark) -> ArrayView2<'_, i16> {
     ArrayView2::from_shape(shape, benchmark.get_features()).expect("a benchmark is rectangular")
 }
 
-/// Returns up to `max_row_count` evenly spaced rows, because a file may be sorted by time or label.
-pub(crate) fn sample_rows(features: ArrayView2<i16>, max_row_count: usize) -> Array2<f64> {
-    let stride = features.nrows().div_ceil(max_row_count).max(1);
-    features.slice_axis(Axis(0), ndarray::Slice::new(0, None, stride as isize)).mapv(f64::from)
-}
-
 /// Returns the mean and standard deviation of the clamped values, or of the original values if the
 /// clamped ones are constant.
 fn compute_winsorized_moments(mut values: Vec<f64>) -> (f64, f64) {
@@ -126,6 +120,8 @@ fn compute_winsorized_moments(mut values: Vec<f64>) -> (f64, f64) {
 
 #[cfg(test)]
 mod tests {
+    use ndarray::Axis;
+
     use super::*;
 
     fn fit_column(values: Vec<f64>) -> FeatureColumn {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use ndarray::{Array1, Array2, ArrayView2, Axis};
+use rayon::prelude::*;
 use zkpot_model::{Architecture, ArchitectureError};
 
 /// The number of rows that inference converts to floats at a time.
@@ -112,7 +113,7 @@ impl FloatModel {
         let (output_layer, hidden_layers) =
             self.layers.split_last().expect("a model has an output layer");
         let blocks = features.axis_chunks_iter(Axis(0), BLOCK_ROW_COUNT);
-        let logits = blocks.flat_map(|block| {
+        let logits = blocks.into_par_iter().flat_map_iter(|block| {
             let activations = hidden_layers.iter().fold(block.mapv(f64::from), |inputs, layer| {
                 layer.compute_outputs(&inputs).mapv_into(|output| output.max(0.0))
             });

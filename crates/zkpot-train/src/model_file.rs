@@ -3,7 +3,8 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ndarray::{Array2, ArrayView2};
+use ndarray::Array2;
+use rayon::prelude::*;
 use zkpot_files::{Access, FileFormat};
 use zkpot_model::{Benchmark, ConfusionMatrix, FeatureSchema, PrivateModel};
 
@@ -39,14 +40,10 @@ pub struct Evaluation {
 
 impl ModelFile {
     /// Quantizes `float_model` with [`quantize_model`] and draws a fresh blinding seed.
-    pub fn create(
-        float_model: FloatModel,
-        schema: &FeatureSchema,
-        calibration_features: ArrayView2<i16>,
-    ) -> Self {
+    pub fn create(float_model: FloatModel, schema: &FeatureSchema) -> Self {
         let private_model = PrivateModel {
             schema_digest: schema.get_digest(),
-            model: quantize_model(&float_model, calibration_features),
+            model: quantize_model(&float_model),
             blinding_seed: generate_secret(),
         };
         Self { private_model, float_model }
@@ -70,8 +67,11 @@ impl ModelFile {
         {
             return Err(SchemaMismatch);
         }
-        let predictions: Vec<bool> =
-            benchmark.iter_rows().map(|row| model.predict_label(row)).collect();
+        let predictions: Vec<bool> = benchmark
+            .get_features()
+            .par_chunks_exact(benchmark.get_feature_count())
+            .map(|row| model.predict_label(row))
+            .collect();
         let logits = self.float_model.compute_logits(view_features(benchmark));
         let float_predictions: Vec<bool> = logits.iter().map(|&logit| logit >= 0.0).collect();
         let compute_score = |predictions: &[bool]| {

@@ -1,76 +1,125 @@
 //! Rounds a float model to int8 weights.
 //!
 //! ReLU commutes with positive scaling, so every unit gets its own scale, and the next layer's
-//! weights absorb it.
+//! weights absorb it. No rows are involved, and the result is provable on any benchmark.
 
-use ndarray::{Array1, Array2, ArrayView2, Axis};
+use ndarray::{Array1, Axis};
 use zkpot_model::{IntegerLayer, IntegerModel, LayerShape};
 
-use crate::dataset::sample_rows;
 use crate::{FloatLayer, FloatModel};
 
 const MAX_WEIGHT: f64 = i8::MAX as f64;
-const MAX_CALIBRATION_ROW_COUNT: usize = 4096;
 
-/// The inputs of a layer on the calibration rows.
+/// The inputs of a layer.
 struct Activations {
-    /// The values in the float model.
-    float: Array2<f64>,
-    /// The values in the integer model, which `f64` holds exactly.
-    integer: Array2<f64>,
-    /// The float value of one integer step, per column.
+    /// The float value of one integer step.
     steps: Array1<f64>,
+    /// The float model's values for the row whose every feature is at its centre.
+    float_centres: Array1<f64>,
+    /// The integer model's values for that row, which `f64` holds exactly.
+    integer_centres: Array1<f64>,
 }
 
-/// Returns the integer model that approximates `model`. It is provable on any rows;
-/// `calibration_features`, typical rows without labels, only reduce its rounding error.
-pub fn quantize_model(model: &FloatModel, calibration_features: ArrayView2<i16>) -> IntegerModel {
+/// Returns the integer model that approximates `model`.
+pub fn quantize_model(model: &FloatModel) -> IntegerModel {
     let architecture = model.get_architecture();
-    let features = sample_rows(calibration_features, MAX_CALIBRATION_ROW_COUNT);
-    let steps = Array1::ones(features.ncols());
-    let mut activations = Activations { float: features.clone(), integer: features, steps };
-    let mut layers = Vec::new();
-    for (layer, shape) in model.get_layers().iter().zip(architecture.get_layer_shapes()) {
-        let integer_layer;
-        (integer_layer, activations) = quantize_layer(layer, shape, &activations);
-        layers.push(integer_layer);
-    }
+    let zeros = Array1::zeros(architecture.get_feature_count());
+    let mut activations =
+        Activations { steps: &zeros + 1.0, float_centres: zeros.clone(), integer_centres: zeros };
+    let layers = model.get_layers().iter().zip(architecture.get_layer_shapes());
+    let layers =
+        layers.map(|(layer, shape)| quantize_layer(layer, shape, &mut activations)).collect();
     IntegerModel::new(architecture.clone(), layers).expect("the parameters are clamped to range")
 }
 
+/// Replaces `activations` with those of `layer`.
 fn quantize_layer(
     layer: &FloatLayer,
     shape: LayerShape,
-    inputs: &Activations,
-) -> (IntegerLayer, Activations) {
+    activations: &mut Activations,
+) -> IntegerLayer {
+    let weights = &layer.weights * &activations.steps.view().insert_axis(Axis(1));
+    // A unit's largest weight becomes 127, unless its bias would then exceed half of its range.
     let bias_bound = shape.get_bias_bound() as f64;
-    let weights = &layer.weights * &inputs.steps.view().insert_axis(Axis(1));
-    // The largest weight becomes 127, unless the bias would then exceed half of its range.
     let steps = Array1::from_shape_fn(shape.output_count, |unit| {
         let max_weight = weights.column(unit).fold(0.0, |max, weight| weight.abs().max(max));
-        (max_weight / MAX_WEIGHT)
-            .max(2.0 * layer.biases[unit].abs() / bias_bound)
-            .max(f64::MIN_POSITIVE)
+        let bias_step = 2.0 * layer.biases[unit].abs() / bias_bound;
+        (max_weight / MAX_WEIGHT).max(bias_step).max(f64::MIN_POSITIVE)
     });
     let weights = (weights / &steps).round();
 
-    // Each bias cancels the mean error of its unit, including that of the earlier layers.
-    let float_outputs = layer.compute_outputs(&inputs.float);
-    let sums = inputs.integer.dot(&weights);
-    let biases =
-        (&float_outputs / &steps - &sums).mean_axis(Axis(0)).unwrap_or(&layer.biases / &steps);
-    // Half of the divisor makes the shift round to nearest.
+    // Each bias makes its unit exact at the centre, because an activation that is far from 0 in most
+    // rows turns its weight's rounding error into an offset. Half of the divisor makes the shift
+    // round to nearest.
+    let float_outputs = activations.float_centres.dot(&layer.weights) + &layer.biases;
+    let sums = activations.integer_centres.dot(&weights);
     let divisor = (1u64 << shape.shift) as f64;
-    let biases = (biases.round() + (divisor / 2.0).floor()).clamp(-bias_bound, bias_bound - 1.0);
+    let biases = (&float_outputs / &steps - &sums).round() + (divisor / 2.0).floor();
+    let biases = biases.clamp(-bias_bound, bias_bound - 1.0);
 
-    let outputs = Activations {
-        float: float_outputs.mapv_into(|output| output.max(0.0)),
-        integer: (sums + &biases).mapv_into(|output| (output.max(0.0) / divisor).floor()),
+    *activations = Activations {
         steps: steps * divisor,
+        float_centres: float_outputs.mapv_into(|output| output.max(0.0)),
+        integer_centres: (sums + &biases).mapv_into(|output| (output.max(0.0) / divisor).floor()),
     };
-    let layer = IntegerLayer {
+    IntegerLayer {
         weights: weights.t().iter().map(|&weight| weight as i8).collect(),
         biases: biases.iter().map(|&bias| bias as i64).collect(),
-    };
-    (layer, outputs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ndarray::{Array2, array};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn next_layer_absorbs_the_scale_of_each_unit() {
+        let hidden =
+            FloatLayer { weights: array![[1.27, 0.0], [-0.5, 12.7]], biases: array![1.0, 0.0] };
+        let output = FloatLayer { weights: array![[1.0], [-1.0]], biases: array![0.0] };
+        let model = quantize_model(&FloatModel::new(vec![hidden, output]).unwrap());
+        let [hidden, output] = model.get_layers() else { panic!("expected two layers") };
+        // The shift is 4.
+        assert_eq!(
+            (&hidden.weights[..], &hidden.biases[..]),
+            (&[127, -50, 0, 127][..], &[108, 8][..])
+        );
+        assert_eq!(output.weights, [13, -127]);
+    }
+
+    #[test]
+    fn bias_cancels_the_rounding_error_of_a_large_activation() {
+        let hidden = FloatLayer { weights: array![[1.0, 1.0]], biases: array![0.0, 5000.0] };
+        // The logit at the centre is -1. The second weight rounds from 0.6 up to 1.
+        let output = FloatLayer { weights: array![[127.0], [0.6]], biases: array![-3001.0] };
+        let model = quantize_model(&FloatModel::new(vec![hidden, output]).unwrap());
+        assert_eq!([0, 1].map(|feature| model.predict_label(&[feature])), [false, true]);
+    }
+
+    proptest! {
+        /// `IntegerModel::new` checks the ranges.
+        #[test]
+        fn parameters_of_any_magnitude_are_quantized(
+            mut widths in vec(1usize..6, 1..5),
+            exponents in vec(-330i32..38, 8),
+            seed: u64,
+        ) {
+            widths.push(1);
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let mut draw = |index: usize| rng.random_range(-1.0..1.0) * 10f64.powi(exponents[index]);
+            let layers = widths.windows(2).enumerate().map(|(index, pair)| FloatLayer {
+                weights: Array2::from_shape_simple_fn((pair[0], pair[1]), || draw(2 * index)),
+                biases: Array1::from_shape_simple_fn(pair[1], || draw(2 * index + 1)),
+            });
+            let model = FloatModel::new(layers.collect()).unwrap();
+            let integer_model = quantize_model(&model);
+            prop_assert_eq!(integer_model.get_architecture(), model.get_architecture());
+        }
+    }
 }

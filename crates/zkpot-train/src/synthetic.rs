@@ -72,10 +72,11 @@ impl SyntheticPopulation {
         rows.quantize_rows(&self.schema).into_benchmark(self.schema.clone(), salt)
     }
 
-    /// Returns a bank's private rows, 1,000 to 4,000 of them.
+    /// Returns a bank's private rows: 1,000 to 4,000, or twice as many with over 64 features.
     pub fn generate_bank_rows(&self, bank_index: u32) -> Dataset {
         let mut rng = create_rng(self.distribution.seed, Stream::Bank, bank_index);
-        let row_count = rng.random_range(1000..=4000);
+        let row_count =
+            rng.random_range(1000..=4000) * self.schema.get_feature_count().div_ceil(64);
         let mixture = Mixture {
             fraud_rate: rng.random_range(0.04..0.08),
             unreported_share: rng.random_range(0.0..0.2),
@@ -101,7 +102,7 @@ impl SyntheticPopulation {
             epoch_count: NonZeroU32::new(epoch_count as u32),
             seed: training_seed ^ u64::from(bank_index) << 32,
         };
-        Ok(ModelFile::create(train_model(&rows, &options)?, &self.schema, rows.features.view()))
+        Ok(ModelFile::create(train_model(&rows, &options)?, &self.schema))
     }
 }
 

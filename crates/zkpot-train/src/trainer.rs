@@ -146,19 +146,25 @@ struct TrainedLayer {
 }
 
 impl Network {
-    /// Draws Glorot-uniform weights. The output starts at `prior_logit`, so that the first steps
-    /// need not learn the class ratio.
+    /// Draws Glorot-uniform weights in pairs of opposite units, so that every row activates half of
+    /// each layer. The output starts near `prior_logit`, with small weights, because a large one of
+    /// the wrong sign would train its unit to become inactive.
     fn new(architecture: &Architecture, prior_logit: f32, rng: &mut ChaCha8Rng) -> Self {
         let shapes = architecture.get_layer_shapes();
         let layers = shapes.iter().enumerate().map(|(index, shape)| {
             let dimensions = (shape.input_count, shape.output_count);
-            let bound = (6.0 / (shape.input_count + shape.output_count) as f32).sqrt();
-            let bias = if index + 1 == shapes.len() { prior_logit } else { 0.0 };
+            let is_output = index + 1 == shapes.len();
+            let glorot_bound = (6.0 / (shape.input_count + shape.output_count) as f32).sqrt();
+            let (bound, bias) =
+                if is_output { (0.1 * glorot_bound, prior_logit) } else { (glorot_bound, 0.0) };
+            let mut weights =
+                Array2::from_shape_simple_fn(dimensions, || rng.random_range(-bound..=bound));
+            for mut pair in weights.exact_chunks_mut((1, 2)) {
+                pair[(0, 1)] = -pair[(0, 0)];
+            }
             TrainedLayer {
                 parameters: FloatLayer {
-                    weights: Array2::from_shape_simple_fn(dimensions, || {
-                        rng.random_range(-bound..bound)
-                    }),
+                    weights,
                     biases: Array1::from_elem(shape.output_count, bias),
                 },
                 weight_moments: Array2::default(dimensions),
@@ -243,9 +249,12 @@ impl AdamStep {
     fn new(step: usize, step_count: usize) -> Self {
         let update_count = (step + 1) as f32;
         // A step moves a parameter by about the learning rate, so a short run needs a higher one.
-        let initial_rate = (10.0 / step_count as f32).clamp(0.01, 0.06);
+        let peak_rate = (10.0 / step_count as f32).clamp(0.01, 0.06);
+        // Without a warm-up, the first steps can deactivate every unit of a layer for good.
+        let warm_up = (10.0 * update_count / step_count as f32).min(1.0);
         Self {
-            learning_rate: initial_rate
+            learning_rate: warm_up
+                * peak_rate
                 * 0.5
                 * (1.0 + (PI * step as f32 / step_count as f32).cos()),
             bias_correction: (1.0 - Self::SECOND_DECAY.powf(update_count)).sqrt()

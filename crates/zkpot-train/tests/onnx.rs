@@ -50,8 +50,7 @@ fn exports_predict_as_their_python_models_do() {
             let model =
                 import_fixture(&name, &options).unwrap_or_else(|error| panic!("{name}: {error}"));
             let logits = model.compute_logits(view_features(&BENCHMARK));
-            let model_file =
-                ModelFile::create(model, BENCHMARK.get_schema(), view_features(&BENCHMARK));
+            let model_file = ModelFile::create(model, BENCHMARK.get_schema());
             let predictions = model_file.evaluate_on(&BENCHMARK).unwrap().predictions;
             let mut changed_row_count = 0;
             for (index, expected) in expected.bytes().map(|digit| digit == b'1').enumerate() {
@@ -185,7 +184,7 @@ fn corrupted_files_import_or_fail_without_a_panic() {
             fs::write(&path, bytes).unwrap();
             match import_model(&path, BENCHMARK.get_schema(), &ImportOptions::default()) {
                 Ok(model) => {
-                    ModelFile::create(model, BENCHMARK.get_schema(), view_features(&BENCHMARK));
+                    ModelFile::create(model, BENCHMARK.get_schema());
                     success_count += 1;
                 }
                 Err(_) => failure_count += 1,

@@ -12,9 +12,7 @@ use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
 use zkpot_model::{Architecture, Benchmark};
 use zkpot_train::csv::read_quantized_dataset;
 use zkpot_train::onnx::{ImportOptions, import_model};
-use zkpot_train::{
-    ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model, view_features,
-};
+use zkpot_train::{ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model};
 
 use self::report::ModelReport;
 use super::csv_arguments::{CsvArguments, CsvReport};
@@ -75,7 +73,7 @@ impl CreateArguments {
     }
 
     fn save_model(&self, model: FloatModel, benchmark: &Benchmark) -> anyhow::Result<ModelReport> {
-        let model_file = ModelFile::create(model, benchmark.get_schema(), view_features(benchmark));
+        let model_file = ModelFile::create(model, benchmark.get_schema());
         let evaluation = model_file.evaluate_on(benchmark)?;
         model_file.write_file(&self.output, IfExists::Fail)?;
         let output = Some(self.output.display().to_string());
