@@ -26,17 +26,30 @@ ROW_COUNT = 40_000
 
 def generate_datasets() -> Iterator[tuple[str, Any, Any]]:
     """Yields the name, the features and the labels of each data set."""
-    yield "breast cancer", *load_breast_cancer(return_X_y=True)
+    measurements, diagnoses = load_breast_cancer(return_X_y=True)
+    yield "breast cancer", measurements, diagnoses
     pixels, digits = load_digits(return_X_y=True)
     yield "digits", pixels, digits % 2
     features, labels = make_classification(
-        ROW_COUNT, 40, n_informative=12, n_redundant=20, weights=[0.85], flip_y=0.05, random_state=0
+        ROW_COUNT,
+        40,
+        n_informative=12,
+        n_redundant=20,
+        weights=[0.85],
+        flip_y=0.05,
+        random_state=0,
     )
     yield "correlated", features, labels
     generator = np.random.default_rng(0)
     amounts = np.exp(2.0 * features[:, :16] / features[:, :16].std(axis=0))
-    categories = np.eye(12)[np.minimum(generator.geometric(0.4, ROW_COUNT) + labels, 12) - 1]
-    yield "heavy tails", np.hstack([amounts, categories, np.ones((ROW_COUNT, 1))]), labels
+    categories = np.eye(12)[
+        np.minimum(generator.geometric(0.4, ROW_COUNT) + labels, 12) - 1
+    ]
+    yield (
+        "heavy tails",
+        np.hstack([amounts, categories, np.ones((ROW_COUNT, 1))]),
+        labels,
+    )
 
 
 def run_zkpot(*arguments: object) -> Any:
@@ -44,11 +57,19 @@ def run_zkpot(*arguments: object) -> Any:
     return json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
 
 
-def print_losses(name: str, training_path: Path, benchmark_path: Path, label_name: str) -> None:
+def print_losses(
+    name: str, training_path: Path, benchmark_path: Path, label_name: str
+) -> None:
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(8) as pool:
         benchmark = Path(directory, "benchmark")
         summary = run_zkpot(
-            "benchmark", "create", benchmark_path, "--label-column", label_name, "--output", benchmark
+            "benchmark",
+            "create",
+            benchmark_path,
+            "--label-column",
+            label_name,
+            "--output",
+            benchmark,
         )
 
         def measure_loss(case: tuple[str, int, str]) -> float:
@@ -56,16 +77,26 @@ def print_losses(name: str, training_path: Path, benchmark_path: Path, label_nam
             options = ["--seed", seed, "--class-weight", class_weight]
             options += ["--output", Path(directory, f"{hidden}-{seed}-{class_weight}")]
             options += ["--hidden", hidden] if hidden else []
-            report = run_zkpot("model", "train", training_path, "--benchmark", benchmark, *options)
+            report = run_zkpot(
+                "model", "train", training_path, "--benchmark", benchmark, *options
+            )
             return float(100 * report["changed_row_count"] / summary["row_count"])
 
         cases = itertools.product(ARCHITECTURES, range(3), ["1", "balanced"])
-        losses = np.reshape(list(pool.map(measure_loss, cases)), (len(ARCHITECTURES), -1))
-        print(name, *(f"{row.mean():.3f} / {row.max():.3f}" for row in losses), sep=" | ")
+        losses = np.reshape(
+            list(pool.map(measure_loss, cases)), (len(ARCHITECTURES), -1)
+        )
+        print(
+            name, *(f"{row.mean():.3f} / {row.max():.3f}" for row in losses), sep=" | "
+        )
 
 
 def main() -> None:
-    print("percent changed", *(hidden or "logistic" for hidden in ARCHITECTURES), sep=" | ")
+    print(
+        "percent changed",
+        *(hidden or "logistic" for hidden in ARCHITECTURES),
+        sep=" | ",
+    )
     if len(sys.argv) == 5:
         print_losses("given", Path(sys.argv[2]), Path(sys.argv[3]), sys.argv[4])
     for name, features, labels in generate_datasets():
