@@ -77,17 +77,12 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    /// Returns how often the action has been due.
-    pub fn get_count(&self) -> u32 {
-        self.count
-    }
-
     /// Returns whether the action is due. The first call starts the first `interval`.
     pub fn poll_due(&mut self, clock: &mut Clock, interval: Duration) -> bool {
         let is_due = clock.has_reached(*self.due_at.get_or_insert(clock.get_time() + interval));
         if is_due {
-            self.count = self.count.saturating_add(1);
-            let due_at = clock.get_time() + interval * (1 << self.count.min(4));
+            self.count = (self.count + 1).min(4);
+            let due_at = clock.get_time() + interval * (1 << self.count);
             self.due_at = Some(due_at);
             clock.wake_at(due_at);
         }

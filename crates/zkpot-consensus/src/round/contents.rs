@@ -5,11 +5,11 @@
 //! bounds the memory that it can occupy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use zkpot_ledger::{Digest, PublicKey, Round, TransactionId};
 
 use super::Admissions;
-use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
 use crate::{IdSet, Message, RoundMessage};
 
@@ -39,8 +39,11 @@ struct Entry {
     admitted_count: usize,
     /// Whether the set is in the journal, and so stays whether or not a peer claims it.
     is_pinned: bool,
-    /// The retries for what is missing next; `None` before the first request for it.
-    retry: Option<Backoff>,
+    /// The source that was asked last, or is to be asked first.
+    source: Option<PublicKey>,
+    /// The requests so far for what is missing next, and when to send another.
+    request_count: usize,
+    retry_at: Duration,
 }
 
 impl Entry {
@@ -48,10 +51,39 @@ impl Entry {
         self.ids.as_ref().filter(|ids| self.admitted_count == ids.as_slice().len())
     }
 
+    fn find_next_id(&self) -> Option<TransactionId> {
+        self.ids.as_ref()?.as_slice().get(self.admitted_count).copied()
+    }
+
     fn set_ids(&mut self, ids: IdSet) {
         if self.ids.is_none() {
-            *self = Self { ids: Some(ids), ..Self::default() };
+            self.ids = Some(ids);
+            self.reset_retries();
         }
+    }
+
+    fn reset_retries(&mut self) {
+        (self.request_count, self.retry_at) = (0, Duration::ZERO);
+    }
+
+    /// Keeps a source that delivers, and otherwise moves on to the next. The interval doubles only
+    /// once all `sources` have failed, so that faulty ones cannot lengthen it.
+    fn select_source(
+        &mut self,
+        sources: &BTreeSet<PublicKey>,
+        context: &mut Context,
+    ) -> Option<PublicKey> {
+        let doubling_count = self.request_count.checked_div(sources.len())?.min(4);
+        let is_next = |key: &&PublicKey| match self.request_count {
+            0 => Some(**key) >= self.source,
+            _ => Some(**key) > self.source,
+        };
+        self.source = sources.iter().find(is_next).or(sources.first()).copied();
+        self.request_count += 1;
+        self.retry_at =
+            context.clock.get_time() + context.get_retry_interval() * (1 << doubling_count);
+        context.clock.wake_at(self.retry_at);
+        self.source
     }
 }
 
@@ -90,7 +122,7 @@ impl Contents {
     /// Keeps `ids`, all of which are admitted. Returns their hash, and whether they are newly kept.
     pub fn pin_id_set(&mut self, ids: IdSet) -> (Digest, bool) {
         let (hash, admitted_count) = (ids.compute_hash(), ids.as_slice().len());
-        let entry = Entry { ids: Some(ids), admitted_count, is_pinned: true, retry: None };
+        let entry = Entry { ids: Some(ids), admitted_count, is_pinned: true, ..Entry::default() };
         (hash, self.entries.insert(hash, entry).is_none_or(|previous| !previous.is_pinned))
     }
 
@@ -102,7 +134,12 @@ impl Contents {
         hashes: Vec<Digest>,
     ) {
         for hash in &hashes {
-            self.entries.entry(*hash).or_default();
+            let entry = self.entries.entry(*hash).or_default();
+            // A correct proposer holds all that it proposes, and its view is running out.
+            if key.1 == Purpose::Proposal {
+                entry.source = Some(source);
+                entry.reset_retries();
+            }
         }
         let previous = self.claims.insert(key, ContentClaim { source, hashes });
         for hash in previous.into_iter().flat_map(|claim| claim.hashes) {
@@ -142,48 +179,37 @@ impl Contents {
 
     pub fn update_progress(&mut self, admissions: &Admissions) {
         for entry in self.entries.values_mut() {
-            let Some(ids) = &entry.ids else { continue };
-            while let Some(id) = ids.as_slice().get(entry.admitted_count)
-                && admissions.contains_key(id)
+            while let Some(id) = entry.find_next_id()
+                && admissions.contains_key(&id)
             {
-                self.requested_ids.remove(id);
+                self.requested_ids.remove(&id);
                 entry.admitted_count += 1;
-                entry.retry = None;
+                entry.reset_retries();
             }
         }
     }
 
     /// Requests, for each incomplete set, what it lacks next. Retries rotate over its sources.
     pub fn send_requests(&mut self, round: Round, admissions: &Admissions, context: &mut Context) {
-        let retry_interval = context.get_retry_interval();
-        let mut due_entries = Vec::new();
-        for (hash, entry) in self.entries.iter_mut().filter(|(_, e)| e.get_complete().is_none()) {
-            let is_first_try = entry.retry.is_none();
-            let retry = entry.retry.get_or_insert_default();
-            if retry.poll_due(&mut context.clock, retry_interval) || is_first_try {
-                due_entries.push((*hash, retry.get_count() as usize));
-            }
-        }
-        for (hash, retry_count) in due_entries {
+        let incomplete_entries = self.entries.iter().filter(|(_, e)| e.get_complete().is_none());
+        let due_entries = incomplete_entries.filter(|(_, e)| context.clock.has_reached(e.retry_at));
+        for hash in due_entries.map(|(hash, _)| *hash).collect::<Vec<_>>() {
             let sources = self.list_sources(&hash).filter(|key| context.peers.is_reachable(key));
-            let sources: Vec<_> = sources.collect();
-            if let Some(index) = retry_count.checked_rem(sources.len())
-                && let Some(request) = self.build_request(hash, retry_count > 0, admissions)
+            let sources = sources.collect();
+            if let Some(source) =
+                self.entries.get_mut(&hash).and_then(|e| e.select_source(&sources, context))
+                && let Some(request) = self.build_request(hash, admissions)
             {
-                context.outbox.send([sources[index]], Message::Round(round, request));
+                context.outbox.send([source], Message::Round(round, request));
             }
         }
     }
 
-    fn build_request(
-        &mut self,
-        hash: Digest,
-        is_retry: bool,
-        admissions: &Admissions,
-    ) -> Option<RoundMessage> {
+    fn build_request(&mut self, hash: Digest, admissions: &Admissions) -> Option<RoundMessage> {
         let entry = self.entries.get(&hash)?;
         let Some(ids) = &entry.ids else { return Some(RoundMessage::IdSetRequest(hash)) };
         let remaining_ids = &ids.as_slice()[entry.admitted_count..];
+        let is_retry = entry.request_count > 1;
         let may_request = |id: &TransactionId| is_retry || !self.requested_ids.contains(id);
         remaining_ids.first().filter(|id| may_request(id))?;
         let missing_ids = remaining_ids.iter().filter(|id| !admissions.contains_key(id));

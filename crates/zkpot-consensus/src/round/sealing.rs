@@ -158,6 +158,8 @@ impl OpenRound {
     pub(super) fn restore_manifest(&mut self, manifest: Signed<Manifest>) {
         let ids = self.contents.get_complete(&manifest.claim.content_hash);
         let ids = ids.expect("the journal has a manifest's id set before the manifest").clone();
+        self.proposals
+            .add_offer(self.members[usize::from(manifest.signer)], manifest.claim.content_hash);
         self.sealing.own_manifest = Some((manifest, ids));
     }
 

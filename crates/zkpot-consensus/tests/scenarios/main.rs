@@ -2,6 +2,7 @@
 //! crate explores random schedules and Byzantine validators.
 
 mod admission;
+mod agreement;
 mod cluster;
 mod finality;
 mod membership;
