@@ -20,7 +20,7 @@ fn the_current_view_does_not_skip_a_view_without_a_certificate() {
 
 #[test]
 fn votes_only_for_justified_values() {
-    let cases: [(&[Ballot<char>], Justification<char>, &str); 6] = [
+    let cases: [(&[_], _, _); 6] = [
         (&[], Justification::Fresh, "abc"),
         (&[Nullify(0), Nullify(1)], Justification::Fresh, "abc"),
         (&[Notarize(0, 'a'), Nullify(1)], Justification::Notarized('a'), "a"),
