@@ -1,23 +1,24 @@
 //! Sums over the benchmark's rows, weighted by `eq(point, row index)`.
 //!
 //! These are the verifier's only steps that read every row. The weight of a row is the product of
-//! a weight within its block and a weight of the block, so the inner loops multiply no two field
+//! a weight within its block and a weight of the block, so the inner loop multiplies no two field
 //! elements.
 
 use ark_ff::PrimeField;
-use pulp::bytemuck::cast_slice;
+use pulp::bytemuck::{cast_slice, cast_slice_mut};
 use pulp::{Arch, Simd, WithSimd};
 use zkpot_model::{Benchmark, FEATURE_BITS};
 
-use crate::field::{Field, ZERO};
+use crate::field::{Field, ZERO, compute_inner_product};
 use crate::multilinear::build_eq_table;
 
-const LABEL_BLOCK_BITS: usize = 8;
-const FEATURE_BLOCK_BITS: usize = 11;
+/// The labels are read as a matrix with this many column bits.
+const LABEL_COLUMN_BITS: usize = 7;
+const BLOCK_BITS: usize = 11;
 const LIMB_BITS: usize = 29;
 const LIMB_COUNT: usize = 9;
-/// The number of rows that are converted to `f64` at a time.
-const TILE_LENGTH: usize = 64;
+/// The number of rows that are read once per vector of columns, while they are in the L1 cache.
+const TILE_LENGTH: usize = 32;
 
 /// The integer `sum_k limbs[k] * 2^(29 k)`. Limbs are integers held in `f64`, whose vector
 /// multiply-add is the widest that all processors have.
@@ -25,20 +26,35 @@ type Limbs = [f64; LIMB_COUNT];
 
 // Limbs cover a field element, and every partial sum of a block is exact in `f64`.
 const _: () = assert!(LIMB_COUNT * LIMB_BITS >= Field::MODULUS_BIT_SIZE as usize);
-const _: () = assert!(
-    LIMB_BITS + (FEATURE_BITS as usize - 1) + FEATURE_BLOCK_BITS <= f64::MANTISSA_DIGITS as usize
-);
+const _: () =
+    assert!(LIMB_BITS + (FEATURE_BITS as usize - 1) + BLOCK_BITS <= f64::MANTISSA_DIGITS as usize);
 
 /// Returns the weighted sum of each feature.
 pub(crate) fn sum_features(benchmark: &Benchmark, point: &[Field]) -> Vec<Field> {
-    let (row_weights, block_weights) = build_weight_tables(point, FEATURE_BLOCK_BITS);
-    let row_limbs: Vec<Limbs> = row_weights.iter().map(split_limbs).collect();
-    let feature_count = benchmark.get_feature_count();
-    let blocks = benchmark.get_features().chunks(row_weights.len() * feature_count);
+    sum_columns(benchmark.get_features(), benchmark.get_feature_count(), point)
+}
+
+/// Returns the sum of the weights of the positive rows.
+pub(crate) fn sum_labels(benchmark: &Benchmark, point: &[Field]) -> Field {
+    let (column_point, row_point) = point.split_at(LABEL_COLUMN_BITS);
+    let sums = sum_columns(benchmark.get_labels(), 1 << LABEL_COLUMN_BITS, row_point);
+    compute_inner_product(&sums, &build_eq_table(column_point))
+}
+
+/// Returns the weighted sum of each column of a row-major matrix, whose last row may be short.
+/// Entries have at most [`FEATURE_BITS`] bits.
+fn sum_columns<T: Copy + Into<f64>>(
+    entries: &[T],
+    column_count: usize,
+    point: &[Field],
+) -> Vec<Field> {
+    let (row_point, block_point) = point.split_at(point.len().min(BLOCK_BITS));
+    let row_limbs: Vec<Limbs> = build_eq_table(row_point).iter().map(split_limbs).collect();
+    let blocks = entries.chunks(row_limbs.len() * column_count);
     let radix = Field::from(1u128 << (3 * LIMB_BITS));
-    let mut sums = vec![ZERO; feature_count];
-    for (features, block_weight) in blocks.zip(block_weights) {
-        let block = FeatureBlock { features, feature_count, row_limbs: &row_limbs };
+    let mut sums = vec![ZERO; column_count];
+    for (entries, block_weight) in blocks.zip(build_eq_table(block_point)) {
+        let block = Block { entries, column_count, row_limbs: &row_limbs };
         for (sum, limbs) in sums.iter_mut().zip(Arch::new().dispatch(block)) {
             let parts = limbs.as_chunks().0.iter().rev().map(join_limbs);
             *sum += block_weight * parts.fold(ZERO, |high, low| high * radix + low);
@@ -47,60 +63,61 @@ pub(crate) fn sum_features(benchmark: &Benchmark, point: &[Field]) -> Vec<Field>
     sums
 }
 
-/// Returns the sum of the weights of the positive rows.
-pub(crate) fn sum_labels(benchmark: &Benchmark, point: &[Field]) -> Field {
-    let (row_weights, block_weights) = build_weight_tables(point, LABEL_BLOCK_BITS);
-    let sum_block = |labels: &[bool]| -> Field {
-        labels.iter().zip(&row_weights).filter(|(label, _)| **label).map(|(_, weight)| weight).sum()
-    };
-    let blocks = benchmark.get_labels().chunks(row_weights.len());
-    blocks.zip(block_weights).map(|(labels, block_weight)| block_weight * sum_block(labels)).sum()
-}
-
-fn build_weight_tables(point: &[Field], block_bits: usize) -> (Vec<Field>, Vec<Field>) {
-    let (low, high) = point.split_at(point.len().min(block_bits));
-    (build_eq_table(low), build_eq_table(high))
-}
-
-/// Computes `sum_row row_limbs[row] * features[row][feature]` for each feature, without carries.
-struct FeatureBlock<'a> {
-    features: &'a [i16],
-    feature_count: usize,
+/// Computes `sum_row row_limbs[row] * entries[row][column]` for each column, without carries.
+struct Block<'a, T> {
+    entries: &'a [T],
+    column_count: usize,
     row_limbs: &'a [Limbs],
 }
 
-impl WithSimd for FeatureBlock<'_> {
+impl<T: Copy + Into<f64>> WithSimd for Block<'_, T> {
     type Output = Vec<Limbs>;
 
     #[inline(always)]
     fn with_simd<S: Simd>(self, simd: S) -> Vec<Limbs> {
-        let vector_count = self.feature_count.div_ceil(S::F64_LANES);
+        let vector_count = self.column_count.div_ceil(S::F64_LANES);
         let mut sums = vec![[simd.splat_f64s(0.0); LIMB_COUNT]; vector_count];
-        // A row's last vector may extend into the next row. The sums of those lanes are not used.
-        let mut tile = vec![0.0; TILE_LENGTH * self.feature_count + S::F64_LANES];
-        let tiles = self.features.chunks(TILE_LENGTH * self.feature_count);
-        for (features, row_limbs) in tiles.zip(self.row_limbs.chunks(TILE_LENGTH)) {
-            let row_limbs = &row_limbs[..features.len() / self.feature_count];
-            tile.iter_mut().zip(features).for_each(|(value, &feature)| *value = feature.into());
+        let row_limbs = &self.row_limbs[..self.entries.len().div_ceil(self.column_count)];
+        for (tile, row_limbs) in row_limbs.chunks(TILE_LENGTH).enumerate() {
             for (index, stored_sums) in sums.iter_mut().enumerate() {
-                let rows =
-                    tile[index * S::F64_LANES..].windows(S::F64_LANES).step_by(self.feature_count);
+                let mut start = tile * TILE_LENGTH * self.column_count + index * S::F64_LANES;
                 let mut sums = *stored_sums;
-                for (row, limbs) in rows.zip(row_limbs) {
-                    let vector = S::as_simd_f64s(row).0[0];
+                for limbs in row_limbs {
+                    // The vector may extend into the next row. Those lanes' sums are not used.
+                    let vector = load_vector(simd, self.entries.get(start..).unwrap_or_default());
                     for (sum, &limb) in sums.iter_mut().zip(limbs) {
                         *sum = simd.mul_add_e_f64s(simd.splat_f64s(limb), vector, *sum);
                     }
+                    start += self.column_count;
                 }
                 *stored_sums = sums;
             }
         }
-        let gather_limbs = |feature: usize| {
-            let (index, lane) = (feature / S::F64_LANES, feature % S::F64_LANES);
+        let gather_limbs = |column: usize| {
+            let (index, lane) = (column / S::F64_LANES, column % S::F64_LANES);
             sums[index].map(|sum| cast_slice::<_, f64>(&[sum])[lane])
         };
-        (0..self.feature_count).map(gather_limbs).collect()
+        (0..self.column_count).map(gather_limbs).collect()
     }
+}
+
+/// Converts the first entries to a vector, padded with zeros.
+#[inline(always)]
+fn load_vector<S: Simd, T: Copy + Into<f64>>(simd: S, entries: &[T]) -> S::f64s {
+    // The first arm has a constant length, so it compiles to vector instructions.
+    match entries.get(..S::F64_LANES) {
+        Some(entries) => convert_entries(simd, entries),
+        None => convert_entries(simd, entries),
+    }
+}
+
+#[inline(always)]
+fn convert_entries<S: Simd, T: Copy + Into<f64>>(simd: S, entries: &[T]) -> S::f64s {
+    let mut vector = [simd.splat_f64s(0.0)];
+    for (lane, &entry) in cast_slice_mut::<_, f64>(&mut vector).iter_mut().zip(entries) {
+        *lane = entry.into();
+    }
+    vector[0]
 }
 
 fn split_limbs(value: &Field) -> Limbs {
