@@ -2,14 +2,13 @@
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::MultiscalarMul;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::generators::get_message_generator;
+use super::generators::{get_message_generator, multiply_blinding_generator};
 use super::polynomial::Polynomial;
 use crate::field::{Field, encode_field, reduce_wide_bytes, to_scalar};
-use crate::generators::BLINDING_GENERATOR;
 use crate::layout::ELEMENT_LENGTH;
 use crate::statement::Instance;
 use crate::transcript::Transcript;
@@ -72,14 +71,14 @@ pub(crate) trait Channel {
     /// Sends `point + blinding * H` for a fresh `blinding`, which it returns.
     fn send_blinded(&mut self, point: RistrettoPoint) -> Field {
         let blinding = self.sample_mask();
-        self.send_points(&[(point + *BLINDING_GENERATOR * to_scalar(blinding)).compress()]);
+        self.send_points(&[(point + multiply_blinding_generator(blinding)).compress()]);
         blinding
     }
 
     /// Sends a commitment to `values` on the generators that follow those of the last message.
     fn send_hidden(&mut self, values: &[Field]) {
         let start: usize = self.get_writer().openings.iter().map(|open| open.values.len()).sum();
-        let blinding = self.send_blinded(RistrettoPoint::multiscalar_mul(
+        let blinding = self.send_blinded(RistrettoPoint::vartime_multiscalar_mul(
             values.iter().copied().map(to_scalar),
             (start..start + values.len()).map(get_message_generator),
         ));

@@ -4,7 +4,7 @@ use std::sync::{LazyLock, OnceLock};
 
 use ark_ff::PrimeField;
 use curve25519_dalek::RistrettoPoint;
-use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use rayon::prelude::*;
 use zkpot_simd::{Backend, BlindingBase, MsmTerm, PointList};
 
@@ -47,6 +47,13 @@ pub(crate) fn get_message_generator(column: usize) -> RistrettoPoint {
         LazyLock::new(|| vec![OnceLock::new(); CACHED_MESSAGE_GENERATOR_COUNT]);
     let derive = || derive_column_generator(column);
     CACHE.get(column).map_or_else(derive, |cell| *cell.get_or_init(derive))
+}
+
+/// Returns `blinding * H`.
+pub(crate) fn multiply_blinding_generator(blinding: Field) -> RistrettoPoint {
+    static TABLE: LazyLock<RistrettoBasepointTable> =
+        LazyLock::new(|| RistrettoBasepointTable::create(&BLINDING_GENERATOR));
+    &*TABLE * &to_scalar(blinding)
 }
 
 /// Returns the Pedersen commitments to `rows` of digits in `0..4`.
@@ -118,11 +125,14 @@ impl FoldedGenerators {
 
     /// Expresses `sum_i values[i] * generator(start + i)` in terms of `points`.
     fn expand_terms(&self, values: &[Field], start: usize) -> Vec<MsmTerm> {
-        let factors = build_folding_table(&self.pending_challenges);
+        // A factor stored without its Montgomery radix yields products that are stored as integers.
+        let factors = build_folding_table(&self.pending_challenges).into_iter();
+        let factors: Vec<_> =
+            factors.map(|factor| Field::new_unchecked(factor.into_bigint())).collect();
         let positions = (0..factors.len() * values.len()).into_par_iter();
         let terms = positions.with_min_len(super::MIN_TASK_LENGTH).map(|position| {
             let (block, index) = (position / values.len(), position % values.len());
-            (block * self.length + start + index, (values[index] * factors[block]).into_bigint().0)
+            (block * self.length + start + index, (values[index] * factors[block]).0.0)
         });
         terms.collect()
     }

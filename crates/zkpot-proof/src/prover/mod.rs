@@ -87,13 +87,17 @@ impl Prover {
     ) -> (Statement, Vec<u8>) {
         let architecture = model.model.get_architecture();
         let layout = Layout::new(architecture, self.benchmark.get_row_count());
-        // The commitment to the model then finds its generators among these.
-        load_generators(layout.get_column_count());
-        let witness = Witness::new(&layout, &model.model, &self.benchmark);
+        let commit_to_model = || {
+            // The model's commitment then finds its generators among these.
+            load_generators(layout.get_column_count());
+            compute_commitment(model, context.bank_id)
+        };
+        let (commitment, witness) =
+            rayon::join(commit_to_model, || Witness::new(&layout, &model.model, &self.benchmark));
         let statement = Statement {
             context: context.clone(),
             architecture: architecture.clone(),
-            commitment: compute_commitment(model, context.bank_id),
+            commitment,
             score: witness.count_score(&layout, &self.benchmark),
         };
         let instance =

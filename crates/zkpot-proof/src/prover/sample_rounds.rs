@@ -59,6 +59,8 @@ pub(crate) fn run_sample_rounds(
     let mut message: Vec<Field> = gate_factors.iter().flat_map(|&[s, h, _]| [s, h]).collect();
     message.push(gate_factors.iter().map(|[s, h, w]| *s * h * w).sum());
     channel.send_hidden(&message);
+    // Unmapping the tables takes milliseconds, which another thread can spend.
+    rayon::spawn(move || drop(tables));
     BoundSamples { point, plane_values, gate_factors, beta, gamma: channel.draw_challenge() }
 }
 
