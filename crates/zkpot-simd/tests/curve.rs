@@ -91,7 +91,8 @@ fn conversion_preserves_points() {
 #[test]
 fn row_commitments_match_dalek() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
-    for (row_count, column_count) in [(0, 8), (1, 1), (9, 13), (37, 700), (83, 1500), (40, 16_000)]
+    for (row_count, column_count) in
+        [(0, 8), (2, 0), (1, 1), (9, 13), (37, 700), (83, 1500), (40, 16_000)]
     {
         let points = sample_points(&mut rng, column_count);
         let blinding_point = RistrettoPoint::from_uniform_bytes(&rng.random());

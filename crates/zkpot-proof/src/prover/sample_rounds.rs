@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use zkpot_simd::{Backend, FieldVector};
 
+use super::MIN_TASK_LENGTH;
 use super::channel::Channel;
 use super::lane_rounds::{BoundLanes, list_label_weights};
 use super::polynomial::{Polynomial, build_packed_eq_table};
@@ -41,10 +42,11 @@ pub(crate) fn run_sample_rounds(
             * evaluate_eq(&tau_sample[..round], &sample_point);
         let pair_count = instance.layout.sample_count.max(SLOTS_PER_PLANE).div_ceil(2 << round);
         let weights = build_packed_eq_table(&tau_sample[round + 1..], pair_count);
-        let (weighted, plain) =
-            rayon::join(|| tables.sum_weighted_terms(&weights), || tables.sum_plain_terms());
-        let challenge = channel.exchange_round(eq_line * weighted + plain);
-        tables.bind_challenge(challenge);
+        // Late rounds are too short to divide among threads.
+        let min_task_table_count = (2 * MIN_TASK_LENGTH).div_ceil(pair_count);
+        let polynomial = tables.compute_round(eq_line, &weights, min_task_table_count);
+        let challenge = channel.exchange_round(polynomial);
+        tables.bind_challenge(challenge, 4 * min_task_table_count);
         sample_point.push(challenge);
     }
     point.extend(sample_point);
@@ -113,8 +115,13 @@ impl SampleTables {
         Self { planes, range_weights, values, gates, plain_terms }
     }
 
-    /// Returns the terms that have the factor `e(i)`, with `weights` in its place.
-    fn sum_weighted_terms(&self, weights: &FieldVector) -> Polynomial {
+    /// Returns the round's polynomial. The factor `e(i)` of a pair is `eq_line * weights[pair]`.
+    fn compute_round(
+        &self,
+        eq_line: Polynomial,
+        weights: &FieldVector,
+        min_task_table_count: usize,
+    ) -> Polynomial {
         let planes = self.planes.par_iter().zip(&self.range_weights);
         let range = planes
             .map(|(plane, &scale)| Polynomial::new(&plane.compute_range_round(weights)) * scale);
@@ -125,21 +132,19 @@ impl SampleTables {
         });
         let values = rayon::iter::once(&self.values)
             .map(|values| Polynomial::new(&values.compute_linear_round(weights)));
-        range.chain(gates).chain(values).sum()
-    }
-
-    fn sum_plain_terms(&self) -> Polynomial {
-        let sum_term = |(plane, weights): &(usize, FieldVector)| {
+        let weighted = range.chain(gates).chain(values).map(|polynomial| eq_line * polynomial);
+        let plain = self.plain_terms.par_iter().map(|(plane, weights)| {
             Polynomial::new(&self.planes[*plane].compute_product_round(weights, None))
-        };
-        self.plain_terms.par_iter().map(sum_term).sum()
+        });
+        weighted.chain(plain).with_min_len(min_task_table_count).sum()
     }
 
-    fn bind_challenge(&mut self, challenge: Field) {
+    fn bind_challenge(&mut self, challenge: Field, min_task_table_count: usize) {
         let tables = self.planes.par_iter_mut().chain([&mut self.values]);
         tables
             .chain(self.gates.par_iter_mut().map(|gate| &mut gate.magnitudes))
             .chain(self.plain_terms.par_iter_mut().map(|(_, weights)| weights))
+            .with_min_len(min_task_table_count)
             .for_each(|table| table.bind_variable(challenge));
     }
 }

@@ -10,16 +10,15 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
 
+use super::PointList;
 use super::buckets::{BucketUpdate, Buckets, MAX_BUCKET_COUNT};
 use super::point::{AffineAddend, Point};
-use super::{PointList, Schedule};
+use super::schedule::{Schedule, TILE_LENGTH};
 use crate::backend::{Backend, MAX_LANE_COUNT, Word, build_array, dispatch};
 
 /// The number of base-4 digits in a blinding factor.
 const BLINDING_DIGIT_COUNT: usize = 128;
-
-/// The number of columns whose bucket indices are computed together.
-const TILE_WIDTH: usize = 512;
+const _: () = assert!(BLINDING_DIGIT_COUNT <= TILE_LENGTH);
 
 /// The multiples `4^i H` of a blinding generator, which turn a blinding factor into 128 more digits.
 pub struct BlindingBase(PointList);
@@ -77,29 +76,25 @@ impl<W: Word> DigitMatrix<'_, W> {
         Self { rows: &self.rows[rows], ..self }
     }
 
-    /// Adds the generators of `columns` to the buckets. Rows are assigned to lanes round-robin, and
+    /// Adds the generators of `tile` to the buckets. Rows are assigned to lanes round-robin, and
     /// the `k`-th row of a lane is digit `k` of its bucket indices.
-    fn accumulate_columns(self, buckets: &mut Buckets<W>, columns: Range<usize>) {
-        let mut updates = Vec::with_capacity(TILE_WIDTH);
-        for start in columns.clone().step_by(TILE_WIDTH) {
-            let tile = start..columns.end.min(start + TILE_WIDTH);
-            let indices = W::run(
-                #[inline(always)]
-                || self.compute_bucket_indices(tile.clone()),
-            );
-            updates.clear();
-            updates.extend(tile.map(|column| BucketUpdate {
-                bucket_indices: build_array!(MAX_LANE_COUNT, |lane| indices[lane][column - start]),
-                point_index: column as u32,
-                negative_lanes: 0,
-            }));
-            buckets.accumulate::<false>(self.generators, &updates);
-        }
+    fn accumulate_tile(self, buckets: &mut Buckets<W>, tile: Range<usize>) {
+        let indices = W::run(
+            #[inline(always)]
+            || self.compute_bucket_indices(tile.clone()),
+        );
+        let build_update = |(offset, column): (usize, usize)| BucketUpdate {
+            bucket_indices: build_array!(MAX_LANE_COUNT, |lane| indices[lane][offset]),
+            point_index: column as u32,
+            negative_lanes: 0,
+        };
+        let updates: Vec<_> = tile.enumerate().map(build_update).collect();
+        buckets.accumulate::<false>(self.generators, &updates);
     }
 
     #[inline(always)]
-    fn compute_bucket_indices(self, tile: Range<usize>) -> [[u16; TILE_WIDTH]; MAX_LANE_COUNT] {
-        let mut indices = [[0; TILE_WIDTH]; MAX_LANE_COUNT];
+    fn compute_bucket_indices(self, tile: Range<usize>) -> [[u16; TILE_LENGTH]; MAX_LANE_COUNT] {
+        let mut indices = [[0; TILE_LENGTH]; MAX_LANE_COUNT];
         let mut max_digit = 0;
         for (row_index, row) in self.rows.iter().enumerate() {
             let digits = &row[tile.start.min(row.len())..tile.end.min(row.len())];
@@ -122,32 +117,32 @@ fn commit_matrices<W: Word>(
     let row_count = digits.rows.len();
     let level_count = row_count.div_ceil(W::LANE_COUNT);
     let max_height = (MAX_BUCKET_COUNT / W::LANE_COUNT).ilog(4) as usize;
-    let Schedule { group_count, slice_count, .. } =
-        Schedule::choose(1..=max_height, column_count, |height| {
-            (level_count.div_ceil(height), 1 << (2 * height))
-        });
-    let commit_group = |group: usize| {
-        let get_first_level = |group| level_count * group / group_count;
-        let levels = get_first_level(group)..get_first_level(group + 1);
-        let rows = W::LANE_COUNT * levels.start..row_count.min(W::LANE_COUNT * levels.end);
-        let commit_slice = |slice: usize| {
-            let mut buckets = Buckets::new(1 << (2 * levels.len()));
-            for (matrix, width) in [(digits, column_count), (blinding, BLINDING_DIGIT_COUNT)] {
-                let columns = width * slice / slice_count..width * (slice + 1) / slice_count;
-                matrix.select_rows(rows.clone()).accumulate_columns(&mut buckets, columns);
+    // The blinding digits go with the first tile, so there must be one.
+    let schedule = Schedule::choose(1..=max_height, column_count.max(1), |height| {
+        (level_count.div_ceil(height), 1 << (2 * height))
+    });
+    let partial_sums = schedule.run(|group, tiles| {
+        let [start, end] =
+            [group, group + 1].map(|group| level_count * group / schedule.group_count);
+        let rows = W::LANE_COUNT * start..row_count.min(W::LANE_COUNT * end);
+        let [digits, blinding] = [digits, blinding].map(|matrix| matrix.select_rows(rows.clone()));
+        let index_bits = 2 * (end - start);
+        let mut buckets = Buckets::new(1 << index_bits);
+        for tile in tiles {
+            if tile.start == 0 {
+                blinding.accumulate_tile(&mut buckets, 0..BLINDING_DIGIT_COUNT);
             }
-            sum_buckets_by_index_bit::<W>(&buckets, 0, 2 * levels.len()).1
-        };
-        let slices: Vec<_> = (0..slice_count).into_par_iter().map(commit_slice).collect();
-        let sum_slices = |bit: usize| Point::sum(slices.iter().map(|bit_sums| bit_sums[bit]));
-        (0..levels.len())
-            .flat_map(|level| {
-                Point::recompose((2 * level..2 * level + 2).map(sum_slices), 1).compress()
-            })
-            .collect::<Vec<_>>()
+            digits.accumulate_tile(&mut buckets, tile.start..tile.end.min(column_count));
+        }
+        sum_buckets_by_index_bit(&buckets, 0, index_bits).1
+    });
+    let finish_group = |partial_sums: &Vec<Vec<Point<W>>>| {
+        let sum_bit = |bit: usize| Point::sum(partial_sums.iter().map(|bit_sums| bit_sums[bit]));
+        let low_bits = (0..partial_sums[0].len()).step_by(2);
+        let levels = low_bits.map(|bit| Point::recompose((bit..bit + 2).map(sum_bit), 1));
+        levels.flat_map(|level| level.compress()).collect::<Vec<_>>()
     };
-    let mut commitments: Vec<_> =
-        (0..group_count).into_par_iter().flat_map_iter(commit_group).collect();
+    let mut commitments: Vec<_> = partial_sums.par_iter().flat_map_iter(finish_group).collect();
     commitments.truncate(row_count);
     commitments
 }

@@ -10,8 +10,7 @@ mod fold;
 mod msm;
 mod point;
 mod ristretto;
-
-use std::ops::RangeInclusive;
+mod schedule;
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -84,51 +83,20 @@ impl PointList {
     ) -> Self {
         let chunk_count = len.div_ceil(W::LANE_COUNT);
         let batch_length =
-            (chunk_count / (4 * rayon::current_num_threads())).clamp(1, MAX_NORMALIZATION_BATCH);
+            (chunk_count / (8 * rayon::current_num_threads())).clamp(1, MAX_NORMALIZATION_BATCH);
         let mut chunks = vec![AffineAddend::identity(); chunk_count];
-        chunks.par_chunks_mut(batch_length).enumerate().for_each(|(index, batch)| {
-            let points: Vec<_> =
-                (index * batch_length..).take(batch.len()).map(&compute_chunk).collect();
-            batch.copy_from_slice(&AffineAddend::from_points(&points));
-        });
+        chunks.par_chunks_mut(batch_length).with_max_len(1).enumerate().for_each(
+            |(index, batch)| {
+                let points: Vec<_> =
+                    (index * batch_length..).take(batch.len()).map(&compute_chunk).collect();
+                batch.copy_from_slice(&AffineAddend::from_points(&points));
+            },
+        );
         Self { backend, len, chunks: ChunkStorage::new(chunks) }
     }
 }
 
+#[inline(always)]
 fn assert_scalar_range(scalar: &ScalarLimbs) {
     assert!(scalar[3] >> 61 == 0, "scalar must be below 2^253");
-}
-
-/// How a bucket method is divided into parallel tasks. A task has its own buckets, and adds one
-/// slice of the points to them for one group of windows, one per lane.
-#[derive(Clone, Copy)]
-struct Schedule {
-    window_size: usize,
-    group_count: usize,
-    slice_count: usize,
-}
-
-impl Schedule {
-    /// The cost of creating and summing one bucket, in point additions.
-    const BUCKET_COST: usize = 3;
-
-    /// Returns the schedule that finishes first on the current thread pool. `count_work` maps a
-    /// window size to the number of groups and the number of buckets per lane.
-    fn choose(
-        window_sizes: RangeInclusive<usize>,
-        point_count: usize,
-        count_work: impl Fn(usize) -> (usize, usize),
-    ) -> Self {
-        let thread_count = rayon::current_num_threads();
-        let candidates = window_sizes.flat_map(|window_size| {
-            let (group_count, bucket_count) = count_work(window_size);
-            (1..=thread_count).map(move |slice_count| {
-                let task_cost =
-                    point_count.div_ceil(slice_count) + Self::BUCKET_COST * bucket_count;
-                let duration = (group_count * slice_count).div_ceil(thread_count) * task_cost;
-                (duration, Self { window_size, group_count, slice_count })
-            })
-        });
-        candidates.min_by_key(|(duration, _)| *duration).expect("window_sizes is not empty").1
-    }
 }

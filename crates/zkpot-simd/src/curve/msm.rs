@@ -4,15 +4,13 @@ use curve25519_dalek::RistrettoPoint;
 use rayon::prelude::*;
 
 use super::buckets::{BucketUpdate, Buckets, MAX_BUCKET_COUNT};
-use super::point::{AffineAddend, Point};
-use super::{PointList, ScalarLimbs, Schedule, assert_scalar_range};
+use super::point::Point;
+use super::schedule::{Schedule, TILE_LENGTH};
+use super::{PointList, ScalarLimbs, assert_scalar_range};
 use crate::backend::{MAX_LANE_COUNT, Word, dispatch};
 
 /// Signed digits of a scalar below 2^253 need windows that cover this many bits.
 const RECODED_BIT_COUNT: usize = 255;
-
-/// The number of bucket updates that are prepared together.
-const TILE_LENGTH: usize = 512;
 
 /// A scalar and the index of the point that it multiplies.
 pub type MsmTerm = (usize, ScalarLimbs);
@@ -25,36 +23,34 @@ impl PointList {
     ///
     /// If an index is out of range or a scalar is not below 2^253.
     pub fn compute_msms<const N: usize>(&self, sums: [&[MsmTerm]; N]) -> [RistrettoPoint; N] {
-        let term_count = sums.iter().map(|terms| terms.len()).max().unwrap_or(0);
-        let results: Vec<_> = dispatch!(self.backend, W => {
-            let max_window_bits = (2 * MAX_BUCKET_COUNT / W::LANE_COUNT).ilog2() as usize;
-            let schedule = Schedule::choose(2..=max_window_bits, term_count, |window_bits| {
-                (N * count_window_groups::<W>(window_bits), 1 << (window_bits - 1))
-            });
-            sums.par_iter().map(|terms| self.compute_msm::<W>(terms, schedule)).collect()
-        });
+        let results = dispatch!(self.backend, W => self.sum_term_lists::<W>(&sums));
         std::array::from_fn(|index| results[index])
     }
 
-    fn compute_msm<W: Word>(&self, terms: &[MsmTerm], schedule: Schedule) -> RistrettoPoint {
-        for (index, scalar) in terms {
-            assert!(*index < self.len, "index {index} is out of range for {} points", self.len);
-            assert_scalar_range(scalar);
-        }
+    fn sum_term_lists<W: Word>(&self, lists: &[&[MsmTerm]]) -> Vec<RistrettoPoint> {
+        let term_count = lists.iter().map(|terms| terms.len()).max().unwrap_or(0);
+        let max_window_bits = (2 * MAX_BUCKET_COUNT / W::LANE_COUNT).ilog2() as usize;
+        let schedule = Schedule::choose(2..=max_window_bits, term_count, |window_bits| {
+            (lists.len() * count_window_groups::<W>(window_bits), 1 << (window_bits - 1))
+        });
         let window_bits = schedule.window_size;
-        let slice_length = terms.len().div_ceil(schedule.slice_count).max(1);
-        let sum_group = |group: usize| {
-            let windows = WindowGroup::new(window_bits, group * W::LANE_COUNT, W::LANE_COUNT);
-            let slices = terms.par_chunks(slice_length);
-            let sums: Vec<_> =
-                slices.map(|terms| windows.sum_terms(self.get_chunks::<W>(), terms)).collect();
-            Point::sum(sums)
+        let groups_per_list = count_window_groups::<W>(window_bits);
+        let partial_sums = schedule.run(|group, tiles| {
+            let first_window = group % groups_per_list * W::LANE_COUNT;
+            let terms = lists[group / groups_per_list];
+            let tiles =
+                tiles.map(|tile| &terms[tile.start.min(terms.len())..tile.end.min(terms.len())]);
+            WindowGroup::new(window_bits, first_window, W::LANE_COUNT).sum_terms::<W>(self, tiles)
+        });
+        let combine_windows = |groups: &[Vec<Point<W>>]| {
+            let group_sums = groups.iter().map(|sums| Point::sum(sums.iter().copied()));
+            let lane_sums = Point::recompose(group_sums, W::LANE_COUNT * window_bits);
+            let encoding = Point::recompose(lane_sums.split_lanes(), window_bits).compress().next();
+            encoding
+                .and_then(|encoding| encoding.decompress())
+                .expect("lane 0 has a valid encoding")
         };
-        let groups = (0..count_window_groups::<W>(window_bits)).into_par_iter();
-        let group_sums: Vec<_> = groups.map(sum_group).collect();
-        let lane_sums = Point::recompose(group_sums.into_iter(), W::LANE_COUNT * window_bits);
-        let encoding = Point::recompose(lane_sums.split_lanes(), window_bits).compress().next();
-        encoding.and_then(|encoding| encoding.decompress()).expect("lane 0 has a valid encoding")
+        partial_sums.par_chunks(groups_per_list).map(combine_windows).collect()
     }
 }
 
@@ -111,21 +107,31 @@ impl WindowGroup {
         update
     }
 
-    /// Returns `sum digit * point` over `terms` for the window of each lane.
-    fn sum_terms<W: Word>(&self, points: &[AffineAddend<W>], terms: &[MsmTerm]) -> Point<W> {
+    /// Returns `sum digit * point` over the terms of `tiles` for the window of each lane.
+    fn sum_terms<'a, W: Word>(
+        &self,
+        points: &PointList,
+        tiles: impl Iterator<Item = &'a [MsmTerm]>,
+    ) -> Point<W> {
         let mut buckets = Buckets::new(self.get_max_magnitude() + 1);
         let mut updates = Vec::with_capacity(TILE_LENGTH);
-        for tile in terms.chunks(TILE_LENGTH) {
+        for tile in tiles {
             updates.clear();
             W::run(
                 #[inline(always)]
                 || {
                     for term in tile {
+                        let (index, point_count) = (term.0, points.len);
+                        assert!(
+                            index < point_count,
+                            "index {index} is out of range for {point_count} points"
+                        );
+                        assert_scalar_range(&term.1);
                         updates.push(self.recode_term::<W>(term));
                     }
                 },
             );
-            buckets.accumulate::<true>(points, &updates);
+            buckets.accumulate::<true>(points.get_chunks(), &updates);
         }
         let (mut suffix_sum, mut total) = (Point::identity(), Point::identity());
         for magnitude in (1..=self.get_max_magnitude()).rev() {
