@@ -77,6 +77,11 @@ impl QuantizedDataset {
         self.labels.iter().filter(|&&label| label).count()
     }
 
+    /// Returns the number of values that are at or beyond the ends of their column's range.
+    pub fn count_clamped_values(&self) -> usize {
+        self.features.iter().filter(|value| value.abs() == MAX_FEATURE_MAGNITUDE).count()
+    }
+
     /// Returns a benchmark of these rows, which were quantized by `schema`.
     pub fn into_benchmark(
         self,

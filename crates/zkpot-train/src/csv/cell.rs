@@ -2,6 +2,7 @@
 
 use super::CellError;
 
+const MAX_MAGNITUDE: f64 = f32::MAX as f64;
 const MISSING_VALUES: [&str; 8] = ["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>"];
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
 
@@ -30,6 +31,11 @@ pub(super) fn infer_decimal_mark(cell: &str) -> Option<DecimalMark> {
     }
 }
 
+/// Parses the usual cell, an unadorned number with a decimal point, without decoding it as text.
+pub(super) fn parse_plain_feature(cell: &[u8]) -> Option<f64> {
+    fast_float2::parse(cell).ok().filter(|value: &f64| value.abs() <= MAX_MAGNITUDE)
+}
+
 /// Parses a trimmed feature cell. Without a `decimal_mark`, a cell whose value depends on the mark
 /// is an error.
 pub(super) fn parse_feature(
@@ -48,7 +54,7 @@ pub(super) fn parse_feature(
         }
     };
     match number.or_else(|| parse_boolean(cell).map(f64::from)) {
-        Some(value) if value.abs() <= f64::from(f32::MAX) => Ok(value),
+        Some(value) if value.abs() <= MAX_MAGNITUDE => Ok(value),
         Some(_) => Err(CellError::OutOfRange),
         None if is_missing(cell) => Err(CellError::Missing),
         None if infer_decimal_mark(cell).is_some() => Err(CellError::OtherDecimalMark),

@@ -6,7 +6,9 @@ use std::io::Read;
 use csv::ByteRecord;
 use rayon::prelude::*;
 
-use super::cell::{is_missing, is_same_label, parse_binary_label, parse_feature, trim_cell};
+use super::cell::{
+    is_missing, is_same_label, parse_binary_label, parse_feature, parse_plain_feature, trim_cell,
+};
 use super::error::abbreviate_text;
 use super::header::{Columns, Sample};
 use super::{CellError, CsvErrorKind, CsvOptions, DecimalMark};
@@ -27,6 +29,19 @@ impl Record {
             Cow::Borrowed(cell) => trim_cell(cell).into(),
             Cow::Owned(cell) => trim_cell(&cell).to_owned().into(),
         }
+    }
+
+    fn parse_feature(
+        &self,
+        index: usize,
+        decimal_mark: Option<DecimalMark>,
+    ) -> Result<f64, CellError> {
+        if decimal_mark == Some(DecimalMark::Point)
+            && let Some(value) = parse_plain_feature(&self.cells[index])
+        {
+            return Ok(value);
+        }
+        parse_feature(&self.get_cell(index), decimal_mark)
     }
 
     fn is_empty_from(&self, first_index: usize) -> bool {
@@ -179,7 +194,7 @@ impl RowParser<'_> {
         self.check_layout(record)?;
         let mut filled_cell_count = 0;
         for (index, &column) in self.columns.features.iter().enumerate() {
-            let value = match parse_feature(&record.get_cell(column), self.decimal_mark) {
+            let value = match record.parse_feature(column, self.decimal_mark) {
                 Err(CellError::Missing) if self.options.fills_missing_values => {
                     filled_cell_count += 1;
                     f64::NAN

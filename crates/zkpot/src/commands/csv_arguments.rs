@@ -51,6 +51,7 @@ pub struct CsvReport {
     row_count: usize,
     positive_count: usize,
     feature_count: usize,
+    clamped_cell_count: usize,
     #[serde(flatten)]
     summary: CsvSummary,
 }
@@ -58,13 +59,19 @@ pub struct CsvReport {
 impl CsvReport {
     pub fn new(rows: &QuantizedDataset, summary: CsvSummary) -> Self {
         let (row_count, feature_count) = rows.features.dim();
-        Self { row_count, positive_count: rows.get_positive_count(), feature_count, summary }
+        Self {
+            row_count,
+            positive_count: rows.get_positive_count(),
+            feature_count,
+            clamped_cell_count: rows.count_clamped_values(),
+            summary,
+        }
     }
 }
 
 impl fmt::Display for CsvReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { row_count, positive_count, feature_count, summary } = self;
+        let Self { row_count, positive_count, feature_count, clamped_cell_count, summary } = self;
         writeln!(
             formatter,
             "Read {row_count} rows ({positive_count} positive) of {feature_count} features."
@@ -77,6 +84,9 @@ impl fmt::Display for CsvReport {
         }
         if summary.filled_cell_count > 0 {
             writeln!(formatter, "Missing values filled: {}", summary.filled_cell_count)?;
+        }
+        if *clamped_cell_count > 0 {
+            writeln!(formatter, "Values clamped to the schema's range: {clamped_cell_count}")?;
         }
         Ok(())
     }

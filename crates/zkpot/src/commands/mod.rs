@@ -12,13 +12,13 @@ mod holdout;
 mod key;
 mod ledger;
 mod model;
-mod validator;
 mod prove;
 mod receipt;
 mod register;
 mod send;
 mod status;
 mod submit;
+mod validator;
 mod verify;
 
 use std::process::ExitCode;

@@ -2,7 +2,7 @@
 
 mod report;
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, ParseIntError};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -87,9 +87,9 @@ struct TrainArguments {
     csv: PathBuf,
     #[command(flatten)]
     create: CreateArguments,
-    /// The units in each hidden layer, such as 32,16 [default: none, logistic regression].
-    #[arg(long, value_name = "WIDTHS", value_delimiter = ',')]
-    hidden: Vec<usize>,
+    /// The units in each hidden layer, such as 32,16. An empty list is logistic regression.
+    #[arg(long, value_name = "WIDTHS", default_value = "", value_parser = parse_widths)]
+    hidden: Box<[usize]>,
     /// The weight of a positive row relative to a negative one, or "balanced".
     #[arg(long, value_name = "WEIGHT", default_value = "1")]
     class_weight: ClassWeight,
@@ -106,6 +106,10 @@ struct TrainArguments {
     csv_arguments: CsvArguments,
 }
 
+fn parse_widths(text: &str) -> Result<Box<[usize]>, ParseIntError> {
+    text.split_terminator(',').map(|width| width.trim().parse()).collect()
+}
+
 impl TrainArguments {
     fn train_model(self) -> anyhow::Result<ModelReport> {
         let benchmark = self.create.read_benchmark()?;
@@ -115,7 +119,7 @@ impl TrainArguments {
         let csv_options = self.csv_arguments.into_options(MAX_TRAINING_ROW_COUNT);
         let (rows, summary) = read_quantized_dataset(&self.csv, schema, label_name, &csv_options)?;
         let options = TrainingOptions {
-            hidden_widths: self.hidden,
+            hidden_widths: self.hidden.into(),
             class_weight: self.class_weight,
             epoch_count: self.epochs,
             seed: self.seed,
