@@ -9,6 +9,7 @@ mod consortium;
 mod devnet;
 mod error;
 mod layout;
+mod parallel;
 mod ports;
 mod supervisor;
 
@@ -16,5 +17,6 @@ pub use consortium::{Consortium, KeySource, ValidatorKeys};
 pub use devnet::{ApiScheme, Devnet};
 pub use error::DevnetError;
 pub use layout::Layout;
+pub use parallel::map_on_each_core;
 pub use ports::PortLease;
 pub use supervisor::{Launcher, Supervisor};

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_files::FileFormat;
 
 use crate::claims::{Ack, Finalize};
 use crate::record::compute_entries_root;
 use crate::{
     Certificate, CertificateError, Committee, Configuration, FinalHeader, FinalRecord, Header,
-    InclusionProof, MAX_HEADER_LENGTH, RecordHeader, Round, Settings, SignatureScheme, Verified,
-    merkle,
+    InclusionProof, RecordHeader, Round, Settings, SignatureScheme, Verified, merkle,
 };
 
 /// A quorum's promise that a transaction is in its round's record.
@@ -23,12 +21,6 @@ pub struct Receipt {
     pub header: Header,
     /// The acknowledgements of its id.
     pub certificate: Certificate<Ack>,
-}
-
-impl FileFormat for Receipt {
-    const NAME: &'static str = "receipt";
-    const MAGIC: [u8; 8] = *b"ZKPOTRCP";
-    const MAX_LENGTH: u64 = 2 * MAX_HEADER_LENGTH as u64;
 }
 
 /// The proof that one configuration follows another.

@@ -52,7 +52,7 @@ pub use record::{
     RecordHeader,
 };
 pub use rewards::{Metric, RewardRule};
-pub use schedule::{Evaluation, Round, ScheduledBenchmark, Timing};
+pub use schedule::{ACTIVATION_DELAY, Evaluation, Round, ScheduledBenchmark, Timing};
 pub use state::{LedgerState, RecordError};
 pub use transaction::{
     Body, Header, MAX_HEADER_LENGTH, Registration, SignedHeader, Submission, Transaction,

@@ -11,7 +11,7 @@ pub type Round = u64;
 
 /// A configuration change or a holdout cut-off takes effect this many rounds later. A validator
 /// signs nothing for round r before it holds record r - 2, so it knows of both in time.
-pub(crate) const ACTIVATION_DELAY: Round = 2;
+pub const ACTIVATION_DELAY: Round = 2;
 
 /// The fixed sequence of deadlines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

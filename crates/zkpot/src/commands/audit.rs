@@ -12,7 +12,7 @@ use zkpot_client::audit::{AuditError, AuditErrorKind, AuditSummary, Export, Sour
 use zkpot_ledger::Round;
 
 use super::client_arguments::{
-    ConfigArgument, RangeArguments, block_on, create_round_progress, get_exit_code,
+    ConfigArgument, RangeArguments, block_on, create_progress_bar, get_exit_code,
 };
 use crate::output::Output;
 
@@ -40,7 +40,8 @@ impl Arguments {
                     (rounds, Source::Network(session.get_client().clone()))
                 }
             };
-            let (progress, start_time) = (create_round_progress(*rounds.end()), Instant::now());
+            let (progress, start_time) =
+                (create_progress_bar(*rounds.end(), "round"), Instant::now());
             let report_progress = |summary: &AuditSummary| {
                 progress.set_message(format!("({} proofs verified)", summary.proof_count));
                 progress.set_position(summary.last_round);

@@ -12,8 +12,9 @@ use zkpot_client::Session;
 use zkpot_client::governance::create_change;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
-    Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit, Outcome, PublicKey,
-    Round, SecretKey, SignatureScheme, SignedChange, Validator, get_quorum_size,
+    ACTIVATION_DELAY, Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit,
+    Outcome, PublicKey, Round, SecretKey, SignatureScheme, SignedChange, Validator,
+    get_quorum_size,
 };
 
 use super::client_arguments::{ConfigArgument, block_on, get_exit_code};
@@ -21,9 +22,6 @@ use super::genesis::{format_benchmark, format_reward_rule};
 use super::prove::get_next_round;
 use super::send::{OutcomeName, SendArguments, SendReport};
 use crate::output::Output;
-
-/// A change that round r records takes effect in round r + 2.
-const ACTIVATION_DELAY: Round = 2;
 
 #[derive(Args)]
 pub struct Arguments {

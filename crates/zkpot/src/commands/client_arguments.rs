@@ -91,10 +91,11 @@ pub fn get_exit_code(is_success: bool) -> ExitCode {
     if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-/// Returns a progress bar over `round_count` rounds, which shows only on a terminal.
-pub fn create_round_progress(round_count: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{bar:30} round {pos}/{len}, {eta} left {msg}");
-    ProgressBar::new(round_count)
+/// Returns a progress bar over `count` items of `unit`, which shows only on a terminal.
+pub fn create_progress_bar(count: u64, unit: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:30} {prefix} {pos}/{len}, {eta} left {msg}");
+    ProgressBar::new(count)
+        .with_prefix(unit)
         .with_style(style.expect("the template is constant and valid"))
         .with_finish(ProgressFinish::AndClear)
 }

@@ -14,7 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use zkpot_client::get_time_ms;
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round,
+};
 use zkpot_model::Benchmark;
 
 use crate::output::Output;
@@ -22,8 +24,6 @@ use crate::output::Output;
 const DEFAULT_VALIDATOR_COUNT: u16 = 31;
 const DEFAULT_BANK_COUNT: u32 = 600;
 const DEFAULT_ROUND_SECONDS: u64 = 60;
-/// The least distance from a cut-off round to the first round of its benchmark.
-const CUTOFF_DISTANCE: Round = 2;
 /// A resumed devnet first finalizes the rounds that passed while it was stopped.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(900);
 const PROCESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,8 +65,8 @@ impl FromStr for Holdout {
         let (round, path) = text.split_once('=').context("expected ROUND=FILE")?;
         let first_round = round.parse().context("ROUND is not a number")?;
         ensure!(
-            first_round > CUTOFF_DISTANCE,
-            "ROUND must exceed {CUTOFF_DISTANCE}, so that banks can register their models first"
+            first_round > ACTIVATION_DELAY,
+            "ROUND must exceed {ACTIVATION_DELAY}, so that banks can register their models first"
         );
         Ok(Self { first_round, path: path.into() })
     }
@@ -129,7 +129,7 @@ impl Arguments {
                 path.display(),
                 first_path.display()
             );
-            consortium.schedule_holdout(&benchmark, *first_round, first_round - CUTOFF_DISTANCE);
+            consortium.schedule_holdout(&benchmark, *first_round, first_round - ACTIVATION_DELAY);
         }
         Ok(consortium)
     }

@@ -6,6 +6,7 @@ mod benchmark;
 mod change;
 mod client_arguments;
 mod csv_arguments;
+mod demo;
 mod devnet;
 mod genesis;
 mod holdout;
@@ -29,6 +30,8 @@ use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Settle a round on this machine, with generated data, cheating banks and failing validators.
+    Demo(demo::Arguments),
     /// Create, release or fetch the labelled rows on which models are scored.
     Benchmark(benchmark::Arguments),
     /// Train, import, evaluate or register a bank's model.
@@ -64,6 +67,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo(arguments) => arguments.run(output),
             Self::Benchmark(arguments) => arguments.run(output),
             Self::Model(arguments) => arguments.run(output),
             Self::Validator(arguments) => arguments.run(output),

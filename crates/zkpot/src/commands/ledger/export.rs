@@ -12,7 +12,7 @@ use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
 use zkpot_ledger::Round;
 
 use crate::commands::client_arguments::{
-    ConfigArgument, RangeArguments, accept_read, create_round_progress,
+    ConfigArgument, RangeArguments, accept_read, create_progress_bar,
 };
 use crate::commands::genesis::ConfigurationReport;
 use crate::output::Output;
@@ -44,7 +44,8 @@ impl CsvArguments {
             bank.map(|(id, _)| id).with_context(|| format!("there is no bank named {name:?}"))
         };
         let bank_id = self.bank.as_ref().map(find_bank).transpose()?;
-        let (progress, mut csv) = (create_round_progress(last_round + 1 - first_round), Vec::new());
+        let (progress, mut csv) =
+            (create_progress_bar(last_round + 1 - first_round, "round"), Vec::new());
         let totals =
             write_report(client, kind, rounds, bank_id, &mut csv, |_| progress.inc(1)).await?;
         drop(progress);
@@ -70,7 +71,7 @@ impl RoundsArguments {
         let session = self.config.connect_session().await?;
         let rounds = self.range.resolve_range(&session).await?;
         let (first_round, last_round) = rounds.clone().into_inner();
-        let progress = create_round_progress(last_round);
+        let progress = create_progress_bar(last_round, "round");
         let report_progress = move |round| progress.set_position(round);
         export_rounds(session.get_client(), &self.output, rounds, report_progress).await?;
         output.print_report(&Report { first_round, last_round, output: self.output, totals: None })

@@ -1,0 +1,63 @@
+//! `zkpot demo`: a whole round on this machine, with generated data, cheats and failures.
+
+mod banks;
+mod plan;
+mod report;
+mod scenario;
+
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{Args, value_parser};
+use tokio::signal::unix::{SignalKind, signal};
+use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
+use zkpot_model::MAX_ROW_COUNT;
+
+use crate::output::Output;
+
+/// The cheats need a victim and three cheating banks.
+const MIN_BANK_COUNT: u32 = 4;
+
+#[derive(Args, Clone, Copy)]
+pub struct Arguments {
+    /// The number of validator processes. As many as may fail are killed during the burst.
+    #[arg(long, value_name = "N", default_value_t = 31)]
+    #[arg(value_parser = value_parser!(u16).range(1..=MAX_VALIDATOR_COUNT as i64))]
+    validators: u16,
+    /// The number of banks [default: 20 per core, at most 600].
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(i64::from(MIN_BANK_COUNT)..=MAX_BANK_COUNT as i64))]
+    banks: Option<u32>,
+    /// The number of rows in the benchmark.
+    #[arg(long, value_name = "N", default_value_t = 50_000)]
+    #[arg(value_parser = value_parser!(u32).range(1..=MAX_ROW_COUNT as i64))]
+    rows: u32,
+    /// The number of rounds with submissions.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    rounds: u16,
+    /// Score on rows that are released only after the banks have registered their models.
+    #[arg(long)]
+    holdout: bool,
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        let directory = tempfile::Builder::new().prefix("zkpot-demo-").tempdir()?;
+        let runtime = tokio::runtime::Runtime::new()?;
+        let result = runtime.block_on(async {
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
+            // Dropping the scenario kills the validators.
+            let report = tokio::select! {
+                report = scenario::run_scenario(self, directory.path()) => Some(report),
+                _ = interrupt.recv() => None,
+                _ = terminate.recv() => None,
+            };
+            report.context("interrupted")?
+        });
+        // After an interruption, proofs may still be in progress.
+        runtime.shutdown_background();
+        output.print_report(&result?)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}

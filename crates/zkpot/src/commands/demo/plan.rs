@@ -1,0 +1,119 @@
+//! Sizes the demo to the machine.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use zkpot_ledger::{ACTIVATION_DELAY, Round, get_fault_limit};
+use zkpot_proof::{ProofContext, Prover, Verifier};
+
+use super::Arguments;
+use super::banks::Dataset;
+
+const BANKS_PER_CORE: usize = 20;
+const MAX_DEFAULT_BANK_COUNT: usize = 600;
+const MIN_ROUND_DURATION: Duration = Duration::from_secs(15);
+const MIN_STARTUP_DURATION: Duration = Duration::from_secs(3);
+/// A validator's signatures, TLS and storage for one submission, besides the verification.
+const ADMISSION_COST: Duration = Duration::from_millis(3);
+/// A round lasts this many times as long as its work takes on all cores. The burst compresses most
+/// submissions into half of the round, so the cores are then busy for about a third of the time.
+const ROUND_SLACK_FACTOR: u32 = 5;
+
+/// In a holdout demo, banks register in this round, and the rows are released in the next.
+pub const CUTOFF_ROUND: Round = 1;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub core_count: usize,
+    pub validator_count: usize,
+    pub bank_count: usize,
+    pub row_count: usize,
+    pub is_holdout: bool,
+    /// The rounds with submissions.
+    pub scored_rounds: RangeInclusive<Round>,
+    pub round_duration: Duration,
+    /// The time between the start of the validators and the start of round 1.
+    pub startup_duration: Duration,
+}
+
+impl Plan {
+    /// Times one proof and its verification, and derives the durations from them.
+    pub fn measure(arguments: Arguments, dataset: &Dataset) -> anyhow::Result<Self> {
+        let core_count = rayon::current_num_threads();
+        let default_bank_count = (core_count * BANKS_PER_CORE).min(MAX_DEFAULT_BANK_COUNT);
+        let bank_count = arguments.banks.map_or(default_bank_count, |count| count as usize);
+        let validator_count = usize::from(arguments.validators);
+        let costs = Costs::measure(dataset)?;
+        let spread_over_cores = |cost: Duration, count: usize| {
+            cost.mul_f64(count as f64 / core_count.min(count) as f64)
+        };
+
+        let admission =
+            spread_over_cores(costs.verify + ADMISSION_COST, bank_count * validator_count);
+        let mut round_duration = MIN_ROUND_DURATION.max(admission * ROUND_SLACK_FACTOR);
+        if arguments.holdout {
+            // All proofs are made in the round between the cut-off and the first scored round.
+            let proof_count = (bank_count + 4) * usize::from(arguments.rounds);
+            round_duration = round_duration.max(spread_over_cores(costs.prove, proof_count) * 2);
+        }
+        let first_round = if arguments.holdout { CUTOFF_ROUND + ACTIVATION_DELAY } else { 1 };
+        Ok(Self {
+            core_count,
+            validator_count,
+            bank_count,
+            row_count: dataset.benchmark.get_row_count(),
+            is_holdout: arguments.holdout,
+            scored_rounds: first_round..=first_round + Round::from(arguments.rounds) - 1,
+            round_duration: Duration::from_secs(round_duration.as_secs()),
+            startup_duration: MIN_STARTUP_DURATION
+                + spread_over_cores(costs.warm_up, validator_count) * 2,
+        })
+    }
+
+    /// Returns the number of validators that are killed.
+    pub fn get_fault_count(&self) -> usize {
+        get_fault_limit(self.validator_count)
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { core_count, validator_count, bank_count, row_count, round_duration, .. } = self;
+        let evaluation = if self.is_holdout { "holdout" } else { "public" };
+        write!(
+            formatter,
+            "Size for {core_count} cores: {bank_count} banks, {validator_count} validators, \
+             {row_count} {evaluation} rows, rounds of {round_duration:?}"
+        )
+    }
+}
+
+/// Durations on one core.
+struct Costs {
+    prove: Duration,
+    warm_up: Duration,
+    verify: Duration,
+}
+
+impl Costs {
+    fn measure(dataset: &Dataset) -> anyhow::Result<Self> {
+        let model = dataset.train_model(0)?;
+        let context = ProofContext { chain_id: [0; 32], round: 0, bank_id: 0, bank_key: [0; 32] };
+        let prover = Prover::new(dataset.benchmark.clone());
+        let verifier = Verifier::new(dataset.benchmark.clone());
+        rayon::ThreadPoolBuilder::new().num_threads(1).build()?.install(|| {
+            let (result, prove) = measure_duration(|| prover.prove(&context, &model));
+            let (statement, proof) = result?;
+            let ((), warm_up) = measure_duration(|| verifier.warm_up());
+            let (result, verify) = measure_duration(|| verifier.verify(&statement, &proof));
+            result?;
+            Ok(Self { prove, warm_up, verify })
+        })
+    }
+}
+
+fn measure_duration<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
+    let start_time = Instant::now();
+    (operation(), start_time.elapsed())
+}
