@@ -25,6 +25,8 @@ mod metrics;
 mod node;
 mod storage;
 mod supervisor;
+#[cfg(test)]
+mod tests;
 mod thread_pool;
 mod transport;
 mod verifier;

@@ -1,26 +1,68 @@
 //! A redb database that maps keys to locations in the log, up to the offset of a [`Snapshot`].
 //!
 //! The index is derived from the log and is written in the background. redb verifies its pages only
-//! in a scan of the whole file, so each value here has its own checksum, and a panic in redb, which
-//! is how it reacts to some damaged pages, is reported as damage.
+//! in a scan of the whole file, which no start can afford, so this module detects damage itself:
+//!
+//! - Each value has a checksum that covers its key.
+//! - Only keys that must exist are looked up, so a damaged key cannot hide a value. That is why a
+//!   round's proofs share one value.
+//! - A panic in redb, which is how it reacts to some damaged pages, is reported as damage.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use zkpot_consensus::Checkpoint;
 use zkpot_ledger::{LedgerState, Round, TransactionId};
 
 use super::StorageError;
 use super::disk::DiskFile;
-use super::log::{Key, Location, compute_checksum, encode_value};
+use super::log::{Location, compute_checksum, encode_value};
 
 const CACHE_LENGTH: usize = 8 << 20;
-const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("index");
-/// No encoded [`Key`] is empty.
-const SNAPSHOT_KEY: &[u8] = b"";
+/// Keyed by round first, so that new rounds go to the end of the tree.
+const TABLE: TableDefinition<(Round, u8), &[u8]> = TableDefinition::new("index");
+
+/// The kind of a value. The discriminants are part of the storage format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Snapshot = 0,
+    Record = 1,
+    Header = 2,
+    Transition = 3,
+    Proofs = 4,
+}
+
+/// The stored proofs of one final round.
+pub(super) type ProofLocations = BTreeMap<TransactionId, Location>;
+
+/// The history that a commit adds to the index.
+#[derive(Clone, Default)]
+pub(super) struct IndexChanges {
+    /// Records, headers and transitions.
+    pub locations: BTreeMap<(Round, Kind), Location>,
+    /// Proofs, with an entry for every round whose record is in `locations`.
+    pub proofs: BTreeMap<Round, ProofLocations>,
+}
+
+impl IndexChanges {
+    pub fn contains_record(&self, round: Round) -> bool {
+        self.locations.contains_key(&(round, Kind::Record))
+    }
+
+    /// Removes what `committed` has added to the index.
+    pub fn remove_committed(&mut self, committed: &Self) {
+        self.locations.retain(|key, _| !committed.locations.contains_key(key));
+        self.proofs.retain(|round, proofs| {
+            let Some(committed) = committed.proofs.get(round) else { return true };
+            proofs.retain(|id, location| committed.get(id) != Some(location));
+            !proofs.is_empty()
+        });
+    }
+}
 
 /// The result of the log up to `log_length`, apart from history. A start replays the log from there.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -39,6 +81,8 @@ pub(super) struct Snapshot {
 pub(super) struct Index {
     /// `None` only during `drop`.
     database: Option<Database>,
+    /// Audits and catch-up read one round's proofs after another.
+    last_read_proofs: Mutex<Option<(Round, ProofLocations)>>,
 }
 
 impl Index {
@@ -48,42 +92,78 @@ impl Index {
             let mut builder = Database::builder();
             Ok(builder.set_cache_size(CACHE_LENGTH).create_with_backend(Backend(file))?)
         })?;
-        Ok(Self { database: Some(database) })
+        Ok(Self { database: Some(database), last_read_proofs: Mutex::default() })
     }
 
+    /// Returns `None` if the whole log must be replayed.
     pub fn read_snapshot(&self) -> Result<Option<Snapshot>, StorageError> {
-        self.read_checked(SNAPSHOT_KEY)
+        self.read_optional(0, Kind::Snapshot)
     }
 
-    pub fn find_location(&self, key: Key) -> Result<Option<Location>, StorageError> {
-        self.read_checked(&encode_key(key))
+    /// Returns a value that has been committed.
+    pub fn read_required<T: BorshDeserialize>(
+        &self,
+        round: Round,
+        kind: Kind,
+    ) -> Result<T, StorageError> {
+        let describe_absence = || format!("the {kind:?} value of round {round} is missing");
+        self.read_optional(round, kind)?
+            .ok_or_else(|| StorageError::DamagedIndex(describe_absence()))
     }
 
-    /// Atomically stores `locations` and the snapshot that they lead to.
+    /// Looks up a proof of a round whose record has been committed.
+    pub fn find_proof(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<Option<Location>, StorageError> {
+        let mut last_read = self.last_read_proofs.lock();
+        let (_, proofs) = match &mut *last_read {
+            Some(cached) if cached.0 == round => cached,
+            other => other.insert((round, self.read_required(round, Kind::Proofs)?)),
+        };
+        Ok(proofs.get(&id).copied())
+    }
+
+    /// Atomically stores `changes` and the snapshot that they lead to.
     pub fn commit_changes(
         &self,
         snapshot: &Snapshot,
-        locations: &BTreeMap<Key, Location>,
+        changes: &IndexChanges,
     ) -> Result<(), StorageError> {
+        let mut values = vec![((0, Kind::Snapshot), encode_value(snapshot))];
+        values.extend(changes.locations.iter().map(|(key, value)| (*key, encode_value(value))));
+        for (&round, added_proofs) in &changes.proofs {
+            let mut proofs = match changes.contains_record(round) {
+                true => ProofLocations::new(),
+                false => self.read_required(round, Kind::Proofs)?,
+            };
+            proofs.extend(added_proofs);
+            values.push(((round, Kind::Proofs), encode_value(&proofs)));
+        }
         guard_redb(|| {
             let mut transaction = self.get_database().begin_write()?;
             // A two-phase commit with the allocator state: no start scans the file.
             transaction.set_quick_repair(true);
             let mut table = transaction.open_table(TABLE)?;
-            let mut insert_checked = |key: &[u8], mut value: Vec<u8>| {
+            for ((round, kind), mut value) in values {
+                let key = (round, kind as u8);
                 value.extend(compute_checksum(&key, &value).to_le_bytes());
-                table.insert(key, &value[..]).map(drop)
-            };
-            for (key, location) in locations {
-                insert_checked(&encode_key(*key), encode_value(location))?;
+                table.insert(key, &value[..])?;
             }
-            insert_checked(SNAPSHOT_KEY, encode_value(snapshot))?;
             drop(table);
             Ok(transaction.commit()?)
-        })
+        })?;
+        *self.last_read_proofs.lock() = None;
+        Ok(())
     }
 
-    fn read_checked<T: BorshDeserialize>(&self, key: &[u8]) -> Result<Option<T>, StorageError> {
+    fn read_optional<T: BorshDeserialize>(
+        &self,
+        round: Round,
+        kind: Kind,
+    ) -> Result<Option<T>, StorageError> {
+        let key = (round, kind as u8);
         let stored = guard_redb(|| match self.get_database().begin_read()?.open_table(TABLE) {
             Ok(table) => Ok(table.get(key)?.map(|value| value.value().to_vec())),
             Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
@@ -110,19 +190,6 @@ impl Drop for Index {
             tracing::warn!(%error, "cannot close the index");
         }
     }
-}
-
-/// Encodes `key` so that a round's keys are adjacent, and new rounds go to the end of the tree.
-fn encode_key(key: Key) -> Vec<u8> {
-    let round = match key {
-        Key::Checkpoint => 0,
-        Key::Journal(round)
-        | Key::Proof(round, _)
-        | Key::Record(round)
-        | Key::Header(round)
-        | Key::Transition(round) => round,
-    };
-    encode_value(&(round.to_be_bytes(), key))
 }
 
 fn guard_redb<T>(operation: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StorageError> {

@@ -14,7 +14,6 @@ mod service;
 pub(crate) mod tests;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -26,7 +25,7 @@ use zkpot_ledger::{FinalHeader, FinalRecord, Round, TransactionId};
 pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, StoreFiles};
 use self::disk::DiskFile;
 pub use self::error::StorageError;
-use self::index::{Index, Snapshot};
+use self::index::{Index, IndexChanges, Kind, Snapshot};
 use self::log::{Key, Location, read_value};
 pub(crate) use self::service::{StorageService, report_damage};
 pub(crate) use self::writer::StoreWriter;
@@ -43,7 +42,7 @@ pub(crate) struct Store {
 struct Head {
     snapshot: Snapshot,
     /// History that is not in the index yet.
-    unindexed: BTreeMap<Key, Location>,
+    unindexed: IndexChanges,
     /// The length of the log at the index's snapshot.
     indexed_length: u64,
 }
@@ -69,11 +68,11 @@ impl Store {
     }
 
     pub fn read_record(&self, round: Round) -> Result<Option<FinalRecord>, StorageError> {
-        self.read_final_round(round, Key::Record(round))
+        self.read_final_round(round, Kind::Record, Key::Record(round))
     }
 
     pub fn read_header(&self, round: Round) -> Result<Option<FinalHeader>, StorageError> {
-        self.read_final_round(round, Key::Header(round))
+        self.read_final_round(round, Kind::Header, Key::Header(round))
     }
 
     pub fn read_proof(
@@ -82,12 +81,12 @@ impl Store {
         id: TransactionId,
     ) -> Result<Option<Bytes>, StorageError> {
         let key = Key::Proof(round, id);
-        let location = self.find_location(key)?;
+        let location = self.find_proof(round, id)?;
         location.map(|location| Ok(read_value(&*self.log, key, location)?.into())).transpose()
     }
 
     pub fn has_proof(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
-        Ok(self.find_location(Key::Proof(round, id))?.is_some())
+        Ok(self.find_proof(round, id)?.is_some())
     }
 
     /// Returns the activation round of each configuration after the genesis, in ascending order.
@@ -100,7 +99,7 @@ impl Store {
         &self,
         activation_round: Round,
     ) -> Result<T, StorageError> {
-        self.read_required(Key::Transition(activation_round))
+        self.read_required(activation_round, Kind::Transition, Key::Transition(activation_round))
     }
 
     /// Brings the index up to date, which shortens the next start and frees memory. Calls must not
@@ -112,7 +111,7 @@ impl Store {
         }
         self.index.commit_changes(&snapshot, &unindexed)?;
         let mut head = self.head.lock();
-        head.unindexed.retain(|key, location| unindexed.get(key) != Some(location));
+        head.unindexed.remove_committed(&unindexed);
         head.indexed_length = snapshot.log_length;
         Ok(())
     }
@@ -120,32 +119,42 @@ impl Store {
     fn read_final_round<T: BorshDeserialize>(
         &self,
         round: Round,
+        kind: Kind,
         key: Key,
     ) -> Result<Option<T>, StorageError> {
         if !(1..=self.head.lock().snapshot.ledger.get_round()).contains(&round) {
             return Ok(None);
         }
-        self.read_required(key).map(Some)
-    }
-
-    fn read_required<T: BorshDeserialize>(&self, key: Key) -> Result<T, StorageError> {
-        let Some(location) = self.find_location(key)? else {
-            return Err(StorageError::DamagedIndex(format!("{key:?} is missing")));
-        };
-        decode_value(&read_value(&*self.log, key, location)?, location)
+        self.read_required(round, kind, key).map(Some)
     }
 
     /// A location only moves from the head to the index, so this order of look-ups misses none.
-    fn find_location(&self, key: Key) -> Result<Option<Location>, StorageError> {
+    fn read_required<T: BorshDeserialize>(
+        &self,
+        round: Round,
+        kind: Kind,
+        key: Key,
+    ) -> Result<T, StorageError> {
+        let location = self.head.lock().unindexed.locations.get(&(round, kind)).copied();
+        let location = location.map_or_else(|| self.index.read_required(round, kind), Ok)?;
+        decode_value(&read_value(&*self.log, key, location)?, location)
+    }
+
+    fn find_proof(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<Option<Location>, StorageError> {
         let head = self.head.lock();
-        let location = match key {
-            Key::Proof(round, id) if round > head.snapshot.ledger.get_round() => {
-                return Ok(head.snapshot.open_proofs.get(&(round, id)).copied());
-            }
-            _ => head.unindexed.get(&key).copied(),
-        };
+        if !(1..=head.snapshot.ledger.get_round()).contains(&round) {
+            return Ok(head.snapshot.open_proofs.get(&(round, id)).copied());
+        }
+        let location = head.unindexed.proofs.get(&round).and_then(|proofs| proofs.get(&id));
+        if location.is_some() || head.unindexed.contains_record(round) {
+            return Ok(location.copied());
+        }
         drop(head);
-        location.map_or_else(|| self.index.find_location(key), |location| Ok(Some(location)))
+        self.index.find_proof(round, id)
     }
 }
 

@@ -9,8 +9,8 @@ use zkpot_ledger::{
     Configuration, ConfigurationTransition, FinalRecord, LedgerState, TransactionId,
 };
 
-use super::index::{Index, Snapshot};
-use super::log::{Frame, Item, Key, Location, LogWriter, encode_value};
+use super::index::{Index, IndexChanges, Kind, ProofLocations, Snapshot};
+use super::log::{Frame, Item, Key, LogWriter, encode_value};
 use super::{Head, StorageError, Store, StoreFiles, decode_value};
 
 /// The index is updated once it lags by this many bytes of log, even if no round has ended.
@@ -35,7 +35,8 @@ impl StoreWriter {
             activation_rounds: Vec::new(),
         });
         let indexed_length = snapshot.log_length;
-        let head = Mutex::new(Head { snapshot, unindexed: BTreeMap::new(), indexed_length });
+        let head =
+            Mutex::new(Head { snapshot, unindexed: IndexChanges::default(), indexed_length });
         let store = Arc::new(Store { log: Arc::clone(&files.log), index, head });
         let log =
             LogWriter::recover(files.log, files.watermark, indexed_length, |offset, frame| {
@@ -150,16 +151,20 @@ impl Store {
                 Key::Proof(round, id) if round > snapshot.ledger.get_round() => {
                     snapshot.open_proofs.insert((round, id), location);
                 }
-                Key::Record(_) => {
+                Key::Proof(round, id) => {
+                    head.unindexed.proofs.entry(round).or_default().insert(id, location);
+                }
+                Key::Record(round) => {
                     let result = get_result(&snapshot.ledger, item)?;
-                    head.finalize_round(result, location);
+                    head.finalize_round(result);
+                    head.unindexed.locations.insert((round, Kind::Record), location);
                 }
-                Key::Transition(activation_round) => {
-                    snapshot.activation_rounds.push(activation_round);
-                    head.unindexed.insert(key, location);
+                Key::Header(round) => {
+                    head.unindexed.locations.insert((round, Kind::Header), location);
                 }
-                Key::Proof(..) | Key::Header(_) => {
-                    head.unindexed.insert(key, location);
+                Key::Transition(round) => {
+                    snapshot.activation_rounds.push(round);
+                    head.unindexed.locations.insert((round, Kind::Transition), location);
                 }
             }
         }
@@ -170,18 +175,15 @@ impl Store {
 
 impl Head {
     /// Moves a round from the snapshot to history.
-    fn finalize_round(&mut self, (record, state): RecordResult, location: Location) {
+    fn finalize_round(&mut self, (record, state): RecordResult) {
         let round = state.get_round();
         let later_proofs =
             self.snapshot.open_proofs.split_off(&(round + 1, TransactionId([0; 32])));
         let proofs = std::mem::replace(&mut self.snapshot.open_proofs, later_proofs);
-        if !proofs.is_empty() {
-            for id in record.record.entries.iter().map(|entry| entry.header.compute_id()) {
-                let location = proofs.get(&(round, id));
-                self.unindexed.extend(location.map(|location| (Key::Proof(round, id), *location)));
-            }
-        }
-        self.unindexed.insert(Key::Record(round), location);
+        let ids = record.record.entries.iter().map(|entry| entry.header.compute_id());
+        let recorded_proofs: ProofLocations =
+            ids.filter_map(|id| Some((id, *proofs.get(&(round, id))?))).collect();
+        self.unindexed.proofs.insert(round, recorded_proofs);
         self.snapshot.journal.retain(|(entry_round, _)| *entry_round > round);
         self.snapshot.ledger = state;
     }

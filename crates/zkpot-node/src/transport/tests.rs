@@ -1,1 +1,302 @@
-//! Links over loopback TCP.
+//! Links over loopback TCP, to correct peers and to hand-driven faulty ones.
+
+use std::sync::mpsc::Receiver;
+
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Runtime;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use zkpot_consensus::{Event, Message};
+use zkpot_devnet::PortLease;
+use zkpot_ledger::TransactionId;
+
+use super::wire::{Hello, Preamble, read_value, write_value};
+use super::*;
+use crate::SystemClock;
+use crate::inbox::{Clock, Envelope, Input};
+use crate::listener::bind_listener;
+use crate::tests::{TIMEOUT, wait_until};
+
+const GENESIS_HASH: ConfigurationHash = ConfigurationHash([7; 32]);
+
+fn create_identity(index: u8) -> Identity {
+    Identity::from_seed(&[index; 32])
+}
+
+fn get_key(index: u8) -> PublicKey {
+    PublicKey(create_identity(index).get_public_key())
+}
+
+/// A transport whose events the test receives. Dropping it closes its sockets.
+struct TestPeer {
+    transport: Transport,
+    envelopes: Receiver<Envelope>,
+    runtime: Runtime,
+}
+
+/// The ports of validators 0, 1 and 2.
+struct TestNetwork([PortLease; 3]);
+
+impl TestNetwork {
+    fn new() -> Self {
+        Self([(); 3].map(|()| PortLease::acquire_any().unwrap()))
+    }
+
+    fn get_address(&self, index: u8) -> SocketAddr {
+        ([127, 0, 0, 1], self.0[usize::from(index)].get_port()).into()
+    }
+
+    fn list_endpoints(&self, indexes: &[u8]) -> BTreeMap<PublicKey, PeerEndpoint> {
+        let describe = |&index: &u8| {
+            let address = self.get_address(index).to_string();
+            (get_key(index), PeerEndpoint { name: index.to_string(), address })
+        };
+        indexes.iter().map(describe).collect()
+    }
+
+    fn start_peer(&self, index: u8, peer_indexes: &[u8]) -> TestPeer {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(async { bind_listener(self.get_address(index)).unwrap() });
+        let (inbox, envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
+        let settings = TransportSettings {
+            identity: create_identity(index),
+            genesis_hash: GENESIS_HASH,
+            boot_id: BootId(rand::random()),
+            stream_decorator: None,
+            inbox,
+            benchmark_messages: mpsc::unbounded_channel().0,
+            metrics: Arc::new(Metrics::new()),
+        };
+        let transport =
+            Transport::start(settings, listener, runtime.handle(), &Supervisor::default());
+        transport.set_peers(self.list_endpoints(peer_indexes));
+        TestPeer { transport, envelopes, runtime }
+    }
+
+    /// Starts validators 0 and 1, and waits until 0 can send.
+    fn start_pair(&self) -> (TestPeer, TestPeer) {
+        let pair = (self.start_peer(0, &[1]), self.start_peer(1, &[0]));
+        pair.0.wait_for_connection(1);
+        pair
+    }
+
+    /// Dials validator 0, claiming to be `claimed_index` and holding the key of `actual_index`.
+    async fn dial_as(
+        &self,
+        claimed_index: u8,
+        actual_index: u8,
+        genesis_hash: ConfigurationHash,
+    ) -> std::io::Result<TlsStream<TcpStream>> {
+        let mut stream = TcpStream::connect(self.get_address(0)).await?;
+        write_value(&mut stream, Preamble::new(get_key(claimed_index))).await?;
+        let config =
+            zkpot_tls::create_client_config(Some(&create_identity(actual_index)), get_key(0).0);
+        let connector = TlsConnector::from(Arc::new(config));
+        let mut connection = connector.connect(zkpot_tls::get_server_name(), stream).await?;
+        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class: TrafficClass::Control };
+        write_value(&mut connection, hello).await?;
+        read_value::<BootId>(&mut connection, size_of::<BootId>()).await?;
+        Ok(connection)
+    }
+}
+
+impl TestPeer {
+    /// Skips events until `select` accepts one.
+    fn wait_for_event<T>(&self, mut select: impl FnMut(Event) -> Option<T>) -> T {
+        let mut events = std::iter::repeat_with(|| self.envelopes.recv_timeout(TIMEOUT).unwrap());
+        let select_envelope = |envelope: Envelope| match envelope.input {
+            Input::Event(event) => select(event),
+            _ => None,
+        };
+        events.find_map(select_envelope).unwrap()
+    }
+
+    fn wait_for_connection(&self, index: u8) {
+        let key = get_key(index);
+        self.wait_for_event(|e| matches!(e, Event::PeerConnected(k) if k == key).then_some(()));
+    }
+
+    fn receive_message(&self) -> (PublicKey, Message) {
+        self.wait_for_event(|event| match event {
+            Event::Message(sender, message) => Some((sender, message)),
+            _ => None,
+        })
+    }
+
+    fn send_to(&self, indexes: &[u8], message: &Message) {
+        let recipients: Vec<_> = indexes.iter().copied().map(get_key).collect();
+        self.transport.send_message(&recipients, &PeerMessage::Consensus(message.clone()));
+    }
+
+    fn get_metrics(&self) -> &Metrics {
+        &self.transport.context.metrics
+    }
+}
+
+fn build_catch_up_message(length: usize) -> Message {
+    Message::Proofs(1, vec![(TransactionId([0; 32]), Bytes::from(vec![1; length]))])
+}
+
+/// Returns whether validator 0, whose peers are 1 and 2, completes the handshake.
+fn is_accepted(claimed_index: u8, actual_index: u8, genesis_hash: ConfigurationHash) -> bool {
+    let network = TestNetwork::new();
+    let listener = network.start_peer(0, &[1, 2]);
+    listener.runtime.block_on(network.dial_as(claimed_index, actual_index, genesis_hash)).is_ok()
+}
+
+/// Asserts that validator 0 closes a control connection after `bytes`, and delivers no message.
+fn assert_closes_after(bytes: &[u8]) {
+    let network = TestNetwork::new();
+    let listener = network.start_peer(0, &[1]);
+    listener.runtime.block_on(async {
+        let mut connection = network.dial_as(1, 1, GENESIS_HASH).await.unwrap();
+        connection.write_all(bytes).await.unwrap();
+        assert!(tokio::time::timeout(TIMEOUT, connection.read_u8()).await.unwrap().is_err());
+    });
+    assert!(listener.envelopes.try_recv().is_err());
+}
+
+#[test]
+fn delivers_messages_in_order_with_the_authenticated_sender() {
+    let network = TestNetwork::new();
+    let (sender, receiver) = network.start_pair();
+    let messages: Vec<_> = (0..2_000).map(Message::RecordRequest).collect();
+    messages.iter().for_each(|message| sender.send_to(&[1], message));
+    for message in messages {
+        assert_eq!(receiver.receive_message(), (get_key(0), message));
+    }
+}
+
+#[test]
+fn delivers_a_frame_that_is_longer_than_the_queue_and_the_window() {
+    let network = TestNetwork::new();
+    let (sender, receiver) = network.start_pair();
+    let message = build_catch_up_message(12 << 20);
+    sender.send_to(&[1], &message);
+    assert!(receiver.receive_message().1 == message);
+}
+
+#[test]
+fn accepts_a_listed_peer() {
+    assert!(is_accepted(1, 1, GENESIS_HASH));
+}
+
+#[test]
+fn rejects_an_unlisted_key() {
+    assert!(!is_accepted(9, 9, GENESIS_HASH));
+}
+
+#[test]
+fn rejects_an_unlisted_key_that_claims_to_be_a_peer() {
+    assert!(!is_accepted(1, 9, GENESIS_HASH));
+}
+
+#[test]
+fn rejects_a_peer_that_claims_to_be_another_peer() {
+    assert!(!is_accepted(1, 2, GENESIS_HASH));
+}
+
+#[test]
+fn rejects_a_peer_of_another_chain() {
+    assert!(!is_accepted(1, 1, ConfigurationHash([8; 32])));
+}
+
+#[test]
+fn rejects_another_protocol_version() {
+    let mut bytes = borsh::to_vec(&Preamble::new(get_key(1))).unwrap();
+    assert_eq!(bytes.len(), Preamble::LENGTH);
+    bytes[8] += 1;
+    let result = borsh::from_slice::<Preamble>(&bytes).unwrap().check_protocol();
+    assert!(matches!(result, Err(ConnectionError::WrongVersion { .. })));
+}
+
+#[test]
+fn sends_nothing_to_a_listener_with_another_key() {
+    let network = TestNetwork::new();
+    let (sender, impostor) = (network.start_peer(0, &[]), network.start_peer(2, &[0]));
+    let address = network.get_address(2).to_string();
+    sender.transport.set_peers([(get_key(1), PeerEndpoint { name: "1".into(), address })].into());
+    wait_until(|| impostor.get_metrics().peer_refused_connections.get() > 3);
+    assert!(sender.envelopes.try_recv().is_err());
+}
+
+#[test]
+fn closes_a_connection_that_announces_an_oversized_frame() {
+    let length = TrafficClass::Control.get_max_message_length() as u32 + 2;
+    assert_closes_after(&length.to_le_bytes());
+}
+
+#[test]
+fn closes_a_connection_that_sends_an_undecodable_frame() {
+    assert_closes_after(&[2, 0, 0, 0, 0xff, 0xff]);
+}
+
+#[test]
+fn closes_a_connection_that_sends_a_message_of_another_class() {
+    assert_closes_after(&PeerMessage::Consensus(build_catch_up_message(1)).encode_frame().unwrap());
+}
+
+#[test]
+fn reports_a_stopped_peer_and_reconnects_after_its_restart() {
+    let network = TestNetwork::new();
+    let (sender, receiver) = network.start_pair();
+    drop(receiver);
+    sender.wait_for_event(|event| matches!(event, Event::PeerDisconnected(_)).then_some(()));
+    let receiver = network.start_peer(1, &[0]);
+    sender.wait_for_connection(1);
+    sender.send_to(&[1], &Message::RecordRequest(5));
+    assert_eq!(receiver.receive_message().1, Message::RecordRequest(5));
+}
+
+#[test]
+fn follows_changes_of_the_peer_set() {
+    let network = TestNetwork::new();
+    let (first, removed) = network.start_pair();
+    removed.wait_for_connection(0);
+    let added = network.start_peer(2, &[0]);
+    first.transport.set_peers(network.list_endpoints(&[0, 2]));
+    removed.wait_for_event(|event| matches!(event, Event::PeerDisconnected(_)).then_some(()));
+    added.wait_for_connection(0);
+    added.send_to(&[0], &Message::RecordRequest(5));
+    assert_eq!(first.receive_message().0, get_key(2));
+    wait_until(|| first.get_metrics().peer_refused_connections.get() > 0);
+}
+
+/// Validator 1 handles no event, so its receive window, the sockets and the send queue fill up.
+#[test]
+fn bounds_the_queue_of_a_stalled_peer_and_serves_other_peers_and_classes() {
+    let network = TestNetwork::new();
+    let (sender, stalled) = network.start_pair();
+    let healthy = network.start_peer(2, &[0]);
+    sender.transport.set_peers(network.list_endpoints(&[1, 2]));
+    sender.wait_for_connection(2);
+    let message = build_catch_up_message(1 << 20);
+    for _ in 0..64 {
+        sender.send_to(&[1, 2], &message);
+        assert!(healthy.receive_message().1 == message);
+        assert!(sender.transport.count_queued_bytes() < 8 << 20);
+    }
+    assert!(sender.get_metrics().peer_dropped_messages.get() > 0);
+    assert!(stalled.get_metrics().peer_received_bytes.get() < 6 << 20);
+
+    // The envelopes that are held here keep the catch-up window closed.
+    sender.send_to(&[1], &Message::RecordRequest(5));
+    let is_catch_up = |envelope: &Envelope| {
+        !matches!(envelope.input, Input::Event(Event::Message(_, Message::RecordRequest(5))))
+    };
+    let envelopes = std::iter::repeat_with(|| stalled.envelopes.recv_timeout(TIMEOUT).unwrap());
+    let held_envelopes: Vec<_> = envelopes.take_while(is_catch_up).collect();
+
+    // A dropped message is followed by a request to resend, once the peer reads again.
+    let get_dropped_count = || sender.get_metrics().peer_dropped_messages.get();
+    let dropped_count = get_dropped_count();
+    while get_dropped_count() == dropped_count {
+        sender.envelopes.try_iter().for_each(drop);
+        sender.send_to(&[1], &message);
+    }
+    drop((held_envelopes, stalled.envelopes));
+    sender.wait_for_connection(1);
+    assert_eq!(sender.transport.context.metrics.peer_disconnects.get(), 0);
+}

@@ -1,0 +1,213 @@
+//! The store against its reference, under crashes, failed operations and damage.
+
+mod directory;
+mod scenario;
+pub(crate) mod simulated_disk;
+
+use self::scenario::Scenario;
+use self::simulated_disk::{EIO, ENOSPC, INDEX, LOG, SimulatedDisk, WATERMARK};
+use super::StorageError;
+
+/// Returns a killed validator's disk after all batches, of which the first `indexed_count` are indexed.
+fn build_disk(scenario: &Scenario, indexed_count: usize) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..indexed_count);
+    writer.get_store().update_index().unwrap();
+    let _writer = scenario.commit_batches(writer, indexed_count..);
+    disk.copy_after_crash()
+}
+
+/// Runs the scenario until the first error, and returns the number of acknowledged batches.
+fn run_until_error(scenario: &Scenario, disk: &SimulatedDisk) -> (usize, SimulatedDisk) {
+    let mut acknowledged_count = 0;
+    let mut run = || {
+        let mut writer = scenario.open_writer(disk)?;
+        for (index, batch) in scenario.batches.iter().enumerate() {
+            let acknowledge = || {
+                assert!(!disk.has_reached_fault(), "acknowledged batch {index} after a failure");
+                acknowledged_count += 1;
+            };
+            writer = writer.commit_writes(batch.clone(), acknowledge)?;
+            if index % 2 == 0 {
+                writer.get_store().update_index()?;
+            }
+        }
+        Ok((disk.has_reached_fault(), disk.copy_after_crash()))
+    };
+    let final_disk = match run() {
+        Ok((has_ignored_fault, final_disk)) => {
+            assert!(!has_ignored_fault, "a failed operation was ignored");
+            disk.0.lock().fault = None;
+            final_disk
+        }
+        Err(error) => {
+            assert!(matches!(error, StorageError::Io(_)), "{error}");
+            disk.copy_after_crash()
+        }
+    };
+    (acknowledged_count, final_disk)
+}
+
+#[test]
+fn matches_the_reference_after_every_commit_and_restart() {
+    let scenario = Scenario::new(3);
+    for index_interval in [1, 2, 5, usize::MAX] {
+        let disk = SimulatedDisk::default();
+        let mut writer = scenario.open_writer(&disk).unwrap();
+        for count in 1..=scenario.batches.len() {
+            writer = scenario.commit_batches(writer, count - 1..count);
+            if count % index_interval == 0 {
+                writer.get_store().update_index().unwrap();
+            }
+            let expected = scenario.compute_expected(count);
+            assert_eq!(scenario.read_content(writer.get_store()).unwrap(), expected);
+            assert_eq!(scenario.recover_content(&disk.copy_after_crash()).unwrap(), expected);
+            assert_eq!(scenario.recover_content(&disk.copy_after_power_loss()).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn keeps_every_acknowledged_commit_when_any_write_or_sync_fails() {
+    let scenario = Scenario::new(2);
+    let batch_count = scenario.batches.len();
+    for error_number in [EIO, ENOSPC] {
+        for operation_index in 0.. {
+            let disk = SimulatedDisk::default();
+            disk.schedule_fault(operation_index, error_number);
+            let (acknowledged_count, failed_disk) = run_until_error(&scenario, &disk);
+            if !disk.has_reached_fault() {
+                assert!(operation_index > 3 * batch_count, "a commit has three operations");
+                break;
+            }
+            for restarted_disk in [failed_disk.copy_after_power_loss(), failed_disk] {
+                let writer = scenario.open_writer(&restarted_disk).unwrap();
+                let content = scenario.read_content(writer.get_store()).unwrap();
+                let recovered_count = (acknowledged_count
+                    ..=batch_count.min(acknowledged_count + 1))
+                    .find(|&count| content == scenario.compute_expected(count))
+                    .unwrap_or_else(|| panic!("operation {operation_index} lost a commit"));
+                // What the restart showed, and all that follows it, must survive a power loss.
+                let _writer = scenario.commit_batches(writer, recovered_count..);
+                let content = scenario.recover_content(&restarted_disk.copy_after_power_loss());
+                assert_eq!(content.unwrap(), scenario.compute_expected(batch_count));
+            }
+        }
+    }
+}
+
+#[test]
+fn discards_a_write_that_is_torn_at_any_offset() {
+    let scenario = Scenario::new(1);
+    let disk = SimulatedDisk::default();
+    let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..2);
+    let (disk_before, durable_length) = (disk.copy_after_crash(), disk.get_content(LOG).len());
+    let _writer = scenario.commit_batches(writer, 2..3);
+    let (log, expected) = (disk.get_content(LOG), scenario.compute_expected(2));
+    for offset in durable_length..log.len() {
+        let mut log_with_hole = log.clone();
+        log_with_hole[offset..log.len().min(offset + 512)].fill(0);
+        for torn_log in [log[..offset].to_vec(), log_with_hole].into_iter().filter(|l| *l != log) {
+            let torn_disk = disk_before.copy_after_crash();
+            torn_disk.edit_file(LOG, |bytes| *bytes = torn_log);
+            assert_eq!(scenario.recover_content(&torn_disk).unwrap(), expected, "offset {offset}");
+            assert_eq!(torn_disk.get_content(LOG), log[..durable_length]);
+        }
+    }
+}
+
+#[test]
+fn reports_a_bit_flip_in_any_byte_of_the_replayed_log() {
+    let scenario = Scenario::new(1);
+    let disk = build_disk(&scenario, 0);
+    for offset in 0..disk.get_content(LOG).len() {
+        let damaged_disk = disk.copy_after_crash();
+        damaged_disk.edit_file(LOG, |bytes| bytes[offset] ^= 1 << (offset % 8));
+        let error = scenario.open_writer(&damaged_disk).err().expect("the damage is reported");
+        assert!(error.to_string().contains("rebuilds it from its peers"), "byte {offset}: {error}");
+    }
+}
+
+#[test]
+fn never_returns_a_value_with_a_flipped_bit_from_the_indexed_log() {
+    let scenario = Scenario::new(1);
+    let disk = build_disk(&scenario, scenario.batches.len());
+    let writer = scenario.open_writer(&disk).unwrap();
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let log_length = disk.get_content(LOG).len();
+    let mut reported_count = 0;
+    for offset in 0..log_length {
+        let flip_bit = || disk.edit_file(LOG, |bytes| bytes[offset] ^= 1 << (offset % 8));
+        flip_bit();
+        match scenario.read_content(writer.get_store()) {
+            // The byte belongs to framing or to a value that is no longer needed.
+            Ok(content) => assert_eq!(content, expected),
+            Err(StorageError::DamagedLog { .. }) => reported_count += 1,
+            Err(error) => panic!("byte {offset}: {error}"),
+        }
+        flip_bit();
+    }
+    assert!(reported_count > log_length / 2, "{reported_count} of {log_length}");
+}
+
+#[test]
+fn reports_a_log_that_lacks_acknowledged_commits() {
+    let scenario = Scenario::new(1);
+    for indexed_count in [0, scenario.batches.len()] {
+        let disk = build_disk(&scenario, indexed_count);
+        for length in (0..disk.get_content(LOG).len()).step_by(7) {
+            let damaged_disk = disk.copy_after_crash();
+            damaged_disk.edit_file(LOG, |bytes| bytes.truncate(length));
+            let error = scenario.open_writer(&damaged_disk).err();
+            assert!(matches!(error, Some(StorageError::DamagedLog { .. })), "length {length}");
+        }
+    }
+}
+
+#[test]
+fn rebuilds_a_lost_or_unreadable_index_and_watermark() {
+    let scenario = Scenario::new(2);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    for file in [INDEX, WATERMARK] {
+        for edit in [Vec::clear, |bytes: &mut Vec<u8>| bytes.fill(0xa5)] {
+            let disk = build_disk(&scenario, 5);
+            disk.edit_file(file, edit);
+            assert_eq!(scenario.recover_content(&disk).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn never_returns_a_wrong_value_after_a_bit_flip_in_the_index() {
+    let scenario = Scenario::new(2);
+    let disk = build_disk(&scenario, 6);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let index = disk.get_content(INDEX);
+    let used_offsets = (0..index.len()).filter(|&offset| !matches!(index[offset], 0 | 0xff));
+    let mut flip_count = 0;
+    for offset in used_offsets.step_by(3) {
+        let damaged_disk = disk.copy_after_crash();
+        damaged_disk.edit_file(INDEX, |bytes| bytes[offset] ^= 1 << (offset % 8));
+        match scenario.recover_content(&damaged_disk) {
+            Ok(content) => assert!(content == expected, "byte {offset} changed the content"),
+            Err(StorageError::DamagedIndex(_)) => {}
+            Err(error) => panic!("byte {offset}: {error}"),
+        }
+        flip_count += 1;
+    }
+    assert!(flip_count > 300, "{flip_count}");
+}
+
+#[test]
+fn reads_no_more_at_start_when_the_ledger_is_longer() {
+    let count_start_bytes = |round_count| {
+        let scenario = Scenario::new(round_count);
+        let disk = build_disk(&scenario, scenario.batches.len() - 3);
+        disk.0.lock().read_byte_count = 0;
+        let writer = scenario.open_writer(&disk).unwrap();
+        assert_eq!(writer.get_store().load_state().unwrap().ledger.get_round(), round_count);
+        disk.0.lock().read_byte_count
+    };
+    let (short_count, long_count) = (count_start_bytes(20), count_start_bytes(2_000));
+    assert!(long_count < 2 * short_count, "{short_count} bytes, then {long_count}");
+}

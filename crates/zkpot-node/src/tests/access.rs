@@ -1,0 +1,112 @@
+//! Who may use the API, and how a configuration change moves keys and peers.
+
+use std::time::Duration;
+
+use zkpot_api::{Availability, ErrorCode};
+use zkpot_client::{Endpoint, RequestError, RoundSelector};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{Edit, Signer, Validator};
+
+use super::TIMEOUT;
+use super::cluster::{TestCluster, assert_recorded};
+use crate::{ApiAccess, PeerAddress};
+
+fn start_with_access(access: ApiAccess) -> TestCluster {
+    let mut cluster = TestCluster::new(1, access);
+    cluster.start_nodes([0]);
+    cluster
+}
+
+async fn read_latest(endpoint: &Endpoint) -> Result<u64, RequestError> {
+    Ok(endpoint.fetch_header(RoundSelector::Latest, Duration::ZERO).await?.header.round)
+}
+
+#[test]
+fn serves_the_ledger_only_to_members() {
+    let cluster = start_with_access(ApiAccess::Members);
+    let transaction = cluster.prove_score(0, 1);
+    let (id, digest) = (transaction.get_header().compute_id(), cluster.benchmark.get_digest());
+    cluster.submit_to(0, &transaction).unwrap();
+    cluster.finalize_round(1);
+    for key in [None, Some(&derive_key(0, "stranger", 0))] {
+        let endpoint = cluster.connect_as(0, key);
+        let codes = [
+            cluster.expect_code(read_latest(&endpoint)),
+            cluster.expect_code(endpoint.fetch_record(RoundSelector::Latest, Duration::ZERO)),
+            cluster.expect_code(endpoint.fetch_inclusion_proof(1, id)),
+            cluster.expect_code(endpoint.fetch_proof(1, id)),
+            cluster.expect_code(endpoint.fetch_balances()),
+            cluster.expect_code(endpoint.fetch_benchmark(digest.into())),
+            cluster.expect_code(endpoint.fetch_status()),
+        ];
+        assert_eq!(codes, [ErrorCode::Unauthorized; 7]);
+        // A resend would reveal the entry's rank and reward.
+        let resend = cluster.sign_attempt(0, &transaction);
+        let expected = if key.is_some() { ErrorCode::UnknownBank } else { ErrorCode::Unauthorized };
+        assert_eq!(cluster.expect_code(endpoint.send_attempt(&resend, TIMEOUT)), expected);
+        assert!(cluster.runtime.block_on(endpoint.fetch_gateway_status()).is_ok());
+    }
+}
+
+#[test]
+fn serves_the_ledger_to_anyone_if_it_is_public() {
+    let cluster = start_with_access(ApiAccess::Public);
+    cluster.finalize_round(1);
+    assert_eq!(cluster.runtime.block_on(read_latest(&cluster.connect_as(0, None))), Ok(1));
+}
+
+#[test]
+fn refuses_a_rotated_key_on_its_open_connection() {
+    let cluster = start_with_access(ApiAccess::Members);
+    let new_key = derive_key(0, "rotated", 0);
+    let edit = Edit::RotateBankKey { name: "bank-1".into(), public_key: new_key.get_public_key() };
+    cluster.submit_to(0, &cluster.sign_change(1, vec![edit])).unwrap();
+    let old_endpoint = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
+    cluster.finalize_round(1);
+    assert_eq!(cluster.runtime.block_on(read_latest(&old_endpoint)), Ok(1));
+    cluster.finalize_round(2);
+    assert_eq!(cluster.expect_code(read_latest(&old_endpoint)), ErrorCode::Unauthorized);
+    assert_eq!(
+        cluster.runtime.block_on(read_latest(&cluster.connect_as(0, Some(&new_key)))),
+        Ok(2)
+    );
+}
+
+#[test]
+fn admits_through_a_validator_that_replaced_another_without_a_restart() {
+    let mut cluster = TestCluster::start(4);
+    cluster.configs[4].benchmarks.clear();
+    cluster.start_node(4);
+    let replacement = Validator { name: "validator-3".into(), ..cluster.validators[4].clone() };
+    let change = cluster.sign_change(1, vec![Edit::ReplaceValidator(replacement)]);
+    cluster.submit_to(0, &change).unwrap();
+    assert_recorded(&cluster.finalize_round(1), &[&change]);
+    let (_, transitions) = cluster.fetch_json("/v1/configurations");
+    assert_eq!(transitions[0]["configuration"]["activation_round"], 3);
+    assert_eq!(cluster.fetch_json("/v1/configurations?after_round=3").1, serde_json::json!([]));
+    cluster.finalize_round(2);
+
+    // The quorum now needs the new validator, which also had to fetch the benchmark.
+    cluster.stop_node(3);
+    cluster.stop_node(2);
+    cluster.wait_for_availability(4, Availability::Ready);
+    let transaction = cluster.prove_score(0, 3);
+    cluster.submit_to(4, &transaction).unwrap();
+    assert_recorded(&cluster.finalize_round(3), &[&transaction]);
+}
+
+#[test]
+fn catches_up_from_a_bootstrap_peer_when_no_genesis_validator_runs() {
+    let mut cluster = TestCluster::start(4);
+    cluster.start_node(4);
+    let change = cluster.sign_change(1, vec![Edit::AddValidator(cluster.validators[4].clone())]);
+    cluster.submit_to(0, &change).unwrap();
+    cluster.finalize_round(3);
+    (0..4).for_each(|index| cluster.stop_node(index));
+
+    std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    let Validator { public_key, peer_address, .. } = cluster.validators[4].clone();
+    cluster.configs[0].bootstrap_peers = vec![PeerAddress { public_key, peer_address }];
+    cluster.start_node(0);
+    super::wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_final_round 3\n"));
+}

@@ -1,0 +1,117 @@
+//! How a holdout benchmark reaches the validators.
+
+use std::sync::Arc;
+
+use zkpot_api::{BenchmarkRelease, ErrorCode};
+use zkpot_client::RequestError;
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{
+    BenchmarkDigest, Body, Evaluation, Registration, ScheduledBenchmark, SecretKey, Signer,
+    Transaction,
+};
+use zkpot_model::Benchmark;
+use zkpot_proof::compute_commitment;
+use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
+
+use super::cluster::{TestCluster, assert_recorded};
+use super::wait_until;
+use crate::{ApiAccess, Node, NodeError};
+
+/// A consortium whose round 3 uses a holdout benchmark with cut-off round 1.
+struct HoldoutCluster {
+    cluster: TestCluster,
+    holdout: Arc<Benchmark>,
+    digest: BenchmarkDigest,
+    curator: SecretKey,
+}
+
+impl HoldoutCluster {
+    fn new(validator_count: usize, row_count: usize) -> Self {
+        let mut cluster = TestCluster::new(validator_count, ApiAccess::Members);
+        let rows = generate_benchmark(row_count, 4, ValueDistribution::Uniform, 2);
+        let (features, labels) = (rows.get_features().to_vec(), rows.get_labels().to_vec());
+        let holdout = Benchmark::new(rows.get_schema().clone(), [9; 32], features, labels).unwrap();
+        let (digest, curator) = (holdout.get_digest().into(), derive_key(0, "curator", 0));
+        let evaluation = Evaluation::Holdout { cutoff_round: 1, curator: curator.get_public_key() };
+        let entry = ScheduledBenchmark { first_round: 3, digest, evaluation };
+        cluster.consortium.settings.schedule.push(entry);
+        Self { cluster, holdout: Arc::new(holdout), digest, curator }
+    }
+
+    /// Uploads `file` to validator 0 as the holdout benchmark, with the signature of `signer`.
+    async fn release_file(&self, signer: &SecretKey, file: &Benchmark) -> Result<(), RequestError> {
+        let chain_id = self.cluster.consortium.settings.chain_id;
+        let signature =
+            signer.sign_digest(&BenchmarkRelease::compute_digest(chain_id, self.digest));
+        let release = BenchmarkRelease { signature: Some(signature) };
+        let endpoint = self.cluster.connect_as(0, Some(&self.curator));
+        endpoint.store_benchmark(self.digest, release, file.encode_file().into()).await
+    }
+
+    fn is_served_by(&self, index: usize) -> bool {
+        let endpoint = self.cluster.connect_to(index);
+        let benchmark = self.cluster.runtime.block_on(endpoint.fetch_benchmark(self.digest));
+        benchmark.is_ok_and(|benchmark| benchmark.get_digest() == self.digest.0)
+    }
+}
+
+#[test]
+fn admits_a_registered_model_once_one_validator_got_the_rows() {
+    let mut fixture = HoldoutCluster::new(4, 64);
+    fixture.cluster.start_nodes(0..4);
+    let cluster = &fixture.cluster;
+    let commitment = compute_commitment(&cluster.generate_model(0), 0).into();
+    let body = Body::Registration(Registration { sequence_number: 1, commitment });
+    let (key, chain_id) = (&cluster.consortium.bank_keys[0], cluster.consortium.settings.chain_id);
+    cluster.submit_to(0, &Transaction::sign(key, chain_id, 1, body, Default::default())).unwrap();
+    cluster.finalize_round(2);
+
+    let submission = cluster.prove_on(&fixture.holdout, 0, 3);
+    let code = cluster.submit_to(0, &submission).unwrap_err().get_code();
+    assert_eq!(code, Some(ErrorCode::BenchmarkUnavailable));
+    cluster.runtime.block_on(fixture.release_file(&fixture.curator, &fixture.holdout)).unwrap();
+    cluster.submit_to(0, &submission).unwrap();
+    assert_recorded(&cluster.finalize_round(3), &[&submission]);
+}
+
+#[test]
+fn fetches_a_file_of_several_chunks_after_missing_the_release_and_after_damage() {
+    let mut fixture = HoldoutCluster::new(4, 300_000);
+    fixture.cluster.start_nodes(0..4);
+    fixture.cluster.stop_node(3);
+    fixture.cluster.finalize_round(1);
+    let release = fixture.release_file(&fixture.curator, &fixture.holdout);
+    fixture.cluster.runtime.block_on(release).unwrap();
+    fixture.cluster.start_nodes([3]);
+    wait_until(|| fixture.is_served_by(3));
+
+    fixture.cluster.stop_node(3);
+    let path = fixture.cluster.get_path(&format!("data-3/benchmarks/{}", fixture.digest));
+    std::fs::write(path, "damaged").unwrap();
+    fixture.cluster.start_nodes([3]);
+    wait_until(|| fixture.is_served_by(3));
+}
+
+#[test]
+fn refuses_an_early_unsigned_or_different_release() {
+    let mut fixture = HoldoutCluster::new(1, 64);
+    fixture.cluster.start_nodes([0]);
+    let HoldoutCluster { cluster, holdout, curator, .. } = &fixture;
+    let expect_refusal = |signer, file| cluster.expect_code(fixture.release_file(signer, file));
+    assert_eq!(expect_refusal(curator, holdout), ErrorCode::ReleaseTooEarly);
+    cluster.finalize_round(1);
+    let bank_key = &cluster.consortium.bank_keys[0];
+    assert_eq!(expect_refusal(bank_key, holdout), ErrorCode::InvalidSignature);
+    assert_eq!(expect_refusal(curator, &cluster.benchmark), ErrorCode::WrongBenchmark);
+    assert!(!fixture.is_served_by(0));
+}
+
+#[test]
+fn refuses_to_import_a_holdout_benchmark_from_the_configuration_file() {
+    let HoldoutCluster { mut cluster, holdout, .. } = HoldoutCluster::new(1, 64);
+    holdout.write_file(&cluster.get_path("holdout"), IfExists::Fail).unwrap();
+    cluster.configs[0].benchmarks = vec![cluster.get_path("holdout")];
+    let error = Node::start(&cluster.configs[0], cluster.prepare_start()).err();
+    assert!(matches!(error, Some(NodeError::HoldoutImport { .. })), "{error:?}");
+}

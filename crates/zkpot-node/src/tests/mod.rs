@@ -1,0 +1,25 @@
+//! Validators in one process, on loopback TCP, with real proofs.
+//!
+//! Rounds last an hour and end when a test moves the validators' wall clock, so no test depends on
+//! the speed of the machine.
+
+mod access;
+mod cluster;
+mod faults;
+mod holdout;
+mod limits;
+mod reads;
+
+use std::time::{Duration, Instant};
+
+/// The limit on every wait. A passing test never reaches it.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[track_caller]
+pub(crate) fn wait_until(mut is_met: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_met() {
+        assert!(start.elapsed() < TIMEOUT, "the condition was not met within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
