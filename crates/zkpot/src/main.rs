@@ -1,11 +1,11 @@
 //! The `zkpot` command line.
 
 mod commands;
-mod output;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use zkpot_output as output;
 
 use crate::commands::Command;
 use crate::output::Output;

@@ -12,6 +12,7 @@ pub struct Output {
 }
 
 impl Output {
+    /// Selects JSON or text.
     pub fn new(is_json: bool) -> Self {
         Self { is_json }
     }

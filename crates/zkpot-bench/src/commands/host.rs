@@ -1,0 +1,110 @@
+//! `zkpot-bench host`: one host's share of a run.
+//!
+//! The hosts and the load generator never control each other. Each derives the same genesis and
+//! the same faults from the workload and the options, and follows its own clock.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::{fmt, fs};
+
+use anyhow::ensure;
+use clap::Args;
+use serde::Serialize;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use zkpot_devnet::{Layout, Supervisor};
+use zkpot_files::FileFormat;
+use zkpot_output::Output;
+
+use super::options::{ClusterOptions, WorkloadOptions};
+use crate::clock::{SECOND_US, get_duration_until};
+use crate::faults::{FaultPlan, Injector, create_launcher};
+use crate::run::get_heal_offset_us;
+use crate::usage::Usage;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    workload: WorkloadOptions,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// This host's index in --hosts, from 0.
+    #[arg(long, value_name = "INDEX")]
+    host_index: usize,
+    /// Where to write the validators' files. After a restart of the host, the run resumes on them.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// The address that the validators listen on.
+    #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::UNSPECIFIED.into())]
+    listen_address: IpAddr,
+    /// How long the validators serve the final reads after the faults have ended.
+    #[arg(long, value_name = "S", default_value_t = 180)]
+    linger_seconds: u16,
+}
+
+#[derive(Serialize)]
+struct Report {
+    /// Indexed by validator.
+    usage: BTreeMap<usize, Usage>,
+    exits: Vec<String>,
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<bool> {
+        let scenario = self.workload.load_scenario()?;
+        let (genesis, validators) = self.cluster.assign_addresses(&scenario)?;
+        let (host_index, host_count) = (self.host_index, self.cluster.hosts.len());
+        ensure!(host_index < host_count, "--host-index is {host_index}, expected 0..{host_count}");
+        let indexes = (host_index..validators.len()).step_by(host_count);
+        let layout = Layout::new(&self.directory);
+        if let Ok(file) = fs::read(layout.get_genesis_path()) {
+            let directory = self.directory.display();
+            ensure!(file == genesis.encode_file(), "{directory} holds the files of another run");
+        } else {
+            layout.write_benchmark(&scenario.consortium)?;
+            for index in indexes.clone() {
+                let keys = scenario.get_validator_keys(index);
+                layout.write_validator(index, &keys, &validators[index], self.listen_address)?;
+            }
+            layout.write_genesis(&genesis)?;
+        }
+
+        let heal_us = (genesis.timing.start_time_ms * 1000)
+            .saturating_add_signed(get_heal_offset_us(&scenario.workload));
+        let end_us = heal_us + u64::from(self.linger_seconds) * SECOND_US;
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let mut terminate = runtime.block_on(async { signal(SignalKind::terminate()) })?;
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let lifetime = runtime.spawn(async move {
+            tokio::select! {
+                () = tokio::time::sleep(get_duration_until(end_us)) => {}
+                _ = terminate.recv() => {}
+                _ = tokio::signal::ctrl_c() => {}
+            }
+            drop(stop_sender);
+        });
+        let mut supervisor = Supervisor::new(layout, create_launcher(&scenario.workload)?)?;
+        let plan = FaultPlan::start(&runtime, &scenario, &genesis);
+        let mut injector = Injector::start_validators(plan, &mut supervisor, indexes)?;
+        injector.inject_faults(&mut supervisor, heal_us, &stop_receiver)?;
+        runtime.block_on(lifetime)?;
+        let log = injector.finish(&mut supervisor)?;
+        let report = Report { usage: log.usage, exits: log.exits };
+        output.print_report(&report)?;
+        Ok(report.exits.is_empty())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (index, Usage { cpu_seconds, peak_rss_mib }) in &self.usage {
+            writeln!(
+                formatter,
+                "validator {index}: cpu_seconds {cpu_seconds:.1}, peak_rss_mib {peak_rss_mib:.1}"
+            )?;
+        }
+        self.exits.iter().try_for_each(|exit| writeln!(formatter, "{exit}"))
+    }
+}

@@ -1,0 +1,122 @@
+//! `zkpot-bench proof`.
+
+use std::fmt;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use clap::Args;
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
+use zkpot_model::Benchmark;
+use zkpot_output::Output;
+use zkpot_proof::{ProofContext, Prover, Verifier};
+use zkpot_train::SyntheticPopulation;
+
+use crate::statistics::{Percentiles, format_value};
+use crate::usage::Usage;
+
+const VERIFICATION_COUNT: usize = 9;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The benchmark's row count.
+    #[arg(long, value_name = "N", default_value_t = 50_000)]
+    rows: usize,
+    /// The benchmark's feature count.
+    #[arg(long, value_name = "N", default_value_t = 30)]
+    features: usize,
+    /// The hidden layer widths, such as 32,16; `none` is logistic regression.
+    #[arg(long, value_name = "WIDTHS", default_value = "16")]
+    hidden: String,
+    /// The prover's threads [default: all cores]. The verifier uses one.
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// The timed proofs after the first one, each of another bank's model.
+    #[arg(long, value_name = "N", default_value = "3")]
+    repeats: NonZeroU32,
+    /// Decides the rows and the models.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+}
+
+/// Times are medians. The first proof of a process also derives the generators.
+#[derive(Serialize)]
+struct Report {
+    prove_cpu_seconds: f64,
+    prove_wall_seconds: f64,
+    first_prove_cpu_seconds: f64,
+    first_prove_wall_seconds: f64,
+    verify_ms: f64,
+    proof_bytes: usize,
+    peak_rss_mib: Option<f64>,
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<bool> {
+        let widths = parse_widths(&self.hidden)?;
+        let thread_count = self.threads.map_or(0, NonZeroUsize::get);
+        rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
+        let population = SyntheticPopulation::new(self.seed, self.features)?;
+        let benchmark =
+            Arc::new(population.generate_benchmark(0, self.rows, Benchmark::PUBLIC_SALT)?);
+        let (prover, verifier) = (Prover::new(Arc::clone(&benchmark)), Verifier::new(benchmark));
+
+        let (mut cpu_seconds, mut wall_seconds, mut verify_ms) =
+            (Vec::new(), Vec::new(), Vec::new());
+        let mut proof_bytes = 0;
+        for bank_id in 0..=self.repeats.get() {
+            let model = population.train_bank_model(bank_id, &widths, 0)?.into_private_model();
+            let context = ProofContext { chain_id: [1; 32], round: 1, bank_id, bank_key: [2; 32] };
+            let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
+            let (statement, proof) = prover.prove(&context, &model)?;
+            wall_seconds.push(start_time.elapsed().as_secs_f64());
+            cpu_seconds.push(get_cpu_seconds() - start_cpu_seconds);
+            proof_bytes = proof.len();
+            for _ in 0..VERIFICATION_COUNT {
+                let start_time = Instant::now();
+                verifier.verify(&statement, &proof).context("an honest proof is invalid")?;
+                verify_ms.push(start_time.elapsed().as_secs_f64() * 1000.0);
+            }
+        }
+        let compute_median = |values: &[f64]| {
+            Percentiles::from_iter(values.iter().copied()).p50.expect("there is a repeat")
+        };
+        output.print_report(&Report {
+            prove_cpu_seconds: compute_median(&cpu_seconds[1..]),
+            prove_wall_seconds: compute_median(&wall_seconds[1..]),
+            first_prove_cpu_seconds: cpu_seconds[0],
+            first_prove_wall_seconds: wall_seconds[0],
+            verify_ms: compute_median(&verify_ms),
+            proof_bytes,
+            peak_rss_mib: Usage::read(std::process::id()).map(|usage| usage.peak_rss_mib),
+        })?;
+        Ok(true)
+    }
+}
+
+fn parse_widths(text: &str) -> anyhow::Result<Vec<usize>> {
+    if matches!(text.trim(), "" | "0" | "none") {
+        return Ok(Vec::new());
+    }
+    let widths = text.split(',').map(|width| width.trim().parse()).collect::<Result<_, _>>();
+    widths.with_context(|| format!("--hidden is {text:?}, expected widths such as 32,16"))
+}
+
+fn get_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "prove_cpu_seconds         {:.3}", self.prove_cpu_seconds)?;
+        writeln!(formatter, "prove_wall_seconds        {:.3}", self.prove_wall_seconds)?;
+        writeln!(formatter, "first_prove_cpu_seconds   {:.3}", self.first_prove_cpu_seconds)?;
+        writeln!(formatter, "first_prove_wall_seconds  {:.3}", self.first_prove_wall_seconds)?;
+        writeln!(formatter, "verify_ms                 {:.2}", self.verify_ms)?;
+        writeln!(formatter, "proof_bytes               {}", self.proof_bytes)?;
+        writeln!(formatter, "peak_rss_mib              {}", format_value(self.peak_rss_mib))
+    }
+}

@@ -1,0 +1,133 @@
+//! `zkpot-bench run`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::Args;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use zkpot_client::get_time_ms;
+use zkpot_devnet::{ApiScheme, Devnet, Layout, Supervisor};
+use zkpot_output::Output;
+
+use super::options::{CacheOptions, ClusterOptions, WorkloadOptions};
+use crate::faults::{FaultPlan, Injector, create_launcher};
+use crate::requests::{Request, prepare_requests};
+use crate::run::{RunRecord, Session, Summary, execute_workload, get_first_offset_us, write_trace};
+use crate::scenario::Scenario;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    workload: WorkloadOptions,
+    /// Save what the clients sent and received, for `zkpot-bench check`.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Save the timing of every submission and its attempts, as JSON lines.
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+    /// Keep the validators' data and logs in this new directory. By default they are in the cache
+    /// directory, and are deleted unless the run fails.
+    #[arg(long, value_name = "DIR", conflicts_with = "hosts")]
+    directory: Option<PathBuf>,
+    /// Also fail if an on-time submission has no receipt.
+    #[arg(long)]
+    require_receipts: bool,
+    /// The time from the validators' start until the workload's first event.
+    #[arg(long, value_name = "S", default_value_t = 10)]
+    startup_seconds: u16,
+    #[command(flatten)]
+    cache: CacheOptions,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<bool> {
+        for path in self.history.iter().chain(&self.trace) {
+            // Find out before the run whether its results can be saved.
+            tempfile::tempfile_in(std::path::absolute(path)?.with_file_name(""))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let scenario = self.workload.load_scenario()?;
+        let cache_directory = self.cache.get_directory()?;
+        let requests = prepare_requests(&scenario, &cache_directory)?;
+        // Each bank has its own connections. A system may refuse, and its limit may still suffice.
+        let limit = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+
+        // The temporary directory of the system may be in memory, where fsync costs nothing.
+        let temporary = tempfile::Builder::new().prefix("run-").tempdir_in(&cache_directory)?;
+        let directory = self.directory.as_deref().unwrap_or(temporary.path());
+        let runtime = Runtime::new()?;
+        let record = if self.cluster.hosts.is_empty() {
+            self.run_locally(&runtime, &scenario, requests, directory)?
+        } else {
+            self.run_remotely(&runtime, &scenario, requests, directory)?
+        };
+        runtime.shutdown_background();
+
+        self.history.iter().try_for_each(|path| record.history.write_file(path))?;
+        self.trace.iter().try_for_each(|path| write_trace(path, &record))?;
+        let summary = Summary::new(&scenario, &record);
+        let is_success = summary.violations.is_empty()
+            && !(self.require_receipts && summary.on_time_missing > 0);
+        if !is_success && self.directory.is_none() {
+            let directory = temporary.keep();
+            record.history.write_file(&directory.join("history.json"))?;
+            eprintln!("the history and the validators' files are in {}", directory.display());
+        }
+        output.print_report(&summary)?;
+        Ok(is_success)
+    }
+
+    fn run_locally(
+        &self,
+        runtime: &Runtime,
+        scenario: &Arc<Scenario>,
+        requests: Vec<Request>,
+        directory: &Path,
+    ) -> anyhow::Result<RunRecord> {
+        let workload = &scenario.workload;
+        let startup_time = Duration::from_secs(self.startup_seconds.into());
+        let mut consortium = scenario.consortium.clone();
+        // Round 1 may have opened already, which skips its idle part.
+        consortium.settings.timing.start_time_ms = (get_time_ms()
+            + startup_time.as_millis() as u64)
+            .saturating_add_signed(-get_first_offset_us(workload) / 1000);
+        let (layout, launcher) = (Layout::new(directory), create_launcher(workload)?);
+        let mut devnet =
+            Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher)?;
+        for index in workload.validator_count..workload.get_process_count() {
+            devnet.add_validator(&scenario.get_validator_keys(index))?;
+        }
+        let (genesis, validators) =
+            (Arc::clone(devnet.get_genesis()), devnet.get_validators().to_vec());
+        let plan = FaultPlan::start(runtime, scenario, &genesis);
+        let injector =
+            Injector::start_validators(plan, &mut devnet.supervisor, 0..validators.len())?;
+        runtime.block_on(devnet.wait_until_ready(0..workload.validator_count, startup_time))?;
+        eprintln!("{} validators are ready", workload.validator_count);
+        let session = Arc::new(Session::new(Arc::clone(scenario), genesis, validators, false));
+        execute_workload(runtime, &session, requests, injector, &mut devnet.supervisor)
+    }
+
+    /// Each host injects its own faults. The injector here has no process, and only logs the plan.
+    fn run_remotely(
+        &self,
+        runtime: &Runtime,
+        scenario: &Arc<Scenario>,
+        requests: Vec<Request>,
+        directory: &Path,
+    ) -> anyhow::Result<RunRecord> {
+        let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
+        let mut supervisor =
+            Supervisor::new(Layout::new(directory), create_launcher(&scenario.workload)?)?;
+        let plan = FaultPlan::start(runtime, scenario, &genesis);
+        let injector = Injector::start_validators(plan, &mut supervisor, [])?;
+        let session = Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true));
+        execute_workload(runtime, &session, requests, injector, &mut supervisor)
+    }
+}

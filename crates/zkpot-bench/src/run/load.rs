@@ -1,0 +1,125 @@
+//! Open-loop load: each request starts at its scheduled time, whatever became of the earlier ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use zkpot_client::{Client, RequestError, SubmitOptions, SubmitOutcome};
+
+use super::session::{ReadScope, Session, SubmitResult};
+use crate::clock::{get_duration_until, get_time_us};
+use crate::requests::Request;
+use crate::schedule::{Purpose, ScheduledRequest};
+use crate::workload::TrafficKind;
+
+const SAVED: &str = "saved";
+
+/// One finished request.
+#[derive(Clone, Debug)]
+pub struct Measurement {
+    pub request: ScheduledRequest,
+    pub scheduled_us: u64,
+    /// When the client started. It is later than `scheduled_us` if this process is overloaded.
+    pub start_us: u64,
+    pub end_us: u64,
+    /// `saved`, `answered`, `unknown`, `unreachable` or an error code.
+    pub outcome: &'static str,
+    pub is_refused: bool,
+    /// The index in the history's submissions; `None` for a read.
+    pub submission_index: Option<usize>,
+}
+
+impl Measurement {
+    pub fn is_saved(&self) -> bool {
+        self.outcome == SAVED
+    }
+}
+
+/// Sends `requests`, which are in ascending order of time, and waits for all of them.
+pub async fn send_requests(
+    session: &Arc<Session>,
+    requests: Vec<Request>,
+) -> anyhow::Result<Vec<Measurement>> {
+    let (session, runtime) = (Arc::clone(session), Handle::current());
+    let (sender, receiver) = oneshot::channel();
+    // A thread wakes within microseconds of the scheduled time; a Tokio timer takes a millisecond.
+    thread::spawn(move || {
+        let mut flooding_clients = BTreeMap::new();
+        let tasks = requests.into_iter().map(|request| {
+            let ScheduledRequest { offset_us, bank, key_generation, is_flood, .. } =
+                request.scheduled;
+            // A bank submits once in ten minutes, so it has no open connection, unless it floods.
+            let create_client = || session.create_client(&request.key);
+            let client = if is_flood {
+                flooding_clients.entry((bank, key_generation)).or_insert_with(create_client).clone()
+            } else {
+                create_client()
+            };
+            thread::sleep(get_duration_until(session.get_time_us(offset_us)));
+            runtime.spawn(send_request(Arc::clone(&session), client, request))
+        });
+        // The receiver is gone only if the run was interrupted.
+        let _ = sender.send(tasks.collect::<Vec<_>>());
+    });
+    try_join_all(receiver.await?).await?.into_iter().collect()
+}
+
+async fn send_request(
+    session: Arc<Session>,
+    client: Client,
+    request: Request,
+) -> anyhow::Result<Measurement> {
+    let (scheduled, start_us) = (request.scheduled, get_time_us());
+    let mut measurement = Measurement {
+        request: scheduled,
+        scheduled_us: session.get_time_us(scheduled.offset_us),
+        start_us,
+        end_us: start_us,
+        outcome: "answered",
+        is_refused: false,
+        submission_index: None,
+    };
+    let Some(transaction) = &request.transaction else {
+        if let Err(error) = send_read(&session, &client, &scheduled).await {
+            measurement.outcome = error.get_code().map_or("unreachable", Into::into);
+        }
+        return Ok(Measurement { end_us: get_time_us(), ..measurement });
+    };
+    let mut options =
+        SubmitOptions { preferred_gateway: Some(scheduled.validator), ..SubmitOptions::default() };
+    if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {
+        options.allowed_gateways = vec![scheduled.validator];
+        options.policy.retry_timeout = Some(Duration::ZERO);
+    }
+    let is_authentic = request.is_authentic();
+    let SubmitResult { outcome, end_us, submission_index } = session
+        .submit_transaction(&client, &request.key, transaction, &options, is_authentic)
+        .await?;
+    measurement.is_refused = matches!(outcome, SubmitOutcome::Refused(_));
+    measurement.outcome = match outcome {
+        SubmitOutcome::Saved(_) => SAVED,
+        SubmitOutcome::Refused(error) => error.code.into(),
+        SubmitOutcome::Unreachable(_) => "unreachable",
+        SubmitOutcome::Unknown { .. } => "unknown",
+    };
+    Ok(Measurement { end_us, submission_index: Some(submission_index), ..measurement })
+}
+
+async fn send_read(
+    session: &Session,
+    client: &Client,
+    request: &ScheduledRequest,
+) -> Result<(), RequestError> {
+    let processes = session.scenario.workload.get_committee_processes(request.round);
+    let validator = processes[usize::from(request.validator)];
+    if request.purpose == Purpose::Extra(TrafficKind::Poll) {
+        return client.get_endpoint(&session.validators[validator]).fetch_status().await.map(drop);
+    }
+    // Round 0 stands for the latest record.
+    let round = Some(u64::from(request.nonce) % request.round).filter(|round| *round > 0);
+    session.read_round(client, validator, round, ReadScope::Record, Duration::ZERO).await
+}

@@ -1,0 +1,140 @@
+//! One run of a workload: load, faults and observation at once, then the final reads.
+
+mod governance;
+mod load;
+mod observer;
+mod session;
+mod summary;
+mod trace;
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+use zkpot_devnet::Supervisor;
+use zkpot_history::History;
+
+pub use self::load::Measurement;
+pub use self::session::Session;
+pub use self::summary::{Summary, write_violations};
+pub use self::trace::write_trace;
+use crate::clock::{SECOND_US, get_duration_until, get_time_us};
+use crate::faults::{InjectionLog, Injector};
+use crate::requests::Request;
+use crate::workload::Workload;
+
+/// How long a fault may outlast the last round, or the start of the last fault.
+const MAX_FAULT_OVERHANG_SECONDS: f64 = 30.0;
+/// How long after the end of all faults every validator must report the last round.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The evidence of one run.
+pub struct RunRecord {
+    pub history: History,
+    pub measurements: Vec<Measurement>,
+    /// From the holdout release until each bank held the rows.
+    pub download_ms: Vec<f64>,
+    pub injections: InjectionLog,
+}
+
+/// Returns the offset of the workload's first event from the opening of round 1.
+pub fn get_first_offset_us(workload: &Workload) -> i64 {
+    let arrivals = workload.arrivals.iter().map(|arrival| (1, arrival.from));
+    let traffic = workload.traffic.iter().map(|traffic| (1, traffic.from));
+    let faults = workload.faults.iter().map(|fault| (fault.round, fault.at));
+    let changes = workload.changes.iter().map(|change| (change.round, change.at));
+    let registrations = workload.holdout.map(|holdout| (holdout.get_cutoff_round() - 1, 0.0));
+    let times = arrivals.chain(traffic).chain(faults).chain(changes).chain(registrations);
+    times.map(|(round, seconds)| workload.get_offset_us(round, seconds)).min().unwrap_or(0)
+}
+
+/// Returns the offset from the opening of round 1 at which every fault ends at the latest.
+pub fn get_heal_offset_us(workload: &Workload) -> i64 {
+    let starts = workload.faults.iter().map(|fault| (fault.round, fault.at));
+    let times = starts.chain([(workload.last_round, 0.0)]);
+    let offsets =
+        times.map(|(round, at)| workload.get_offset_us(round, at + MAX_FAULT_OVERHANG_SECONDS));
+    offsets.max().unwrap_or(0)
+}
+
+/// Sends `requests` while `injector` runs. Its validators are killed before this returns.
+pub fn execute_workload(
+    runtime: &Runtime,
+    session: &Arc<Session>,
+    requests: Vec<Request>,
+    mut injector: Injector,
+    supervisor: &mut Supervisor,
+) -> anyhow::Result<RunRecord> {
+    let first_us = session.get_time_us(requests.first().map_or(0, |r| r.scheduled.offset_us));
+    ensure!(get_time_us() < first_us, "the first request was due before the run could start");
+    let heal_us = session.get_time_us(get_heal_offset_us(&session.scenario.workload));
+    let (heal_sender, heal_receiver) = mpsc::channel();
+    let (measurements, download_ms) = thread::scope(|scope| {
+        let (injector, supervisor) = (&mut injector, &mut *supervisor);
+        let injection =
+            scope.spawn(move || injector.inject_faults(supervisor, heal_us, &heal_receiver));
+        let result = runtime.block_on(async {
+            tokio::select! {
+                result = drive_clients(session, requests, heal_us, heal_sender) => result,
+                _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+            }
+        });
+        injection.join().expect("the injector panicked").context("cannot inject a fault")?;
+        result
+    })?;
+    let injections = injector.finish(supervisor)?;
+    let mut history = session.lock_history().clone();
+    history.faults.extend(injections.faults.values().map(|entry| entry.fault.clone()));
+    history.failures.extend(injections.exits.iter().cloned());
+    Ok(RunRecord { history, measurements, download_ms, injections })
+}
+
+/// Dropping `heal_sender` ends all faults.
+async fn drive_clients(
+    session: &Arc<Session>,
+    requests: Vec<Request>,
+    heal_us: u64,
+    heal_sender: mpsc::Sender<()>,
+) -> anyhow::Result<(Vec<Measurement>, Vec<f64>)> {
+    let mut observers = JoinSet::new();
+    for validator in 0..session.validators.len() {
+        observers.spawn(observer::follow_rounds(Arc::clone(session), validator));
+        observers.spawn(observer::poll_latest_round(Arc::clone(session), validator));
+    }
+    let heal = async {
+        let faults = session.scenario.workload.faults.iter();
+        let last_step_us = faults
+            .map(|fault| {
+                session.get_round_time_us(fault.round, fault.at + fault.duration.unwrap_or(0.0))
+            })
+            .max();
+        let wait = async {
+            observer::wait_for_last_round(session, observer::Coverage::Any).await;
+            // The extra second lets the other validators without a fault report the round.
+            let end_us = last_step_us.unwrap_or(0).max(get_time_us()) + SECOND_US;
+            tokio::time::sleep(get_duration_until(end_us)).await;
+        };
+        let _ = tokio::time::timeout(get_duration_until(heal_us), wait).await;
+        let mut faults = session.scenario.workload.faults.iter();
+        if session.is_remote && faults.any(|fault| fault.duration.is_none()) {
+            // Nothing can tell the other hosts to end their faults earlier.
+            tokio::time::sleep(get_duration_until(heal_us)).await;
+        }
+        drop(heal_sender);
+    };
+    let (measurements, download_ms, changes, ()) = tokio::join!(
+        load::send_requests(session, requests),
+        governance::distribute_holdout(session),
+        governance::submit_changes(session),
+        heal,
+    );
+    changes?;
+    // The checker reports any validator that is still behind after the timeout.
+    let recovery = observer::wait_for_last_round(session, observer::Coverage::All);
+    let _ = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
+    observer::read_whole_ledger(session).await?;
+    Ok((measurements?, download_ms))
+}

@@ -1,0 +1,172 @@
+//! What all client tasks of a run share.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use zkpot_client::{Answer, Client, RequestError, RoundSelector, SubmitOptions, SubmitOutcome};
+use zkpot_history::{
+    AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
+    SubmissionOutcome, TimeRange,
+};
+use zkpot_ledger::{Configuration, Round, SecretKey, Transaction, Validator};
+
+use crate::clock::{convert_instant, get_duration_until, get_time_us};
+use crate::scenario::Scenario;
+
+/// The most that the clocks of separate, synchronized hosts are assumed to differ.
+const REMOTE_CLOCK_TOLERANCE_US: u64 = 250_000;
+
+/// How much of a record a read asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadScope {
+    Header,
+    Record,
+}
+
+/// One finished call of the client's submit function.
+pub struct SubmitResult {
+    pub outcome: SubmitOutcome,
+    pub end_us: u64,
+    /// The index in the history's submissions.
+    pub submission_index: usize,
+}
+
+pub struct Session {
+    pub scenario: Arc<Scenario>,
+    pub genesis: Arc<Configuration>,
+    /// Indexed by process index.
+    pub validators: Vec<Validator>,
+    pub is_remote: bool,
+    /// The client of all reads that are not a bank's.
+    pub auditor: Client,
+    /// The highest round that each validator has shown.
+    pub shown_rounds: watch::Sender<Vec<Round>>,
+    history: Mutex<History>,
+}
+
+impl Session {
+    pub fn new(
+        scenario: Arc<Scenario>,
+        genesis: Arc<Configuration>,
+        validators: Vec<Validator>,
+        is_remote: bool,
+    ) -> Self {
+        let mut history = History::new(Arc::clone(&genesis), scenario.workload.last_round);
+        history.validator_keys = validators.iter().map(|validator| validator.public_key).collect();
+        if is_remote {
+            history.clock_tolerance_us = REMOTE_CLOCK_TOLERANCE_US;
+        }
+        Self {
+            auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),
+            shown_rounds: watch::Sender::new(vec![0; validators.len()]),
+            history: Mutex::new(history),
+            scenario,
+            genesis,
+            validators,
+            is_remote,
+        }
+    }
+
+    pub fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("no holder panics")
+    }
+
+    /// Returns the time that is `offset_us` after the opening of round 1.
+    pub fn get_time_us(&self, offset_us: i64) -> u64 {
+        (self.genesis.timing.start_time_ms * 1000).saturating_add_signed(offset_us)
+    }
+
+    /// Returns the time that is `seconds` after the deadline of `round`.
+    pub fn get_round_time_us(&self, round: Round, seconds: f64) -> u64 {
+        self.get_time_us(self.scenario.workload.get_offset_us(round, seconds))
+    }
+
+    pub async fn sleep_until(&self, round: Round, seconds: f64) {
+        tokio::time::sleep(get_duration_until(self.get_round_time_us(round, seconds))).await;
+    }
+
+    /// Returns a client with no connection and no knowledge of any validator's state.
+    pub fn create_client(&self, key: &SecretKey) -> Client {
+        Client::new(Arc::clone(&self.genesis), Some(key))
+    }
+
+    /// Submits `transaction` through the real client, and records the call.
+    pub async fn submit_transaction(
+        &self,
+        client: &Client,
+        key: &SecretKey,
+        transaction: &Transaction,
+        options: &SubmitOptions,
+        is_authentic: bool,
+    ) -> anyhow::Result<SubmitResult> {
+        let report = client.submit(key, transaction, options).await?;
+        let end_us = get_time_us();
+        let header = transaction.get_header().clone();
+        let processes = self.scenario.workload.get_committee_processes(header.round);
+        let attempts = report.attempts.iter().filter_map(|attempt| {
+            let answer = match &attempt.answer {
+                Answer::NotSent(_) => return None,
+                Answer::Saved => AttemptAnswer::Saved,
+                Answer::Refused(error) | Answer::Unknown(RequestError::Api(error)) => {
+                    AttemptAnswer::Error(error.code)
+                }
+                Answer::Unknown(_) | Answer::Cancelled => AttemptAnswer::Unanswered,
+            };
+            let [start_us, end_us] = [attempt.start_time, attempt.end_time].map(convert_instant);
+            let gateway = processes[usize::from(attempt.gateway)];
+            Some(AttemptEvent { gateway, time: TimeRange { start_us, end_us }, answer })
+        });
+        let outcome = match &report.outcome {
+            SubmitOutcome::Saved(proof) => SubmissionOutcome::Saved(proof.clone()),
+            SubmitOutcome::Refused(_) | SubmitOutcome::Unreachable(_) => SubmissionOutcome::Refused,
+            SubmitOutcome::Unknown { .. } => SubmissionOutcome::Unknown,
+        };
+        let event = SubmissionEvent { header, is_authentic, attempts: attempts.collect(), outcome };
+        let submissions = &mut self.lock_history().submissions;
+        submissions.push(event);
+        Ok(SubmitResult {
+            outcome: report.outcome,
+            end_us,
+            submission_index: submissions.len() - 1,
+        })
+    }
+
+    /// Reads a round, or the latest one, from one validator without verifying the answer, and
+    /// records the read. Succeeds if the validator showed a final round.
+    pub async fn read_round(
+        &self,
+        client: &Client,
+        validator: usize,
+        round: Option<Round>,
+        scope: ReadScope,
+        wait: Duration,
+    ) -> Result<(), RequestError> {
+        let endpoint = client.get_endpoint(&self.validators[validator]);
+        let selector = round.map_or(RoundSelector::Latest, RoundSelector::Number);
+        let start_us = get_time_us();
+        let result = match scope {
+            ReadScope::Header => endpoint.fetch_header(selector, wait).await.map(|h| (h, None)),
+            ReadScope::Record => {
+                let result = endpoint.fetch_record(selector, wait).await;
+                result.map(|entry| (entry.to_final_header(), Some(entry.record.entries)))
+            }
+        };
+        let time = TimeRange { start_us, end_us: get_time_us() };
+        let mut history = self.lock_history();
+        let (answer, result) = match result {
+            Ok((final_header, entries)) => {
+                let shown_round = final_header.header.round;
+                self.shown_rounds.send_if_modified(|rounds| {
+                    let highest_round = rounds[validator].max(shown_round);
+                    std::mem::replace(&mut rounds[validator], highest_round) != highest_round
+                });
+                (history.intern_answer(final_header, entries), Ok(()))
+            }
+            Err(RequestError::Api(error)) => (ReadAnswer::Error(error.code), Err(error.into())),
+            Err(error) => return Err(error),
+        };
+        history.reads.push(ReadEvent { validator, round, time, answer });
+        result
+    }
+}

@@ -1,0 +1,309 @@
+//! The figures of one run. `docs/workloads.md` defines each field.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::Serialize;
+use zkpot_history::{History, TimeRange, Violation, check_history};
+use zkpot_ledger::Round;
+
+use super::{Measurement, RunRecord};
+use crate::clock::{SECOND_US, compute_interval_ms};
+use crate::faults::InjectedFault;
+use crate::scenario::Scenario;
+use crate::schedule::Purpose;
+use crate::statistics::{Percentiles, format_value};
+use crate::workload::FaultKind;
+
+/// A submission is on time if it is first sent at least this long before the deadline.
+const ON_TIME_MARGIN_US: u64 = SECOND_US;
+/// A validator counts towards finality if it has had no fault since this long before the deadline.
+const FAULT_FREE_MARGIN_US: u64 = 5 * SECOND_US;
+/// The distinct transactions that a validator takes from one bank in one round.
+const SUBMISSION_LIMIT: usize = 8;
+const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
+
+#[derive(Serialize)]
+pub struct Summary {
+    name: String,
+    seed: u64,
+    pub violations: Vec<Violation>,
+    on_time_count: usize,
+    pub on_time_missing: usize,
+    last_second: Tally,
+    late: Tally,
+    over_limit: Tally,
+    receipt_ms: Percentiles,
+    finality_ms: Percentiles,
+    refusals: BTreeMap<&'static str, usize>,
+    validator_cpu_seconds: Option<f64>,
+    validator_peak_rss_mib: Option<f64>,
+    receipt_ms_by_group: BTreeMap<String, Percentiles>,
+    send_lag_ms: Percentiles,
+    holdout_download_ms: Option<Percentiles>,
+    outcomes: BTreeMap<&'static str, BTreeMap<&'static str, usize>>,
+    rounds: Vec<RoundSummary>,
+    faults: Vec<FaultSummary>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Tally {
+    count: usize,
+    missing: usize,
+}
+
+#[derive(Serialize)]
+struct RoundSummary {
+    round: Round,
+    on_time_count: usize,
+    on_time_missing: usize,
+    receipt_ms: Percentiles,
+    finality_ms: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct FaultSummary {
+    kind: FaultKind,
+    round: Round,
+    validators: Vec<usize>,
+    catch_up_ms: Option<f64>,
+}
+
+/// How an honest submission is counted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    OnTime,
+    LastSecond,
+    Late,
+    OverLimit,
+}
+
+/// Honest submissions with their classes.
+struct Sample<'a>(Vec<(Class, &'a Measurement)>);
+
+impl<'a> Sample<'a> {
+    fn new(RunRecord { history, measurements, .. }: &'a RunRecord) -> Self {
+        let mut ids = BTreeMap::<_, BTreeSet<_>>::new();
+        for Measurement { request, submission_index, .. } in measurements {
+            let id = submission_index.map(|index| history.submissions[index].header.compute_id());
+            ids.entry((request.round, request.bank)).or_default().extend(id);
+        }
+        let honest = measurements.iter().filter(|entry| entry.request.purpose == Purpose::Honest);
+        let classified = honest.map(|measurement| {
+            let Measurement { request, scheduled_us, .. } = *measurement;
+            let is_over_limit = ids[&(request.round, request.bank)].len() > SUBMISSION_LIMIT;
+            let class = match history.get_deadline_us(request.round).saturating_sub(scheduled_us) {
+                _ if is_over_limit => Class::OverLimit,
+                0 => Class::Late,
+                1..ON_TIME_MARGIN_US => Class::LastSecond,
+                _ => Class::OnTime,
+            };
+            (class, measurement)
+        });
+        Self(classified.collect())
+    }
+
+    fn filter_by(&self, predicate: impl Fn(&Measurement) -> bool) -> Self {
+        Self(self.0.iter().copied().filter(|(_, measurement)| predicate(measurement)).collect())
+    }
+
+    fn count_class(&self, class: Class) -> Tally {
+        let members = self.0.iter().filter(|(other, _)| *other == class);
+        let missing = members.clone().filter(|(_, measurement)| !measurement.is_saved()).count();
+        Tally { count: members.count(), missing }
+    }
+
+    fn compute_receipt_ms(&self) -> Percentiles {
+        let saved = self.0.iter().filter(|(_, measurement)| measurement.is_saved());
+        saved.map(|(_, entry)| compute_interval_ms(entry.scheduled_us, entry.end_us)).collect()
+    }
+}
+
+impl Summary {
+    pub fn new(scenario: &Scenario, record: &RunRecord) -> Self {
+        let RunRecord { history, measurements, download_ms, injections } = record;
+        let (workload, sample) = (&scenario.workload, Sample::new(record));
+        let rounds = (1..=workload.last_round).map(|round| {
+            let sample = sample.filter_by(|measurement| measurement.request.round == round);
+            let Tally { count, missing } = sample.count_class(Class::OnTime);
+            let members = workload.get_committee_processes(round);
+            RoundSummary {
+                round,
+                on_time_count: count,
+                on_time_missing: missing,
+                receipt_ms: sample.compute_receipt_ms(),
+                finality_ms: compute_finality_ms(history, round, &members),
+            }
+        });
+        let rounds: Vec<_> = rounds.collect();
+        let (mut refusals, mut outcomes) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        for Measurement { request, outcome, is_refused, .. } in measurements {
+            *outcomes
+                .entry(request.purpose.get_name())
+                .or_default()
+                .entry(*outcome)
+                .or_default() += 1;
+            if *is_refused {
+                *refusals.entry(*outcome).or_default() += 1;
+            }
+        }
+        let on_time = sample.count_class(Class::OnTime);
+        let usages = injections.usage.values();
+        let lags = measurements.iter().map(|m| compute_interval_ms(m.scheduled_us, m.start_us));
+        Self {
+            name: workload.name.clone(),
+            seed: workload.seed,
+            violations: check_history(history),
+            on_time_count: on_time.count,
+            on_time_missing: on_time.missing,
+            last_second: sample.count_class(Class::LastSecond),
+            late: sample.count_class(Class::Late),
+            over_limit: sample.count_class(Class::OverLimit),
+            receipt_ms: sample.compute_receipt_ms(),
+            finality_ms: rounds.iter().filter_map(|round| round.finality_ms).collect(),
+            refusals,
+            validator_cpu_seconds: usages.clone().map(|usage| usage.cpu_seconds).reduce(f64::max),
+            validator_peak_rss_mib: usages.map(|usage| usage.peak_rss_mib).reduce(f64::max),
+            receipt_ms_by_group: compute_group_figures(scenario, measurements, &sample),
+            send_lag_ms: lags.collect(),
+            holdout_download_ms: workload.holdout.map(|_| download_ms.iter().copied().collect()),
+            outcomes,
+            rounds,
+            faults: injections
+                .faults
+                .values()
+                .map(|fault| summarize_fault(history, fault))
+                .collect(),
+        }
+    }
+}
+
+fn compute_group_figures(
+    scenario: &Scenario,
+    measurements: &[Measurement],
+    sample: &Sample,
+) -> BTreeMap<String, Percentiles> {
+    let mut groups = BTreeMap::new();
+    let models = &scenario.workload.models;
+    for (index, model) in models.iter().enumerate().filter(|_| models.len() > 1) {
+        let group = sample.filter_by(|entry| scenario.model_indexes[entry.request.bank] == index);
+        groups.insert(format!("hidden {:?}", model.hidden), group.compute_receipt_ms());
+    }
+    let floods = measurements.iter().filter(|measurement| measurement.request.is_flood);
+    let flooding_banks: BTreeSet<_> = floods.map(|measurement| measurement.request.bank).collect();
+    if !flooding_banks.is_empty() {
+        let group = sample.filter_by(|entry| !flooding_banks.contains(&entry.request.bank));
+        groups.insert("not flooding".to_owned(), group.compute_receipt_ms());
+    }
+    groups
+}
+
+/// Returns when `validator` first showed `round` or a later one, at or after `min_time_us`.
+fn find_report_us(
+    history: &History,
+    validator: usize,
+    round: Round,
+    min_time_us: u64,
+) -> Option<u64> {
+    let reads = history.reads.iter().filter(|read| {
+        read.validator == validator
+            && read.time.end_us >= min_time_us
+            && history.get_header(read).is_some_and(|entry| entry.header.round >= round)
+    });
+    reads.map(|read| read.time.end_us).min()
+}
+
+/// Returns the latest of `times`, or `None` if there is none or one is missing.
+fn find_latest_time(times: impl Iterator<Item = Option<u64>>) -> Option<u64> {
+    times.collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+/// Returns `None` if every member had a fault, or if one without a fault never showed the round.
+fn compute_finality_ms(history: &History, round: Round, members: &[usize]) -> Option<f64> {
+    let deadline_us = history.get_deadline_us(round);
+    let report_times = members.iter().filter_map(|&member| {
+        let report_us = find_report_us(history, member, round, 0);
+        let start_us = deadline_us - FAULT_FREE_MARGIN_US;
+        let time = TimeRange { start_us, end_us: report_us.unwrap_or(u64::MAX) };
+        history.iterate_effects(member, time).next().is_none().then_some(report_us)
+    });
+    Some(compute_interval_ms(deadline_us, find_latest_time(report_times)?))
+}
+
+fn summarize_fault(history: &History, injected: &InjectedFault) -> FaultSummary {
+    let InjectedFault { kind, round, fault } = injected;
+    let TimeRange { start_us, end_us } = fault.time;
+    let due_round = history.genesis.timing.get_round_at(end_us / 1000).saturating_sub(1);
+    let targets = fault.validators.iter();
+    let report_us = find_latest_time(
+        targets.map(|&target| find_report_us(history, target, due_round, start_us)),
+    );
+    let catch_up_ms = report_us
+        .filter(|_| due_round > 0 && history.get_deadline_us(due_round) >= start_us - SECOND_US)
+        .map(|time_us| compute_interval_ms(end_us, time_us).max(0.0));
+    FaultSummary { kind: *kind, round: *round, validators: fault.validators.clone(), catch_up_ms }
+}
+
+fn format_counts(counts: &BTreeMap<&str, usize>) -> String {
+    let parts: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
+    if parts.is_empty() { "none".to_owned() } else { parts.join(", ") }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut write_row =
+            |label: &str, value: &dyn fmt::Display| writeln!(formatter, "{label:<24}{value}");
+        write_row("workload", &format_args!("{}, seed {}", self.name, self.seed))?;
+        for (kind, counts) in &self.outcomes {
+            write_row(&format!("  {kind}"), &format_counts(counts))?;
+        }
+        for FaultSummary { kind, round, validators, catch_up_ms } in &self.faults {
+            let (count, catch_up_ms) = (validators.len(), format_value(*catch_up_ms));
+            write_row(
+                "fault",
+                &format!("round {round}: {kind} of {count}; catch_up_ms {catch_up_ms}"),
+            )?;
+        }
+        for RoundSummary { round, on_time_missing, receipt_ms, finality_ms, .. } in &self.rounds {
+            let finality_ms = format_value(*finality_ms);
+            let row = format!(
+                "receipt_ms {receipt_ms}; finality_ms {finality_ms}; missing {on_time_missing}"
+            );
+            write_row(&format!("round {round}"), &row)?;
+        }
+        for (group, receipt_ms) in &self.receipt_ms_by_group {
+            write_row(group, &format_args!("receipt_ms {receipt_ms}"))?;
+        }
+        if let Some(download_ms) = &self.holdout_download_ms {
+            write_row("holdout_download_ms", download_ms)?;
+        }
+        for (label, Tally { count, missing }) in [
+            ("last_second", self.last_second),
+            ("late", self.late),
+            ("over_limit", self.over_limit),
+        ] {
+            write_row(label, &format_args!("{count}, of which {missing} missing"))?;
+        }
+        write_row("refusals", &format_counts(&self.refusals))?;
+        write_row("send_lag_ms", &self.send_lag_ms)?;
+        write_row("validator_cpu_seconds", &format_value(self.validator_cpu_seconds))?;
+        write_row("validator_peak_rss_mib", &format_value(self.validator_peak_rss_mib))?;
+        write_row("on_time_count", &self.on_time_count)?;
+        write_row("on_time_missing", &self.on_time_missing)?;
+        write_row("receipt_ms", &self.receipt_ms)?;
+        write_row("finality_ms", &self.finality_ms)?;
+        write_violations(formatter, &self.violations)
+    }
+}
+
+/// Writes the number of `violations` and the first few of them.
+pub fn write_violations(
+    formatter: &mut fmt::Formatter<'_>,
+    violations: &[Violation],
+) -> fmt::Result {
+    writeln!(formatter, "{:<24}{}", "violations", violations.len())?;
+    let mut printed = violations.iter().take(MAX_PRINTED_VIOLATION_COUNT);
+    printed.try_for_each(|Violation { promise, message }| {
+        writeln!(formatter, "  {promise}: {message}")
+    })
+}

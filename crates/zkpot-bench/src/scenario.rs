@@ -1,0 +1,159 @@
+//! The keys, benchmarks and models that a workload's seed determines.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use sha2::{Digest, Sha256};
+use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
+use zkpot_ledger::{Round, SecretKey, Signer, ValidatorIndex};
+use zkpot_model::{Benchmark, PrivateModel};
+use zkpot_proof::ProofContext;
+use zkpot_train::SyntheticPopulation;
+
+use crate::workload::Workload;
+
+/// Returns the generator for one `purpose`, so that a new table in a workload leaves the draws of
+/// the other tables unchanged.
+pub fn create_rng(seed: u64, purpose: &str, index: u64) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(Sha256::digest(format!("{seed}/{purpose}/{index}")).into())
+}
+
+/// Draws from `0..count` by Zipf's law, with a random assignment of the ranks.
+pub struct ZipfSampler {
+    ranked_values: Vec<usize>,
+    ranks: WeightedIndex<f64>,
+}
+
+impl ZipfSampler {
+    /// Creates a sampler of the `top_count` values with the highest ranks.
+    pub fn new(count: usize, top_count: usize, exponent: f64, mut rng: ChaCha8Rng) -> Self {
+        let mut ranked_values = Vec::from_iter(0..count);
+        ranked_values.shuffle(&mut rng);
+        let weights = (1..=top_count).map(|rank| (rank as f64).powf(-exponent));
+        Self { ranked_values, ranks: WeightedIndex::new(weights).expect("the first weight is 1") }
+    }
+
+    pub fn draw_value(&self, rng: &mut ChaCha8Rng) -> usize {
+        self.ranked_values[rng.sample(&self.ranks)]
+    }
+}
+
+/// Returns the index of a share for each of `count` members, in proportion and in random order.
+pub fn assign_shares(count: usize, shares: &[f64], rng: &mut ChaCha8Rng) -> Vec<usize> {
+    let (total, mut cumulative) = (shares.iter().sum::<f64>(), 0.0);
+    let mut indexes = Vec::with_capacity(count);
+    for (index, share) in shares.iter().enumerate() {
+        cumulative += share;
+        indexes.resize((count as f64 * cumulative / total).round() as usize, index);
+    }
+    indexes.shuffle(rng);
+    indexes
+}
+
+/// A workload with everything that follows from its seed. Every host derives the same values.
+pub struct Scenario {
+    pub workload: Workload,
+    /// The genesis keys and settings, without addresses or a start time.
+    pub consortium: Consortium,
+    pub public_benchmark: Arc<Benchmark>,
+    pub holdout_benchmark: Option<Arc<Benchmark>>,
+    /// The validator that each bank contacts first.
+    pub gateways: Vec<ValidatorIndex>,
+    /// Each bank's index in `workload.models`.
+    pub model_indexes: Vec<usize>,
+    population: SyntheticPopulation,
+}
+
+impl Scenario {
+    pub fn new(workload: Workload) -> anyhow::Result<Self> {
+        let Workload { seed, validator_count, bank_count, benchmark_rows, .. } = workload;
+        let population = SyntheticPopulation::new(seed, workload.feature_count)?;
+        let public_benchmark =
+            Arc::new(population.generate_benchmark(0, benchmark_rows, Benchmark::PUBLIC_SALT)?);
+        let mut consortium = Consortium::generate(
+            KeySource::Seed(seed),
+            validator_count,
+            bank_count,
+            Duration::from_millis(workload.get_round_duration_ms()),
+            Arc::clone(&public_benchmark),
+        );
+        let unit_counts = workload.models.iter().map(|model| model.hidden.iter().sum::<usize>());
+        let limit = &mut consortium.settings.max_hidden_units;
+        *limit = unit_counts.fold(*limit, |limit, count| limit.max(count as u32));
+        let mut holdout_benchmark = None;
+        if let Some(holdout) = workload.holdout {
+            let salt = create_rng(seed, "salt", 0).random();
+            let benchmark = population.generate_benchmark(1, benchmark_rows, salt)?;
+            consortium.schedule_holdout(
+                &benchmark,
+                holdout.first_round,
+                holdout.get_cutoff_round(),
+            );
+            holdout_benchmark = Some(Arc::new(benchmark));
+        }
+
+        let rank_rng = create_rng(seed, "gateway ranks", 0);
+        let sampler =
+            ZipfSampler::new(validator_count, validator_count, workload.gateway_zipf, rank_rng);
+        let mut rng = create_rng(seed, "gateways", 0);
+        let gateways =
+            (0..bank_count).map(|_| sampler.draw_value(&mut rng) as ValidatorIndex).collect();
+        let shares: Vec<_> = workload.models.iter().map(|model| model.share).collect();
+        let model_indexes = assign_shares(bank_count, &shares, &mut create_rng(seed, "models", 0));
+        Ok(Self {
+            workload,
+            consortium,
+            public_benchmark,
+            holdout_benchmark,
+            gateways,
+            model_indexes,
+            population,
+        })
+    }
+
+    pub fn get_benchmark(&self, round: Round) -> &Arc<Benchmark> {
+        let is_holdout = self.workload.holdout.is_some_and(|holdout| holdout.first_round <= round);
+        self.holdout_benchmark.as_ref().filter(|_| is_holdout).unwrap_or(&self.public_benchmark)
+    }
+
+    pub fn get_validator_keys(&self, process_index: usize) -> ValidatorKeys {
+        KeySource::Seed(self.workload.seed).create_validator_keys(process_index)
+    }
+
+    /// Returns the number of times that the key of `bank` has been replaced by `round`. A change
+    /// rotates the keys of the banks with the lowest ids.
+    pub fn get_key_generation(&self, bank: usize, round: Round) -> usize {
+        let changes = self.workload.iterate_active_changes(round);
+        changes.filter(|change| bank < change.rotate_bank_keys).count()
+    }
+
+    /// Returns a key of `bank`. An index from the bank count on is a non-member's.
+    pub fn get_bank_key(&self, bank: usize, generation: usize) -> SecretKey {
+        match self.consortium.bank_keys.get(bank) {
+            Some(key) if generation == 0 => key.clone(),
+            _ => {
+                KeySource::Seed(self.workload.seed).create_key(&format!("bank/{generation}"), bank)
+            }
+        }
+    }
+
+    pub fn build_proof_context(&self, bank: usize, key: &SecretKey, round: Round) -> ProofContext {
+        let chain_id = self.consortium.settings.chain_id.0;
+        ProofContext { chain_id, round, bank_id: bank as u32, bank_key: key.get_public_key().0 }
+    }
+
+    /// Trains one of a bank's models. Variant 0 is that of its honest submissions.
+    pub fn train_model(&self, bank: usize, variant: u64) -> anyhow::Result<PrivateModel> {
+        let model_index = self.model_indexes[bank % self.model_indexes.len()];
+        let hidden_widths = &self.workload.models[model_index].hidden;
+        let file = self.population.train_bank_model(bank as u32, hidden_widths, variant)?;
+        let mut model = file.into_private_model();
+        let mut rng = create_rng(self.workload.seed, &format!("blinding/{variant}"), bank as u64);
+        model.blinding_seed = rng.random();
+        Ok(model)
+    }
+}

@@ -1,0 +1,146 @@
+//! A Byzantine validator: the correct node, with its outgoing messages rewritten and re-signed.
+
+use std::sync::{Arc, RwLock};
+
+use bytes::Bytes;
+use zkpot_consensus::{DeclineReason, IdSet, Message, Proposal, RoundMessage, SignedBallot};
+use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify};
+use zkpot_ledger::{
+    Claim, Committee, Configuration, Ed25519, PublicKey, RecordHash, Round, SecretKey, Signed,
+    TransactionId, Verified,
+};
+use zkpot_node::MessageDecorator;
+
+use crate::workload::Behavior;
+
+/// How far ahead a lying heartbeat claims to be.
+const FALSE_LEAD_ROUND_COUNT: Round = 5;
+
+pub struct Adversary {
+    /// It signs under the genesis, so after a configuration change its lies have invalid signatures.
+    genesis: Arc<Configuration>,
+    key: SecretKey,
+    behavior: RwLock<Option<Behavior>>,
+}
+
+impl Adversary {
+    pub fn new(genesis: Arc<Configuration>, key: SecretKey) -> Self {
+        Self { genesis, key, behavior: RwLock::new(None) }
+    }
+
+    pub fn set_behavior(&self, behavior: Option<Behavior>) {
+        *self.behavior.write().expect("no holder panics") = behavior;
+    }
+
+    fn sign_claim<C: Claim>(&self, round: Round, claim: C) -> Option<Signed<C>> {
+        let committee = Committee::new(round, Arc::clone(&self.genesis), &Ed25519);
+        committee.sign_claim(&self.key, claim).map(Verified::into_inner)
+    }
+
+    /// Returns a manifest of `ids`, followed by its content.
+    fn forge_manifest(&self, round: Round, ids: IdSet) -> Vec<RoundMessage> {
+        let manifest = self.sign_claim(round, Manifest { content_hash: ids.compute_hash() });
+        manifest.map(RoundMessage::Manifest).into_iter().chain([RoundMessage::IdSet(ids)]).collect()
+    }
+
+    /// Returns ballots for another record, and one against the view.
+    fn forge_ballots(&self, round: Round, view: u32) -> Vec<RoundMessage> {
+        let record_hash = RecordHash([0xee; 32]);
+        let ballots = [
+            self.sign_claim(round, Notarize { view, record_hash }).map(SignedBallot::Notarize),
+            self.sign_claim(round, Finalize { view, record_hash }).map(SignedBallot::Finalize),
+            self.sign_claim(round, Nullify { view }).map(SignedBallot::Nullify),
+        ];
+        ballots.into_iter().flatten().map(RoundMessage::Ballot).collect()
+    }
+
+    fn rewrite_round_message(
+        &self,
+        behavior: Behavior,
+        round: Round,
+        message: RoundMessage,
+    ) -> Vec<RoundMessage> {
+        use RoundMessage as M;
+        match (behavior, message) {
+            (Behavior::Censor, M::Vote(Signed { claim, .. })) => {
+                vec![M::Decline(claim.transaction_id, claim.attempt_id, DeclineReason::Late)]
+            }
+            (Behavior::Censor, M::Ack(_) | M::Admissions(_)) => Vec::new(),
+            (Behavior::Censor | Behavior::Equivocate, M::Manifest(_)) => {
+                self.forge_manifest(round, IdSet::default())
+            }
+            (Behavior::FakeIds, M::Manifest(_)) => self.forge_manifest(round, create_fake_ids()),
+            (Behavior::FakeIds, M::Inventory(_)) => vec![M::Inventory(create_fake_ids())],
+            (Behavior::Equivocate, M::Ballot(SignedBallot::Notarize(signed))) => {
+                self.forge_ballots(round, signed.claim.view)
+            }
+            (Behavior::Equivocate, M::Ballot(_)) => Vec::new(),
+            (
+                Behavior::Equivocate | Behavior::Censor,
+                M::Proposal(view, Proposal::Fresh(mut manifests)),
+            ) => {
+                manifests.pop();
+                vec![M::Proposal(view, Proposal::Fresh(manifests))]
+            }
+            (Behavior::CloseEarly, message @ M::Vote(_)) => {
+                self.sign_claim(round, Closed).map(M::Closed).into_iter().chain([message]).collect()
+            }
+            (Behavior::CorruptData, M::Attempt(attempt, mut transaction)) => {
+                transaction.proof = invert_bytes(&transaction.proof);
+                vec![M::Attempt(attempt, transaction)]
+            }
+            (Behavior::CorruptData, M::Ack(mut signed)) => {
+                signed.signature.0[0] ^= 1;
+                vec![M::Ack(signed)]
+            }
+            (_, message) => vec![message],
+        }
+    }
+}
+
+impl MessageDecorator for Adversary {
+    fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message> {
+        let behavior = *self.behavior.read().expect("no holder panics");
+        // All adversaries agree on which half of the validators they deceive.
+        let is_deceived = self.genesis.find_validator_index(&recipient).is_some_and(|i| i % 2 == 1);
+        match (behavior, message.clone()) {
+            (None, message) => vec![message],
+            (Some(Behavior::Withhold | Behavior::Equivocate), message) if !is_deceived => {
+                vec![message]
+            }
+            (Some(behavior), Message::Round(round, message))
+                if !matches!(behavior, Behavior::HeartbeatsOnly | Behavior::Withhold) =>
+            {
+                let messages = self.rewrite_round_message(behavior, round, message);
+                messages.into_iter().map(|message| Message::Round(round, message)).collect()
+            }
+            (Some(Behavior::CorruptData), message) => vec![corrupt_history(message)],
+            (Some(_), message @ Message::Heartbeat(_)) => vec![message],
+            (Some(Behavior::HeartbeatsOnly | Behavior::Withhold), _) => Vec::new(),
+            (Some(_), message) => vec![message],
+        }
+    }
+}
+
+/// Lies to a validator that is catching up.
+fn corrupt_history(mut message: Message) -> Message {
+    match &mut message {
+        Message::Heartbeat(heartbeat) => heartbeat.final_round += FALSE_LEAD_ROUND_COUNT,
+        Message::Records(records) => {
+            records.iter_mut().for_each(|entry| entry.record.entries.truncate(1));
+        }
+        Message::Proofs(_, proofs) => {
+            proofs.iter_mut().for_each(|(_, proof)| *proof = invert_bytes(proof));
+        }
+        _ => {}
+    }
+    message
+}
+
+fn create_fake_ids() -> IdSet {
+    (0..=u8::MAX).map(|byte| TransactionId([byte; 32])).collect()
+}
+
+fn invert_bytes(bytes: &[u8]) -> Bytes {
+    bytes.iter().map(|byte| !byte).collect()
+}

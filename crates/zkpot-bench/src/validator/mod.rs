@@ -1,0 +1,76 @@
+//! A validator process: the production node, in an environment that its parent controls.
+//!
+//! The parent writes [`Conditions`] to the standard input, one JSON value per line. The node
+//! starts after the first line.
+
+mod byzantine;
+mod link;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, SystemTime};
+use std::{io, thread};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{Configuration, PublicKey, SecretKey};
+use zkpot_node::{Environment, LogFormat, ValidatorConfig, WallClock};
+
+use self::byzantine::Adversary;
+pub use self::link::LinkConditions;
+use self::link::Network;
+use crate::workload::Behavior;
+
+/// The faults that apply inside one validator process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// The conditions of the bytes that arrive from each peer.
+    pub inbound_links: BTreeMap<PublicKey, LinkConditions>,
+    pub clock_offset_ms: i64,
+    pub behavior: Option<Behavior>,
+}
+
+#[derive(Default)]
+struct SkewedClock {
+    offset_ms: AtomicI64,
+}
+
+impl WallClock for SkewedClock {
+    fn get_time(&self) -> SystemTime {
+        let offset_ms = self.offset_ms.load(Ordering::Relaxed);
+        let magnitude = Duration::from_millis(offset_ms.unsigned_abs());
+        if offset_ms < 0 { SystemTime::now() - magnitude } else { SystemTime::now() + magnitude }
+    }
+}
+
+/// Runs the validator of `config_path` until it is signalled. Only if `may_be_byzantine` do its
+/// messages pass through a decorator, which costs one encoding per recipient.
+pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Result<()> {
+    zkpot_node::initialize_logging(LogFormat::Text);
+    let config = ValidatorConfig::read_file(config_path)?;
+    let clock = Arc::new(SkewedClock::default());
+    let network = Arc::new(Network::default());
+    let mut adversary = None;
+    if may_be_byzantine {
+        let genesis = Arc::new(Configuration::read_file(&config.genesis)?);
+        adversary =
+            Some(Arc::new(Adversary::new(genesis, SecretKey::read_file(&config.secret_key)?)));
+    }
+    let environment = Environment {
+        clock: clock.clone(),
+        stream_decorator: Some(network.clone()),
+        message_decorator: adversary.clone().map(|adversary| adversary as _),
+    };
+    let apply_conditions = move |conditions: Conditions| {
+        clock.offset_ms.store(conditions.clock_offset_ms, Ordering::Relaxed);
+        network.set_conditions(conditions.inbound_links);
+        adversary.iter().for_each(|adversary| adversary.set_behavior(conditions.behavior));
+    };
+    let mut updates = serde_json::Deserializer::from_reader(io::stdin()).into_iter();
+    apply_conditions(updates.next().context("the standard input has no conditions")??);
+    thread::spawn(move || updates.map_while(Result::ok).for_each(apply_conditions));
+    Ok(zkpot_node::run_validator(&config, environment)?)
+}

@@ -1,0 +1,376 @@
+//! The workload file. A time in it is in seconds relative to a round's deadline.
+
+use std::fmt::Debug;
+use std::ops::RangeBounds;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
+use zkpot_model::{Architecture, MAX_ROW_COUNT};
+
+/// The rounds from a configuration change or a holdout cut-off until it takes effect.
+pub const ACTIVATION_DELAY: Round = 2;
+const MAX_SECONDS: f64 = 86_400.0;
+const MAX_DELAY_MS: f64 = 60_000.0;
+const MAX_ROUND_COUNT: Round = 10_000;
+const MAX_REQUEST_COUNT: usize = 1_000_000;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    #[serde(rename = "validators")]
+    pub validator_count: usize,
+    #[serde(rename = "banks")]
+    pub bank_count: usize,
+    #[serde(rename = "rounds")]
+    pub last_round: Round,
+    pub round_seconds: f64,
+    pub benchmark_rows: usize,
+    pub feature_count: usize,
+    #[serde(default)]
+    pub gateway_zipf: f64,
+    #[serde(default)]
+    pub round_trip_ms: f64,
+    #[serde(default)]
+    pub loss_percent: f64,
+    pub models: Vec<ModelShare>,
+    pub arrivals: Vec<Arrival>,
+    #[serde(default)]
+    pub traffic: Vec<Traffic>,
+    #[serde(default)]
+    pub faults: Vec<FaultSpec>,
+    pub holdout: Option<Holdout>,
+    #[serde(default)]
+    pub changes: Vec<ChangeSpec>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ModelShare {
+    pub hidden: Vec<usize>,
+    pub share: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Arrival {
+    pub share: f64,
+    pub from: f64,
+    pub to: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    pub kind: TrafficKind,
+    pub count: usize,
+    pub from: f64,
+    pub to: f64,
+    #[serde(default)]
+    pub bank_zipf: f64,
+    /// Makes this a flood: only this many banks send it, over connections that they keep open.
+    #[serde(rename = "banks")]
+    pub flooding_bank_count: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum TrafficKind {
+    Duplicate,
+    Resubmission,
+    SingleGateway,
+    CopiedProof,
+    ReplayedRound,
+    InflatedScore,
+    CorruptProof,
+    UnknownBank,
+    RetiredKey,
+    Read,
+    Poll,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultSpec {
+    pub kind: FaultKind,
+    pub round: Round,
+    pub at: f64,
+    pub duration: Option<f64>,
+    pub select: Selection,
+    pub count: Option<usize>,
+    pub delay_ms: Option<f64>,
+    pub offset_seconds: Option<f64>,
+    pub loss_percent: Option<f64>,
+    pub behavior: Option<Behavior>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    Wipe,
+    Rollback,
+    Slow,
+    ClockSkew,
+    CutInbound,
+    CutOutbound,
+    PacketLoss,
+    Byzantine,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[serde(
+    expecting = "expected \"random\", \"proposers\", \"busiest\" or a list of validator indexes"
+)]
+pub enum Selection {
+    Random,
+    Proposers,
+    Busiest,
+    #[serde(untagged)]
+    Indexes(Vec<usize>),
+}
+
+/// How a Byzantine validator rewrites its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]
+#[serde(rename_all = "snake_case")]
+pub enum Behavior {
+    HeartbeatsOnly,
+    Withhold,
+    Equivocate,
+    Censor,
+    FakeIds,
+    CloseEarly,
+    CorruptData,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Holdout {
+    pub first_round: Round,
+    /// Relative to the deadline of `first_round`.
+    pub release_at: f64,
+}
+
+impl Holdout {
+    pub fn get_cutoff_round(&self) -> Round {
+        self.first_round - ACTIVATION_DELAY
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeSpec {
+    pub round: Round,
+    pub at: f64,
+    #[serde(default)]
+    pub replace_validators: usize,
+    #[serde(default)]
+    pub rotate_bank_keys: usize,
+}
+
+impl Workload {
+    /// Reads and validates the file at `path`.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let workload: Self = zkpot_files::read_toml(path)?;
+        workload.validate().with_context(|| path.display().to_string())?;
+        Ok(workload)
+    }
+
+    /// Returns the microseconds from the opening of round 1 to a time in the file.
+    pub fn get_offset_us(&self, round: Round, seconds: f64) -> i64 {
+        let round_duration_us = self.get_round_duration_ms() as i64 * 1000;
+        round as i64 * round_duration_us + (seconds * 1e6).round() as i64
+    }
+
+    pub fn get_round_duration_ms(&self) -> u64 {
+        (self.round_seconds * 1000.0).round() as u64
+    }
+
+    /// Returns the number of validator processes: those of the genesis, then their replacements.
+    pub fn get_process_count(&self) -> usize {
+        self.validator_count + self.changes.iter().map(|c| c.replace_validators).sum::<usize>()
+    }
+
+    /// Iterates over the changes that are in effect in `round`.
+    pub fn iterate_active_changes(&self, round: Round) -> impl Iterator<Item = &ChangeSpec> {
+        self.changes.iter().filter(move |change| change.round + ACTIVATION_DELAY <= round)
+    }
+
+    /// Returns the process index of each member of the committee of `round`. Changes replace the
+    /// members in ascending order of index.
+    pub fn get_committee_processes(&self, round: Round) -> Vec<usize> {
+        let mut processes = Vec::from_iter(0..self.validator_count);
+        let replaced_count = self.iterate_active_changes(round).map(|c| c.replace_validators).sum();
+        for replacement in 0..replaced_count {
+            processes[replacement % self.validator_count] = self.validator_count + replacement;
+        }
+        processes
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        check_range("validators", self.validator_count, 1..=MAX_VALIDATOR_COUNT)?;
+        check_range("banks", self.bank_count, 1..=MAX_BANK_COUNT)?;
+        check_range("rounds", self.last_round, 1..=MAX_ROUND_COUNT)?;
+        check_range("round_seconds", self.round_seconds, 1.0..=MAX_SECONDS)?;
+        check_range("benchmark_rows", self.benchmark_rows, 1..=MAX_ROW_COUNT)?;
+        check_range("gateway_zipf", self.gateway_zipf, 0.0..=20.0)?;
+        check_range("round_trip_ms", self.round_trip_ms, 0.0..=MAX_DELAY_MS)?;
+        check_range("loss_percent", self.loss_percent, 0.0..100.0)?;
+        check_shares("models", self.models.iter().map(|model| model.share))?;
+        check_shares("arrivals", self.arrivals.iter().map(|arrival| arrival.share))?;
+        check_entries("models", &self.models, |model| {
+            Ok(Architecture::new(self.feature_count, &model.hidden).map(drop)?)
+        })?;
+        check_entries("arrivals", &self.arrivals, |entry| check_window(entry.from, entry.to))?;
+        check_entries("traffic", &self.traffic, |traffic| self.validate_traffic(traffic))?;
+        check_entries("faults", &self.faults, |fault| self.validate_fault(fault))?;
+        if let Some(Holdout { first_round, release_at }) = self.holdout {
+            check_range(
+                "holdout.first_round",
+                first_round,
+                ACTIVATION_DELAY + 1..=self.last_round,
+            )?;
+            check_range("holdout.release_at", release_at, -2.0 * self.round_seconds..0.0)?;
+        }
+        let mut first_round = 1;
+        check_entries("changes", &self.changes, |change| {
+            // A change edits the configuration that its predecessor activated.
+            check_range("round", change.round, first_round..=self.last_round)?;
+            first_round = change.round + ACTIVATION_DELAY;
+            check_range("at", change.at, -self.round_seconds..0.0)?;
+            check_range("replace_validators", change.replace_validators, 0..=self.validator_count)?;
+            check_range("rotate_bank_keys", change.rotate_bank_keys, 0..=self.bank_count)
+        })
+    }
+
+    fn validate_traffic(&self, traffic: &Traffic) -> anyhow::Result<()> {
+        check_range("count", traffic.count, 0..=MAX_REQUEST_COUNT)?;
+        check_range("bank_zipf", traffic.bank_zipf, 0.0..=20.0)?;
+        check_range("banks", traffic.flooding_bank_count.unwrap_or(1), 1..=self.bank_count)?;
+        ensure!(
+            traffic.kind != TrafficKind::CopiedProof || self.bank_count > 1,
+            "copied_proof needs at least 2 banks"
+        );
+        check_window(traffic.from, traffic.to)
+    }
+
+    fn validate_fault(&self, fault: &FaultSpec) -> anyhow::Result<()> {
+        check_range("round", fault.round, 1..=self.last_round)?;
+        check_range("at", fault.at, -MAX_SECONDS..=MAX_SECONDS)?;
+        check_range("duration", fault.duration.unwrap_or(0.0), 0.0..=MAX_SECONDS)?;
+        if let Selection::Indexes(indexes) = &fault.select {
+            let count = indexes.len();
+            check_range("count", fault.count.unwrap_or(count), count..=count)?;
+            for &index in indexes {
+                check_range("a validator index", index, 0..self.get_process_count())?;
+            }
+        } else {
+            check_range(
+                "count",
+                fault.count.context("count is missing")?,
+                0..=self.validator_count,
+            )?;
+        }
+        for (key, value, kind, range) in [
+            ("delay_ms", fault.delay_ms, FaultKind::Slow, 0.0..MAX_DELAY_MS),
+            ("offset_seconds", fault.offset_seconds, FaultKind::ClockSkew, -1e9..1e9),
+            ("loss_percent", fault.loss_percent, FaultKind::PacketLoss, 0.0..100.0),
+        ] {
+            let is_consistent = value.is_some() == (fault.kind == kind);
+            ensure!(is_consistent, "{key} is required for the kind {kind}, and only for it");
+            check_range(key, value.unwrap_or(0.0), range)?;
+        }
+        let is_consistent = fault.behavior.is_none() || fault.kind == FaultKind::Byzantine;
+        ensure!(is_consistent, "behavior is only for the kind byzantine");
+        Ok(())
+    }
+}
+
+fn check_range<T: PartialOrd + Debug>(
+    key: &str,
+    value: T,
+    range: impl RangeBounds<T> + Debug,
+) -> anyhow::Result<()> {
+    ensure!(range.contains(&value), "{key} is {value:?}, expected {range:?}");
+    Ok(())
+}
+
+fn check_window(from: f64, to: f64) -> anyhow::Result<()> {
+    check_range("from", from, -MAX_SECONDS..=MAX_SECONDS)?;
+    check_range("to", to, from..=MAX_SECONDS)
+}
+
+fn check_shares(table: &str, shares: impl Iterator<Item = f64> + Clone) -> anyhow::Result<()> {
+    shares.clone().try_for_each(|share| check_range("a share", share, 0.0..=1.0))?;
+    let total: f64 = shares.sum();
+    ensure!((total - 1.0).abs() < 0.011, "the shares of {table} add up to {total}, expected 1");
+    Ok(())
+}
+
+fn check_entries<T>(
+    table: &str,
+    entries: &[T],
+    mut check_entry: impl FnMut(&T) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    (1..).zip(entries).try_for_each(|(number, entry)| {
+        check_entry(entry).with_context(|| format!("entry {number} of [[{table}]]"))
+    })
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    const BASE: &str = "name = 'test'\nseed = 1\nvalidators = 7\nbanks = 100\nrounds = 3\n\
+        round_seconds = 60\nbenchmark_rows = 64\nfeature_count = 4\ngateway_zipf = 1.1\n\
+        models = [{ hidden = [4], share = 1.0 }]\n\
+        arrivals = [{ share = 0.2, from = -55.0, to = -30.0 }, { share = 0.8, from = -30, to = 0 }]";
+
+    /// Parses a small workload followed by `more_keys`.
+    pub fn parse_workload(more_keys: &str) -> anyhow::Result<Workload> {
+        let workload: Workload = toml::from_str(&format!("{BASE}\n{more_keys}"))?;
+        workload.validate().map(|()| workload)
+    }
+
+    #[test]
+    fn reads_every_shipped_workload() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        for entry in directory.read_dir().unwrap() {
+            let path = entry.unwrap().path();
+            assert_eq!(*Workload::read_file(&path).unwrap().name, *path.file_stem().unwrap());
+        }
+    }
+
+    #[test]
+    fn names_the_cause_of_an_invalid_workload() {
+        let fault = |keys| format!("faults = [{{ round = 1, at = 0, {keys} }}]");
+        for (keys, expected) in [
+            ("round_trip = 1".into(), "unknown field `round_trip`"),
+            ("round_trip_ms = nan".into(), "round_trip_ms is NaN"),
+            (fault("kind = 'kill', select = 'random'"), "entry 1 of [[faults]]: count is missing"),
+            (fault("kind = 'kill', select = 'first'"), "or a list of validator indexes"),
+            (fault("kind = 'kill', select = [7]"), "index is 7, expected 0..7"),
+            (fault("kind = 'slow', select = [1]"), "delay_ms is required"),
+            ("changes = [{ round = 1, at = -1 }, { round = 2, at = -1 }]".into(), "round is 2"),
+        ] {
+            let message = format!("{:#}", parse_workload(&keys).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn replaces_validators_two_rounds_after_the_change() {
+        let workload =
+            parse_workload("changes = [{ round = 1, at = -1, replace_validators = 2 }]").unwrap();
+        assert_eq!(workload.get_committee_processes(2), [0, 1, 2, 3, 4, 5, 6]);
+        assert_eq!(workload.get_committee_processes(3), [7, 8, 2, 3, 4, 5, 6]);
+    }
+}
