@@ -174,50 +174,67 @@ impl<W: Word> Coordinate<W> {
         self.blend(self.find_negative_lanes(), -self)
     }
 
-    /// Returns `self^(2^count)`.
-    fn square_repeatedly(mut self, count: u32) -> Self {
-        W::run(
-            #[inline(always)]
-            move || {
-                for _ in 0..count {
-                    self = self.square().reduce();
-                }
-                self
-            },
-        )
-    }
-
-    /// Returns `self^(2^bit_count - 1)`.
-    fn raise_to_all_ones(self, bit_count: u32) -> Self {
-        if bit_count == 1 {
-            return self;
-        }
-        let half = self.raise_to_all_ones(bit_count / 2);
-        let even = half.square_repeatedly(bit_count / 2) * half;
-        if bit_count % 2 == 1 { even * even * self } else { even }
-    }
-
-    /// Returns `self^((p - 5) / 8)`; the exponent is `2^252 - 3`.
-    fn raise_to_root_exponent(self) -> Self {
-        self.raise_to_all_ones(250).square_repeatedly(2) * self
-    }
-
     /// Returns `self^(p - 2)`, which is the inverse of a nonzero element.
     pub fn invert(self) -> Self {
-        self.raise_to_root_exponent().square_repeatedly(3) * self.raise_to_all_ones(2)
+        let [inverse] = shift_exponents(raise_to_root_exponent([self]), 3, [self * self * self]);
+        inverse
     }
 
-    /// `SQRT_RATIO_M1` of RFC 9496, section 4.2: the lanes where `u / v` is a square, and the
-    /// nonnegative root of `u / v` in those lanes or of `sqrt(-1) u / v` in the others.
-    pub fn compute_ratio_root(u: Self, v: Self) -> (LaneMask, Self) {
+    /// `SQRT_RATIO_M1` of RFC 9496, section 4.2, for each `(u, v)`: the lanes where `u / v` is a
+    /// square, and the nonnegative root of `u / v` in those lanes or of `sqrt(-1) u / v` elsewhere.
+    pub fn compute_ratio_roots<const N: usize>(ratios: [(Self, Self); N]) -> [(LaneMask, Self); N] {
         let sqrt_m1 = Self::splat(SQRT_M1);
-        let v_cubed = v * v * v;
-        let root = u * v_cubed * (u * v_cubed * v_cubed * v).raise_to_root_exponent();
-        let check = v * root * root;
-        let flipped = check.find_equal_lanes(-u);
-        let rotated = flipped | check.find_equal_lanes(-u * sqrt_m1);
-        (check.find_equal_lanes(u) | flipped, root.blend(rotated, root * sqrt_m1).to_absolute())
+        let cubes = ratios.map(|(_, v)| v * v * v);
+        let powers = raise_to_root_exponent::<W, N>(array::from_fn(|i| {
+            ratios[i].0 * ratios[i].1 * cubes[i] * cubes[i]
+        }));
+        array::from_fn(|i| {
+            let (u, v) = ratios[i];
+            let root = u * cubes[i] * powers[i];
+            let check = v * root * root;
+            let flipped = check.find_equal_lanes(-u);
+            let rotated = flipped | check.find_equal_lanes(-u * sqrt_m1);
+            (check.find_equal_lanes(u) | flipped, root.blend(rotated, root * sqrt_m1).to_absolute())
+        })
     }
+}
+
+/// Returns `values[i]^(2^bit_count) * factors[i]`. One chain of squarings is bound by latency, so
+/// `N` of them take little longer.
+fn shift_exponents<W: Word, const N: usize>(
+    mut values: [Coordinate<W>; N],
+    bit_count: u32,
+    factors: [Coordinate<W>; N],
+) -> [Coordinate<W>; N] {
+    W::run(
+        #[inline(always)]
+        move || {
+            for _ in 0..bit_count {
+                values = build_array!(N, |i| values[i].square().reduce());
+            }
+            build_array!(N, |i| values[i].multiply(factors[i]).reduce())
+        },
+    )
+}
+
+/// Returns `values[i]^(2^bit_count - 1)`.
+fn raise_to_all_ones<W: Word, const N: usize>(
+    values: [Coordinate<W>; N],
+    bit_count: u32,
+) -> [Coordinate<W>; N] {
+    if bit_count == 1 {
+        return values;
+    }
+    let half = raise_to_all_ones(values, bit_count / 2);
+    let even = shift_exponents(half, bit_count / 2, half);
+    if bit_count % 2 == 1 { shift_exponents(even, 1, values) } else { even }
+}
+
+/// Returns `values[i]^((p - 5) / 8)`; the exponent is `2^252 - 3`.
+fn raise_to_root_exponent<W: Word, const N: usize>(
+    values: [Coordinate<W>; N],
+) -> [Coordinate<W>; N] {
+    shift_exponents(raise_to_all_ones(values, 250), 2, values)
 }
 
 fn build_mask<W: Word>(is_set: impl Fn(usize) -> bool) -> LaneMask {

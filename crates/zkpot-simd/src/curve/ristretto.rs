@@ -10,7 +10,7 @@ use super::constants::{
 };
 use super::coordinate::Coordinate;
 use super::point::Point;
-use crate::backend::Word;
+use crate::backend::{LaneMask, Word};
 
 impl<W: Word> Point<W> {
     /// Decodes the encodings of the first `points` (section 4.3.1); unused lanes are the identity.
@@ -22,7 +22,7 @@ impl<W: Word> Point<W> {
         let one = Coordinate::one();
         let (u1, u2) = (one - s * s, one + s * s);
         let v = -(Coordinate::splat(EDWARDS_D) * u1 * u1) - u2 * u2;
-        let (_, inverse_root) = Coordinate::compute_ratio_root(one, v * u2 * u2);
+        let [(_, inverse_root)] = Coordinate::compute_ratio_roots([(one, v * u2 * u2)]);
         let den_x = inverse_root * u2;
         let x = ((s + s) * den_x).to_absolute();
         let y = u1 * inverse_root * den_x * v;
@@ -34,7 +34,8 @@ impl<W: Word> Point<W> {
         let [x0, y0, z0, t0] = self.reduce_coordinates();
         let sqrt_m1 = Coordinate::splat(SQRT_M1);
         let (u1, u2) = ((z0 + y0) * (z0 - y0), x0 * y0);
-        let (_, inverse_root) = Coordinate::compute_ratio_root(Coordinate::one(), u1 * u2 * u2);
+        let [(_, inverse_root)] =
+            Coordinate::compute_ratio_roots([(Coordinate::one(), u1 * u2 * u2)]);
         let (den1, den2) = (inverse_root * u1, inverse_root * u2);
         let z_inv = den1 * den2 * t0;
         let rotate = (t0 * z_inv).find_negative_lanes();
@@ -46,20 +47,26 @@ impl<W: Word> Point<W> {
 
     /// Section 4.3.4, for one seed per lane.
     pub fn from_uniform_bytes(seeds: &[[u8; 64]]) -> Self {
-        let [low, high] = [0, 32].map(|start| {
-            Self::map_to_curve(Coordinate::from_bytes(|lane| {
-                array::from_fn(|i| seeds[lane][start + i])
-            }))
+        let t = [0, 32].map(|start| {
+            Coordinate::<W>::from_bytes(|lane| array::from_fn(|i| seeds[lane][start + i]))
         });
+        let (one, d) = (Coordinate::one(), Coordinate::splat(EDWARDS_D));
+        let r = t.map(|t| Coordinate::splat(SQRT_M1) * t * t);
+        let ratios =
+            r.map(|r| ((r + one) * Coordinate::splat(ONE_MINUS_D_SQ), (-one - r * d) * (r + d)));
+        let roots = Coordinate::compute_ratio_roots(ratios);
+        let [low, high] = [0, 1].map(|i| Self::finish_map(t[i], r[i], ratios[i].1, roots[i]));
         low.add_point(&high)
     }
 
-    fn map_to_curve(t: Coordinate<W>) -> Self {
-        let (one, d) = (Coordinate::one(), Coordinate::splat(EDWARDS_D));
-        let r = Coordinate::splat(SQRT_M1) * t * t;
-        let u = (r + one) * Coordinate::splat(ONE_MINUS_D_SQ);
-        let v = (-one - r * d) * (r + d);
-        let (was_square, s) = Coordinate::compute_ratio_root(u, v);
+    /// The steps of `MAP` that follow the square root.
+    fn finish_map(
+        t: Coordinate<W>,
+        r: Coordinate<W>,
+        v: Coordinate<W>,
+        (was_square, s): (LaneMask, Coordinate<W>),
+    ) -> Self {
+        let one = Coordinate::one();
         let s = (-(s * t).to_absolute()).blend(was_square, s);
         let c = r.blend(was_square, -one);
         let n = c * (r - one) * Coordinate::splat(D_MINUS_ONE_SQ) - v;
