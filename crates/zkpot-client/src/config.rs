@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+pub use zkpot_files::FormatVersion;
 use zkpot_files::{FileError, read_toml};
 
 /// Where a participant keeps its files. In the file, paths are relative to the file's directory.
@@ -58,29 +59,6 @@ fn get_default_state_directory() -> PathBuf {
 /// Returns the directory that paths in the TOML file at `path` are relative to.
 pub(crate) fn get_directory(path: &Path) -> &Path {
     path.parent().unwrap_or(Path::new(""))
-}
-
-/// The `version` key of a TOML file. Only the version that this release reads can be decoded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "u32", into = "u32")]
-pub struct FormatVersion;
-
-const FORMAT_VERSION: u32 = 1;
-
-impl TryFrom<u32> for FormatVersion {
-    type Error = String;
-
-    fn try_from(actual: u32) -> Result<Self, String> {
-        (actual == FORMAT_VERSION).then_some(Self).ok_or_else(|| {
-            format!("format version {actual} is not supported, expected {FORMAT_VERSION}")
-        })
-    }
-}
-
-impl From<FormatVersion> for u32 {
-    fn from(_: FormatVersion) -> Self {
-        FORMAT_VERSION
-    }
 }
 
 #[cfg(test)]

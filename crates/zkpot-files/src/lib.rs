@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 const CHECKSUM_LENGTH: usize = 32;
@@ -113,6 +114,29 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
     /// Writes the file with [`write_atomically`].
     fn write_file(&self, path: &Path, if_exists: IfExists) -> Result<(), FileError> {
         write_atomically(path, &self.encode_file(), Self::ACCESS, if_exists)
+    }
+}
+
+/// The `version` key of a TOML file. Only the version that this release reads can be decoded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct FormatVersion;
+
+const FORMAT_VERSION: u32 = 1;
+
+impl TryFrom<u32> for FormatVersion {
+    type Error = String;
+
+    fn try_from(actual: u32) -> Result<Self, String> {
+        (actual == FORMAT_VERSION).then_some(Self).ok_or_else(|| {
+            format!("format version {actual} is not supported, expected {FORMAT_VERSION}")
+        })
+    }
+}
+
+impl From<FormatVersion> for u32 {
+    fn from(_: FormatVersion) -> Self {
+        FORMAT_VERSION
     }
 }
 

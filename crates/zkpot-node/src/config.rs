@@ -5,13 +5,16 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zkpot_files::{FileError, read_toml};
+use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
 /// The content of `validator.toml`. Relative paths start at the directory of that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorConfig {
+    /// The format version.
+    #[serde(default)]
+    pub version: FormatVersion,
     /// The genesis file.
     pub genesis: PathBuf,
     /// The file with the validator's secret key.
@@ -71,6 +74,7 @@ impl ValidatorConfig {
         api_listen_address: SocketAddr,
     ) -> Self {
         Self {
+            version: FormatVersion,
             genesis,
             secret_key,
             data_directory,

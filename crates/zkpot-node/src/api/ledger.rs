@@ -17,7 +17,7 @@ use zkpot_ledger::{
 };
 
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
-use super::response::{ApiResult, Encoding, Failure, Responder, wrap_shared_bytes};
+use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::{Api, ApiState, check_recovered};
 
 /// A page of configurations stops growing at this many bytes.
@@ -150,7 +150,7 @@ pub(super) async fn get_record(
         let encoding = responder.encoding;
         let encode = || encoding.encode_value(&record.final_record).into();
         let bytes = record.encodings[encoding as usize].get_or_init(encode);
-        Ok(wrap_shared_bytes(encoding, bytes.clone()))
+        Ok(responder.wrap_shared_bytes(bytes.clone()))
     })
     .await
 }

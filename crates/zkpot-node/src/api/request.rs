@@ -13,7 +13,6 @@ use super::response::{ApiResult, Failure};
 use super::server::Client;
 use crate::lease::{Lease, LeasePool};
 
-/// A body must arrive within this time plus its length at [`MIN_BODY_RATE`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// In bytes per second.
 const MIN_BODY_RATE: usize = 64 << 10;
@@ -53,6 +52,11 @@ pub(super) fn refuse_malformed(cause: impl ToString) -> Failure {
     Failure::new(ErrorCode::MalformedRequest, cause)
 }
 
+/// Returns the time in which a client must send or receive a body of `length` bytes.
+pub(super) fn get_body_timeout(length: usize) -> Duration {
+    BODY_TIMEOUT + Duration::from_secs((length / MIN_BODY_RATE) as u64)
+}
+
 /// Reads a body of at most `max_length` bytes, which count against `budget` until the lease is
 /// dropped. A declared length over the limit is refused before any byte is read.
 pub(super) async fn read_body(
@@ -84,7 +88,7 @@ pub(super) async fn read_body(
         }
         Ok((bytes, lease))
     };
-    let timeout = BODY_TIMEOUT + Duration::from_secs((capacity / MIN_BODY_RATE) as u64);
+    let timeout = get_body_timeout(capacity);
     tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {
         Err(refuse_malformed(format!("the body did not arrive within {} s", timeout.as_secs())))
     })

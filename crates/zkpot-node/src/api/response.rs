@@ -10,14 +10,16 @@ use axum::response::{IntoResponse, Response};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use serde::Serialize;
+use tokio_util::task::AbortOnDropHandle;
 use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, ErrorCode};
 
 use super::Api;
+use super::request::get_body_timeout;
 use super::server::Client;
 use crate::lease::{Holder, Lease, LeasePool};
 
 /// A shorter response is covered by the limit on connections.
-const MIN_LEASED_LENGTH: usize = 8 << 10;
+const MIN_GUARDED_LENGTH: usize = 8 << 10;
 
 pub(super) type ApiResult<T> = Result<T, Failure>;
 
@@ -87,29 +89,44 @@ impl Responder {
 
     /// Returns a response whose memory counts against the budget until it is written.
     pub fn wrap_bytes(&self, encoding: Encoding, bytes: Vec<u8>) -> Response {
-        if bytes.len() < MIN_LEASED_LENGTH {
-            return wrap_shared_bytes(encoding, bytes.into());
+        let is_leased = bytes.len() >= MIN_GUARDED_LENGTH;
+        let lease = is_leased.then(|| self.budget.acquire_lease(&self.holder, bytes.len()));
+        self.guard_bytes(encoding, bytes.into(), lease)
+    }
+
+    /// Returns a response with bytes that other responses share, which need no lease.
+    pub fn wrap_shared_bytes(&self, bytes: Bytes) -> Response {
+        self.guard_bytes(self.encoding, bytes, None)
+    }
+
+    /// Closes the connection if the client reads too slowly, so that it cannot pin the memory.
+    fn guard_bytes(&self, encoding: Encoding, mut bytes: Bytes, lease: Option<Lease>) -> Response {
+        if bytes.len() >= MIN_GUARDED_LENGTH {
+            let (evicted, timeout) = (self.holder.evicted.clone(), get_body_timeout(bytes.len()));
+            let timer = AbortOnDropHandle::new(tokio::spawn(async move {
+                tokio::time::sleep(timeout).await;
+                evicted.cancel();
+            }));
+            bytes = Bytes::from_owner(GuardedBytes { bytes, _lease: lease, _timer: timer });
         }
-        let _lease = self.budget.acquire_lease(&self.holder, bytes.len());
-        wrap_shared_bytes(encoding, Bytes::from_owner(LeasedBytes { bytes, _lease }))
+        let media_type = match encoding {
+            Encoding::Json => "application/json",
+            Encoding::Borsh => BORSH_MEDIA_TYPE,
+        };
+        let headers =
+            [(header::CONTENT_TYPE, media_type), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
+        (headers, bytes).into_response()
     }
 }
 
-pub(super) fn wrap_shared_bytes(encoding: Encoding, bytes: Bytes) -> Response {
-    let media_type = match encoding {
-        Encoding::Json => "application/json",
-        Encoding::Borsh => BORSH_MEDIA_TYPE,
-    };
-    let headers = [(header::CONTENT_TYPE, media_type), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
-    (headers, bytes).into_response()
+/// A response body that hyper drops once it is written.
+struct GuardedBytes {
+    bytes: Bytes,
+    _lease: Option<Lease>,
+    _timer: AbortOnDropHandle<()>,
 }
 
-struct LeasedBytes {
-    bytes: Vec<u8>,
-    _lease: Lease,
-}
-
-impl AsRef<[u8]> for LeasedBytes {
+impl AsRef<[u8]> for GuardedBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
