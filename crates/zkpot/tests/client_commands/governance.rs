@@ -1,0 +1,206 @@
+//! The key ceremony, and configuration changes of a running consortium.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use zkpot_devnet::{KeySource, Launcher, Layout, PortLease, Supervisor};
+use zkpot_ledger::{Validator, get_quorum_size};
+
+use crate::cluster::{
+    AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
+};
+
+const OPERATOR: &str = "--config operator-1/operator.toml";
+
+/// Proposes `edits`, lets each of `approval_count` operators sign a copy, and merges the copies
+/// into the file `name`.
+fn approve_change(cluster: &Cluster, name: &str, edits: &str, approval_count: usize) {
+    cluster.write_text(&format!("{name}.toml"), edits);
+    cluster
+        .run_command(format!("change propose {name}.toml {OPERATOR} --output {name}.draft"))
+        .unwrap();
+    let sign_copy = |index| {
+        let key = format!("operator-{index}/operator.key");
+        cluster
+            .run_command(format!("change sign {name}.draft --key {key} --output {name}.{index}"))
+            .unwrap();
+        format!("{name}.{index} ")
+    };
+    let copies: String = (0..approval_count).map(sign_copy).collect();
+    let merged =
+        cluster.run_command(format!("change merge {copies} {name}.0 --output {name}")).unwrap();
+    assert_eq!(merged["approved_keys"].as_array().unwrap().len(), approval_count);
+}
+
+#[test]
+fn a_genesis_from_public_keys_runs() {
+    let workspace = Workspace::with_generated_data();
+    let bank_key = workspace.generate_key("bank.key");
+    assert_eq!(workspace.run_command("key show bank.key").unwrap()["public_key"], bank_key);
+    assert!(workspace.get_failure("key generate --output bank.key").contains("already exists"));
+    workspace.run_command("key export-pem bank.key --output bank.pem").unwrap();
+    for name in ["bank.key", "bank.pem"] {
+        assert_eq!(
+            fs::metadata(workspace.get_path(name)).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+    }
+
+    let (keys, leases) = (
+        KeySource::Random.create_validator_keys(0),
+        [(); 2].map(|()| PortLease::acquire_any().unwrap()),
+    );
+    let validator = Validator {
+        peer_address: format!("127.0.0.1:{}", leases[0].get_port()),
+        api_url: format!("https://127.0.0.1:{}", leases[1].get_port()),
+        ..keys.describe_validator(0)
+    };
+    let description = format!(
+        "round_seconds = 600\nvalidators = [{}]\nbanks = [{{ name = 'first', public_key = '{bank_key}' }}]\n\
+         benchmarks = [{{ first_round = 1, evaluation = 'public', file = 'public' }}]",
+        format_validator(&validator)
+    );
+    workspace.write_text("genesis.toml", description);
+    let created =
+        workspace.run_command("genesis create genesis.toml --output genesis.zkc").unwrap();
+    assert_eq!(workspace.run_command("genesis show genesis.zkc").unwrap(), created);
+
+    let layout = Layout::new(workspace.get_path(""));
+    layout.write_validator(0, &keys, &validator, [127, 0, 0, 1].into()).unwrap();
+    let mut supervisor = Supervisor::new(layout, Launcher::new(PROGRAM)).unwrap();
+    supervisor.start_validator(0).unwrap();
+    workspace.write_text("bank.toml", "genesis = 'genesis.zkc'\nkey = 'bank.key'");
+    wait_until("the validator is ready", || {
+        workspace.run_command("status --config bank.toml").is_ok()
+    });
+    workspace.run_command("benchmark release public --config operator-0/operator.toml").unwrap();
+    assert_eq!(
+        workspace.run_command("submit --config bank.toml --model model-0").unwrap()["round"],
+        1
+    );
+}
+
+fn format_validator(validator: &Validator) -> String {
+    let Validator { name, public_key, operator_key, peer_address, api_url } = validator;
+    format!(
+        "{{ name = '{name}', public_key = '{public_key}', operator_key = '{operator_key}', \
+         peer_address = '{peer_address}', api_url = '{api_url}' }}"
+    )
+}
+
+#[test]
+fn short_conflicting_and_replayed_changes_have_one_result_each() {
+    check_change_results(4);
+}
+
+#[test]
+#[ignore = "starts 31 validators; see .ci/checks/client-commands.sh"]
+fn twenty_of_31_approvals_are_too_few() {
+    check_change_results(31);
+}
+
+fn check_change_results(validator_count: usize) {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), validator_count, |_| {});
+    let quorum_size = get_quorum_size(validator_count);
+    for (name, limit, approval_count) in
+        [("short", 32, quorum_size - 1), ("first", 33, quorum_size), ("second", 34, quorum_size)]
+    {
+        approve_change(
+            &cluster,
+            name,
+            &format!("[[edits]]\nset_max_hidden_units = {limit}"),
+            approval_count,
+        );
+    }
+    let inspect = |name| cluster.run_command(format!("change inspect {name} {OPERATOR}")).unwrap();
+    assert!(
+        inspect("short")["refusal"]
+            .as_str()
+            .unwrap()
+            .contains(&format!("expected at least {quorum_size}"))
+    );
+    assert!(inspect("first")["refusal"].is_null());
+    assert!(
+        cluster.get_failure("change merge first second --output both").contains("the change is")
+    );
+    assert_eq!(
+        cluster.get_failure(format!("change submit short {OPERATOR}")),
+        "insufficient_approvals"
+    );
+    assert_eq!(
+        cluster.get_failure(format!("change submit first {}", select_bank(0))),
+        "unknown_operator"
+    );
+
+    cluster.wait_for_next_round();
+    let commands =
+        ["first", "second"].map(|name| format!("change submit {name} {OPERATOR} --wait"));
+    let (applied, superseded, limit) = match run_concurrently(&cluster, commands) {
+        [Ok(applied), Err(superseded)] => (applied, superseded, 33),
+        [Err(superseded), Ok(applied)] => (applied, superseded, 34),
+        results => panic!("exactly one change must be applied: {results:?}"),
+    };
+    assert_eq!(
+        (&applied["result"], &superseded["result"]),
+        (&"applied".into(), &"superseded".into())
+    );
+
+    cluster.read_record(&applied["activation_round"]);
+    for name in ["first", "second"] {
+        assert_eq!(
+            cluster.get_failure(format!("change submit {name} {OPERATOR}")),
+            "stale_configuration"
+        );
+    }
+    let checkpoint =
+        cluster.run_command(format!("ledger checkpoint {AUDITOR} --output checkpoint")).unwrap();
+    assert_eq!(
+        (&checkpoint["max_hidden_units"], &checkpoint["activation_round"]),
+        (&limit.into(), &applied["activation_round"])
+    );
+    assert_eq!(cluster.run_command(format!("audit {AUDITOR}")).unwrap()["transaction_count"], 2);
+}
+
+#[test]
+fn replaces_a_validator_and_rotates_a_bank_key() {
+    let mut cluster = Cluster::start();
+    cluster.wait_for_next_round();
+    let first = cluster.run_command(format!("submit {} --model model-0", select_bank(0))).unwrap();
+    let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(4)).unwrap();
+    cluster.start_validators();
+    let replacement = Validator {
+        name: "validator-0".to_owned(),
+        ..cluster.devnet.get_validators()[index].clone()
+    };
+    let edits = format!(
+        "[[edits]]\nreplace_validator = {}\n[[edits]]\nrotate_bank_key = {{ name = 'bank-0', public_key = '{}' }}",
+        format_validator(&replacement),
+        cluster.generate_key("new.key")
+    );
+    approve_change(&cluster, "change", &edits, 3);
+    let applied = cluster.run_command(format!("change submit change {OPERATOR} --wait")).unwrap();
+    cluster.read_record(&applied["activation_round"]);
+
+    // Only with the new validator is there still a quorum.
+    cluster.devnet.supervisor.kill_validators(&[0, 2]).unwrap();
+    cluster.run_command(format!("ledger checkpoint {AUDITOR} --output checkpoint")).unwrap();
+    cluster.write_text("new.toml", "genesis = 'checkpoint'\nkey = 'new.key'");
+    cluster.wait_for_next_round();
+    let commands = [select_bank(0), "--config new.toml".to_owned()]
+        .map(|config| format!("submit {config} --model model-0"));
+    let [old_key, new_key] = run_concurrently(&cluster, commands);
+    assert_eq!(old_key.unwrap_err()["error_code"], "unknown_bank");
+
+    let get_reward = |submitted: &serde_json::Value| {
+        let record = cluster.read_record(&submitted["round"]);
+        find_entry(&record, submitted).unwrap()["reward"].as_u64().unwrap()
+    };
+    let rewards = [first, new_key.unwrap()].each_ref().map(get_reward);
+    let balances = cluster.run_command("ledger balances --config new.toml").unwrap();
+    assert!(
+        rewards[0] > 0 && balances["balances"][0]["balance"] == rewards[0] + rewards[1],
+        "{balances}"
+    );
+    assert_eq!(cluster.run_command(format!("audit {AUDITOR}")).unwrap()["proof_count"], 2);
+    assert!(cluster.get_failure("audit --config new.toml").contains("checkpoint"));
+}

@@ -1,0 +1,7 @@
+//! The commands of banks, auditors, curators and operators, against validator processes.
+
+mod agent;
+mod bank;
+mod cluster;
+mod governance;
+mod holdout;
