@@ -155,4 +155,21 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn block_sums_are_exact_at_the_largest_values_with_and_without_vectors() {
+        let (limb, entry) = ((1i64 << LIMB_BITS) - 1, -zkpot_model::MAX_FEATURE_MAGNITUDE);
+        let row_limbs = vec![[limb as f64; LIMB_COUNT]; 1 << BLOCK_BITS];
+        let entries = vec![entry; 11 << BLOCK_BITS];
+        for arch in [Arch::Scalar, Arch::new()] {
+            let block = Block { entries: &entries, column_count: 11, row_limbs: &row_limbs };
+            let sums = arch
+                .dispatch(block)
+                .as_flattened()
+                .iter()
+                .map(|&sum| sum as i64)
+                .collect::<Vec<_>>();
+            assert_eq!(sums, [(limb * i64::from(entry)) << BLOCK_BITS; 11 * LIMB_COUNT]);
+        }
+    }
 }
