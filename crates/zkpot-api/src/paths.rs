@@ -18,8 +18,8 @@ pub const RECORD: &str = "/v1/records/{round}";
 pub const RECORD_HEADER: &str = "/v1/records/{round}/header";
 /// `GET` returns [`InclusionProof`](zkpot_ledger::InclusionProof).
 pub const INCLUSION_PROOF: &str = "/v1/records/{round}/entries/{id}";
-/// `GET` returns the bytes of a submission's proof, whose hash is in the record.
-pub const PROOF: &str = "/v1/records/{round}/proofs/{id}";
+/// `GET` returns the Borsh [`Transaction`](zkpot_ledger::Transaction), with its signature and proof.
+pub const TRANSACTION: &str = "/v1/records/{round}/transactions/{id}";
 /// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
 pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few

@@ -190,14 +190,14 @@ impl Endpoint {
         self.fetch_value(request, SMALL_RESPONSE).await
     }
 
-    /// Returns the proof of a recorded submission.
-    pub async fn fetch_proof(
+    /// Returns a recorded transaction with its signature and proof.
+    pub async fn fetch_transaction(
         &self,
         round: Round,
         id: TransactionId,
-    ) -> Result<Bytes, RequestError> {
-        let request = self.build_get(paths::PROOF, &[&round, &id]);
-        Ok(self.fetch_bytes(request, MEDIUM_RESPONSE).await?.into())
+    ) -> Result<Transaction, RequestError> {
+        let request = self.build_get(paths::TRANSACTION, &[&round, &id]);
+        self.fetch_value(request, MEDIUM_RESPONSE).await
     }
 
     /// Returns the balances after the last round that the validator reports.

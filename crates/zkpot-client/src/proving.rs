@@ -1,8 +1,7 @@
 //! Creating and checking one submission, without a network.
 
 use zkpot_ledger::{
-    BankId, BenchmarkDigest, Configuration, Digest, Ed25519, Header, HeaderError, Round,
-    SignatureScheme, SignedHeader, Signer, Transaction,
+    BankId, BenchmarkDigest, Configuration, Ed25519, HeaderError, Round, Signer, Transaction,
 };
 use zkpot_model::PrivateModel;
 use zkpot_proof::{ProofContext, ProveError, Prover, Verifier, VerifyError};
@@ -16,6 +15,8 @@ const NON_MEMBER_ID: BankId = BankId::MAX;
 pub enum SubmissionError {
     #[error("the transaction is not a submission")]
     NotSubmission,
+    #[error("the signature or the proof does not match the header")]
+    NotIntact,
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error("the proof is invalid: {0}")]
@@ -50,20 +51,7 @@ pub fn verify_submission(
     configuration: &Configuration,
     transaction: &Transaction,
 ) -> Result<(), SubmissionError> {
-    let SignedHeader { header, signature } = &transaction.signed_header;
-    if !Ed25519.is_valid(&Digest(header.compute_id().0), &header.sender, signature) {
-        return Err(HeaderError::InvalidSignature.into());
-    }
-    verify_proof(verifier, configuration, header, &transaction.proof)
-}
-
-/// Checks that `proof` is the one that a member's `header` names, and that it proves the header.
-pub(crate) fn verify_proof(
-    verifier: &Verifier,
-    configuration: &Configuration,
-    header: &Header,
-    proof: &[u8],
-) -> Result<(), SubmissionError> {
+    let header = transaction.get_header();
     let submission = header.get_submission().ok_or(SubmissionError::NotSubmission)?;
     let (expected, actual) = (configuration.chain_id, header.chain_id);
     if actual != expected {
@@ -74,10 +62,10 @@ pub(crate) fn verify_proof(
     if actual != expected {
         return Err(HeaderError::WrongBenchmark { expected, actual }.into());
     }
-    if !header.matches_proof(proof) {
-        return Err(HeaderError::ProofHashMismatch.into());
+    if !transaction.is_authentic(header.compute_id(), &Ed25519) {
+        return Err(SubmissionError::NotIntact);
     }
     let statement =
         configuration.build_statement(header).ok_or(HeaderError::UnknownBank(header.sender))?;
-    Ok(verifier.verify(&statement, proof)?)
+    Ok(verifier.verify(&statement, &transaction.proof)?)
 }

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use zkpot_api::BalancesResponse;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, FinalHeader, FinalRecord, Header, InclusionProof, Round,
-    TransactionId, Verified, get_fault_limit,
+    BenchmarkDigest, ChainError, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, Round,
+    Transaction, TransactionId, Verified, get_fault_limit,
 };
 use zkpot_model::Benchmark;
 
@@ -127,14 +127,15 @@ impl Client {
         }
     }
 
-    /// Returns the proof that the `header` of a recorded submission names.
-    pub async fn fetch_proof(&self, header: &Header) -> Result<bytes::Bytes, ReadError> {
+    /// Returns the transaction of a recorded `header`, with its sender's signature and its proof.
+    pub async fn fetch_transaction(&self, header: &Header) -> Result<Transaction, ReadError> {
         let (round, id) = (header.round, header.compute_id());
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            let proof = endpoint.fetch_proof(round, id).await?;
-            check_answer(header.matches_proof(&proof), "another proof").map(|()| proof)
+            let transaction = endpoint.fetch_transaction(round, id).await?;
+            let is_authentic = transaction.is_authentic(id, &Ed25519);
+            check_answer(is_authentic, "another header, signature or proof").map(|()| transaction)
         };
-        self.query_any(format!("the proof of {id} in round {round}"), HEDGE_DELAY, fetch).await
+        self.query_any(format!("transaction {id} of round {round}"), HEDGE_DELAY, fetch).await
     }
 
     /// Returns the balances after `min_round` or a later round.

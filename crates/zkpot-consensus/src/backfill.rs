@@ -1,42 +1,55 @@
-//! Fetches and verifies the proofs of admitted transactions that this validator lacks (rule R6).
+//! Fetches and verifies the admitted transactions that this validator lacks (rule R6).
 //!
-//! Memory holds the missing proofs of at most four rounds: the two open ones, the last final one,
+//! Memory holds the missing ids of at most four rounds: the two open ones, the last final one,
 //! and the oldest one that is incomplete. The disk is scanned for those in between, one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use zkpot_ledger::{PublicKey, Round, TransactionId};
+use zkpot_ledger::{BankId, Outcome, PublicKey, Record, Round, Transaction, TransactionId};
 
 use crate::context::Context;
 use crate::storage::Query;
-use crate::verification::ProofTask;
 use crate::{Effect, Message, Priority, Read};
 
-pub(crate) const MAX_PROOFS_PER_REQUEST: usize = 32;
+pub(crate) const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
 const MAX_REQUEST_COUNT: usize = 4;
-/// No request starts while this many fetched proofs await a verdict.
+/// No request starts while this many fetched transactions await a verdict.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 
+/// Transactions to fetch, each submission with the bank id that its proof is bound to.
+pub(crate) type MissingIds = BTreeMap<TransactionId, Option<BankId>>;
+
+/// Returns the transactions of `record` for which `is_stored` is false.
+pub(crate) fn list_missing_ids(
+    record: &Record,
+    is_stored: impl Fn(TransactionId) -> bool,
+) -> MissingIds {
+    let ids = record.entries.iter().map(|entry| match entry.outcome {
+        Outcome::Scored { bank, .. } => (entry.header.compute_id(), Some(bank)),
+        Outcome::Registered { .. } | Outcome::Change(_) => (entry.header.compute_id(), None),
+    });
+    ids.filter(|(id, _)| !is_stored(*id)).collect()
+}
+
 #[derive(Debug, Default)]
-struct MissingProofs {
-    tasks: BTreeMap<TransactionId, ProofTask>,
+struct MissingTransactions {
+    ids: MissingIds,
     /// The ids that are in no request, with the time from which to request them.
     queue: VecDeque<(Duration, TransactionId)>,
 }
 
-impl MissingProofs {
-    fn new(tasks: BTreeMap<TransactionId, ProofTask>) -> Self {
-        Self { queue: tasks.keys().map(|id| (Duration::ZERO, *id)).collect(), tasks }
+impl MissingTransactions {
+    fn new(ids: MissingIds) -> Self {
+        Self { queue: ids.keys().map(|id| (Duration::ZERO, *id)).collect(), ids }
     }
 
     /// Returns the first id of the queue if it is due, after discarding those that need no request.
     fn peek_due_id(&mut self, context: &mut Context) -> Option<TransactionId> {
         loop {
             let &(due_at, id) = self.queue.front()?;
-            // The verdict of a pending proof removes its task.
-            if self.tasks.contains_key(&id) && !context.verifications.is_pending(&id) {
+            // The verdict of a pending transaction removes its id.
+            if self.ids.contains_key(&id) && !context.verifications.is_pending(&id) {
                 return context.clock.has_reached(due_at).then_some(id);
             }
             self.queue.pop_front();
@@ -60,7 +73,7 @@ struct Request {
 pub(crate) struct Backfill {
     backfilled_round: Round,
     final_round: Round,
-    rounds: BTreeMap<Round, MissingProofs>,
+    rounds: BTreeMap<Round, MissingTransactions>,
     requests: BTreeMap<PublicKey, Request>,
     last_peer: Option<PublicKey>,
     is_scanning: bool,
@@ -76,70 +89,73 @@ impl Backfill {
         self.backfilled_round
     }
 
-    pub fn count_missing_proofs(&self) -> usize {
-        self.rounds.values().map(|missing| missing.tasks.len()).sum()
+    pub fn count_missing_transactions(&self) -> usize {
+        self.rounds.values().map(|missing| missing.ids.len()).sum()
     }
 
     pub fn is_missing(&self, round: Round, id: &TransactionId) -> bool {
-        self.rounds.get(&round).is_some_and(|missing| missing.tasks.contains_key(id))
+        self.rounds.get(&round).is_some_and(|missing| missing.ids.contains_key(id))
     }
 
-    /// Returns whether this validator has itself verified every proof of the final `round`.
+    /// Returns whether this validator has itself verified every transaction of the final `round`.
     pub fn is_verified(&self, round: Round) -> bool {
         round <= self.backfilled_round
-            || self.rounds.get(&round).is_some_and(|missing| missing.tasks.is_empty())
+            || self.rounds.get(&round).is_some_and(|missing| missing.ids.is_empty())
     }
 
-    /// Fetches the proof of an open round's admission from `due_at` on, unless it arrives first.
-    pub fn add_task(&mut self, id: TransactionId, task: ProofTask, due_at: Duration) {
-        let missing = self.rounds.entry(task.header.round).or_default();
-        missing.tasks.insert(id, task);
+    /// Fetches an open round's admitted transaction from `due_at` on, unless it arrives first.
+    pub fn add_missing_id(
+        &mut self,
+        round: Round,
+        id: TransactionId,
+        bank_id: Option<BankId>,
+        due_at: Duration,
+    ) {
+        let missing = self.rounds.entry(round).or_default();
+        missing.ids.insert(id, bank_id);
         missing.queue.push_back((due_at, id));
     }
 
-    /// Returns whether the proof was missing.
-    pub fn remove_task(&mut self, round: Round, id: &TransactionId) -> bool {
-        self.rounds.get_mut(&round).is_some_and(|missing| missing.tasks.remove(id).is_some())
+    /// Returns whether the transaction was missing.
+    pub fn remove_missing_id(&mut self, round: Round, id: &TransactionId) -> bool {
+        self.rounds.get_mut(&round).is_some_and(|missing| missing.ids.remove(id).is_some())
     }
 
-    /// Notes that `round` has become final, and that its record has these proofs missing.
-    pub fn handle_record(&mut self, round: Round, tasks: BTreeMap<TransactionId, ProofTask>) {
+    /// Notes that `round` has become final, and that its record has these transactions missing.
+    pub fn handle_record(&mut self, round: Round, ids: MissingIds) {
         if self.final_round != self.backfilled_round + 1 {
             self.rounds.remove(&self.final_round);
         }
         self.final_round = round;
-        self.rounds.insert(round, MissingProofs::new(tasks));
+        self.rounds.insert(round, MissingTransactions::new(ids));
         self.advance_backfilled_round();
     }
 
-    pub fn handle_scan(
-        &mut self,
-        result: Option<(Round, BTreeMap<TransactionId, ProofTask>)>,
-        context: &Context,
-    ) {
+    pub fn handle_scan(&mut self, result: Option<(Round, MissingIds)>, context: &Context) {
         self.is_scanning = false;
-        let Some((round, tasks)) = result else {
+        let Some((round, ids)) = result else {
             self.next_scan_at = context.clock.get_time() + 16 * context.get_request_timeout();
             return;
         };
         self.backfilled_round = round - 1;
         self.rounds.retain(|tracked_round, _| *tracked_round >= round);
-        self.rounds.entry(round).or_insert_with(|| MissingProofs::new(tasks));
+        self.rounds.entry(round).or_insert_with(|| MissingTransactions::new(ids));
     }
 
-    pub fn handle_proofs(
+    pub fn handle_transactions(
         &mut self,
         peer: PublicKey,
         round: Round,
-        proofs: Vec<(TransactionId, Bytes)>,
+        transactions: Vec<Transaction>,
         context: &mut Context,
     ) {
-        for (id, proof) in proofs.into_iter().take(MAX_PROOFS_PER_REQUEST) {
-            if let Some(task) = self.rounds.get(&round).and_then(|missing| missing.tasks.get(&id))
-                && task.header.matches_proof(&proof)
+        for transaction in transactions.into_iter().take(MAX_TRANSACTIONS_PER_REQUEST) {
+            let id = transaction.get_header().compute_id();
+            if let Some(bank_id) = self.rounds.get(&round).and_then(|missing| missing.ids.get(&id))
+                && transaction.is_authentic(id, context.identity.scheme)
             {
                 let outbox = &mut context.outbox;
-                context.verifications.start_job(task, proof, Priority::Backfill, outbox);
+                context.verifications.start_job(transaction, *bank_id, Priority::Backfill, outbox);
             }
         }
         self.end_request(peer, context);
@@ -155,7 +171,7 @@ impl Backfill {
             && context.clock.has_reached(self.next_scan_at)
         {
             self.is_scanning = true;
-            let query = Query::MissingProofs { first_round, last_round: stored_round };
+            let query = Query::MissingTransactions { first_round, last_round: stored_round };
             context.outbox.emit(Effect::Read(Read(query)));
         }
 
@@ -182,7 +198,7 @@ impl Backfill {
     }
 
     fn start_request(&mut self, context: &mut Context) -> Option<()> {
-        // The last final round comes first, because its report waits for its proofs.
+        // The last final round comes first, because its report waits for its transactions.
         let (round, missing) = (self.rounds.iter_mut())
             .filter_map(|(round, missing)| missing.peek_due_id(context).map(|_| (*round, missing)))
             .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
@@ -194,10 +210,10 @@ impl Backfill {
             return None;
         }
         let ids = std::iter::from_fn(|| missing.pop_due_id(context));
-        let ids: Vec<_> = ids.take(MAX_PROOFS_PER_REQUEST).collect();
+        let ids: Vec<_> = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
         let timeout_at = context.clock.get_time() + context.get_request_timeout();
         context.clock.wake_at(timeout_at);
-        context.outbox.send([peer], Message::ProofRequest(round, ids.clone()));
+        context.outbox.send([peer], Message::TransactionRequest(round, ids.clone()));
         self.requests.insert(peer, Request { round, ids, timeout_at });
         self.last_peer = Some(peer);
         Some(())

@@ -1,7 +1,6 @@
 //! What validators send each other. The link authenticates the sender; nothing else is trusted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
 use zkpot_ledger::{
     AttemptId, BootId, Certificate, Digest, FinalRecord, Header, PublicKey, RecordHash, Round,
@@ -52,10 +51,10 @@ pub enum Message {
     RecordRequest(Round),
     /// Consecutive final records; none if the sender lacks the first one.
     Records(Vec<FinalRecord>),
-    /// Asks for stored proofs of one round.
-    ProofRequest(Round, Vec<TransactionId>),
-    /// Those of the requested proofs that the sender has.
-    Proofs(Round, Vec<(TransactionId, Bytes)>),
+    /// Asks for stored transactions of one round.
+    TransactionRequest(Round, Vec<TransactionId>),
+    /// Those of the requested transactions that the sender has.
+    Transactions(Round, Vec<Transaction>),
     /// Asks `responder` for a [`RecoveryAnswer`]. Any other recipient relays it.
     RecoveryRequest(RecoveryRequest),
     /// A signed answer. A recipient other than the requester relays it.
@@ -69,9 +68,11 @@ impl Message {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
             | Self::RecordRequest(_)
-            | Self::ProofRequest(..)
+            | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,
-            Self::Records(_) | Self::Proofs(..) | Self::RecoveryAnswer(..) => TrafficClass::CatchUp,
+            Self::Records(_) | Self::Transactions(..) | Self::RecoveryAnswer(..) => {
+                TrafficClass::CatchUp
+            }
         }
     }
 }
@@ -87,7 +88,7 @@ pub struct Heartbeat {
     pub link_epoch: u64,
     /// The highest round whose record the sender has stored durably.
     pub final_round: Round,
-    /// The sender holds every proof up to this round.
+    /// The sender holds every transaction up to this round.
     pub backfilled_round: Round,
     /// Whether the sender is still recovering, and therefore signs nothing.
     pub is_recovering: bool,

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use zkpot_ledger::{PublicKey, Round};
+use zkpot_ledger::{PublicKey, Round, TransactionId};
 
-use crate::{Checkpoint, Effect, Message, Write};
+use crate::{Checkpoint, Effect, Message, Verdict, Write};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
 const MAX_HELD_COUNT: usize = 1 << 16;
@@ -16,6 +16,8 @@ const MAX_HELD_COUNT: usize = 1 << 16;
 pub(crate) enum LocalEvent {
     /// A message to itself. Its own votes thus count no earlier than its peers can see them.
     Message(Message),
+    /// A verdict that needs no verifier.
+    Verdict(TransactionId, Verdict),
     /// The record of this round is durable.
     RecordStored(Round),
     /// This checkpoint is durable.
@@ -74,6 +76,11 @@ impl Outbox {
         if current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT {
             self.address(recipients, message).for_each(|output| self.hold(output));
         }
+    }
+
+    /// Delivers `event` to the replica after the current input.
+    pub fn notify(&mut self, event: LocalEvent) {
+        self.local_events.push_back(event);
     }
 
     /// Delivers `event` to the replica once every earlier write is durable.

@@ -9,7 +9,7 @@ use zkpot_ledger::{
     TransactionId,
 };
 
-use crate::backfill::{Backfill, MAX_PROOFS_PER_REQUEST};
+use crate::backfill::{Backfill, MAX_TRANSACTIONS_PER_REQUEST, list_missing_ids};
 use crate::catch_up::CatchUp;
 use crate::checkpoint::Checkpointer;
 use crate::context::{Context, InvalidMessage};
@@ -18,7 +18,6 @@ use crate::peers::Announcement;
 use crate::recovery::{self, Recovery};
 use crate::round::{OpenRounds, Request};
 use crate::storage::{Query, QueryResult};
-use crate::verification::ProofTask;
 use crate::{
     DurableState, Effect, Event, Identity, Message, Parameters, Read, ReadResult, Refusal,
     RequestId, Response, Status, Timestamp, Verdict, Write,
@@ -54,7 +53,7 @@ impl Replica {
         state: DurableState,
         now: Timestamp,
     ) -> Self {
-        let DurableState { ledger, checkpoint, journal, stored_proofs } = state;
+        let DurableState { ledger, checkpoint, journal, stored_transactions } = state;
         let (final_round, reported_round) = (ledger.get_round(), checkpoint.reported_round);
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
@@ -73,7 +72,7 @@ impl Replica {
         if reported_round > 0 {
             replica.context.outbox.emit(Effect::Report(reported_round));
         }
-        replica.rounds.restore(journal, stored_proofs, &mut replica.context);
+        replica.rounds.restore(journal, stored_transactions, &mut replica.context);
         replica.handle_timeout(now);
         replica
     }
@@ -104,7 +103,7 @@ impl Replica {
                 context.peers.release_read(&peer);
                 context.outbox.send([peer], *reply);
             }
-            Event::ReadCompleted(ReadResult(QueryResult::MissingProofs(result))) => {
+            Event::ReadCompleted(ReadResult(QueryResult::MissingTransactions(result))) => {
                 self.backfill.handle_scan(result, context);
             }
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
@@ -151,7 +150,7 @@ impl Replica {
             reported_round: checkpointer.stored.reported_round,
             backfilled_round: checkpointer.stored.backfilled_round,
             pending_verification_count: context.verifications.get_count(),
-            missing_proof_count: self.backfill.count_missing_proofs(),
+            missing_transaction_count: self.backfill.count_missing_transactions(),
             invalid_admission: checkpointer.invalid_admission,
             open_rounds: self.rounds.iter().map(|round| round.get_status(&self.ledger)).collect(),
             peers: context.peers.get_statuses(),
@@ -162,7 +161,7 @@ impl Replica {
     pub fn count_buffered_items(&self) -> usize {
         self.rounds.iter().map(|round| round.count_buffered_items()).sum::<usize>()
             + self.context.verifications.get_count()
-            + self.backfill.count_missing_proofs()
+            + self.backfill.count_missing_transactions()
             + self.refused_attempts.len()
     }
 
@@ -261,12 +260,12 @@ impl Replica {
                 self.start_read(peer, Query::Records { peer, first_round });
             }
             Message::Records(records) => self.handle_records(peer, records)?,
-            Message::ProofRequest(round, ids) => {
-                InvalidMessage::check_id_count(ids.len(), MAX_PROOFS_PER_REQUEST)?;
-                self.start_read(peer, Query::Proofs { peer, round, ids });
+            Message::TransactionRequest(round, ids) => {
+                InvalidMessage::check_id_count(ids.len(), MAX_TRANSACTIONS_PER_REQUEST)?;
+                self.start_read(peer, Query::Transactions { peer, round, ids });
             }
-            Message::Proofs(round, proofs) => {
-                self.backfill.handle_proofs(peer, round, proofs, context);
+            Message::Transactions(round, transactions) => {
+                self.backfill.handle_transactions(peer, round, transactions, context);
             }
             Message::RecoveryRequest(request) => {
                 recovery::serve_request(peer, request, &self.rounds, context);
@@ -312,13 +311,16 @@ impl Replica {
 
     fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict) {
         let Context { verifications, outbox, .. } = &mut self.context;
-        let Some((round, proof)) = verifications.handle_verdict(id, verdict, outbox) else {
+        let Some(transaction) = verifications.handle_verdict(id, verdict, outbox) else {
             return;
         };
+        let round = transaction.get_header().round;
         let open_round = self.rounds.get_mut(round);
         match verdict {
-            Verdict::Valid if self.backfill.remove_task(round, &id) || open_round.is_some() => {
-                outbox.write(Write::Proof(round, id, proof));
+            Verdict::Valid
+                if self.backfill.remove_missing_id(round, &id) || open_round.is_some() =>
+            {
+                outbox.write(Write::Transaction(round, id, transaction));
             }
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
                 tracing::error!(round, %id, "a quorum admitted an invalid proof");
@@ -343,17 +345,21 @@ impl Replica {
         let (round, context) = (state.get_round(), &mut self.context);
         let final_round = self.rounds.open_next_round(&state, context);
         let committee = final_round.get_committee().clone();
-        let stored_proofs = final_round.close(context);
+        let stored_transactions = final_round.close(context);
         tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
 
         let ids = record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
-        let discarded_proofs = stored_proofs.difference(&ids).copied().collect();
-        let tasks = ProofTask::list_missing(&record.record, |id| stored_proofs.contains(&id));
-        self.backfill.handle_record(round, tasks);
+        let discarded_transactions = stored_transactions.difference(&ids).copied().collect();
+        let missing_ids = list_missing_ids(&record.record, |id| stored_transactions.contains(&id));
+        self.backfill.handle_record(round, missing_ids);
         context.verifications.retain_jobs(|job_round: Round, id| {
             job_round > round || self.backfill.is_missing(job_round, id)
         });
-        context.outbox.write(Write::Record { record: Arc::new(record), state, discarded_proofs });
+        context.outbox.write(Write::Record {
+            record: Arc::new(record),
+            state,
+            discarded_transactions,
+        });
         context.outbox.notify_when_durable(LocalEvent::RecordStored(round));
         self.checkpointer.handle_record(committee, self.rounds.get_next().get_committee());
         if is_reconfigured {
@@ -390,6 +396,7 @@ impl Replica {
     fn handle_local_event(&mut self, event: LocalEvent, now: Timestamp) {
         match event {
             LocalEvent::Message(message) => self.handle_message(self.context.own_key, message, now),
+            LocalEvent::Verdict(id, verdict) => self.handle_verdict(id, verdict),
             LocalEvent::RecordStored(round) => self.checkpointer.stored_round = round,
             LocalEvent::CheckpointStored(checkpoint) => {
                 self.checkpointer.handle_checkpoint_stored(checkpoint, &mut self.context);

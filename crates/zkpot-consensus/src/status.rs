@@ -21,13 +21,13 @@ pub struct Status {
     pub final_round: Round,
     /// The last round that readers may see.
     pub reported_round: Round,
-    /// Every proof up to this round is verified and stored.
+    /// Every transaction up to this round is verified and stored.
     pub backfilled_round: Round,
     /// The proofs that await a verdict or a benchmark.
     pub pending_verification_count: usize,
-    /// The proofs that are being fetched, in the open rounds, the last final one and the oldest
-    /// incomplete one.
-    pub missing_proof_count: usize,
+    /// The transactions that are being fetched, in the open rounds, the last final one and the
+    /// oldest incomplete one.
+    pub missing_transaction_count: usize,
     /// A transaction that a quorum admitted although its proof is invalid. This needs more than f
     /// faulty validators or a faulty verifier, so the replica stops reporting at that round.
     pub invalid_admission: Option<(Round, TransactionId)>,

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
     Configuration, Digest, FinalRecord, LedgerState, PublicKey, RecordHash, Round, Signed,
-    TransactionId, Validator,
+    Transaction, TransactionId, Validator,
 };
 
-use crate::verification::ProofTask;
+use crate::backfill::{MissingIds, list_missing_ids};
 use crate::{Admission, BallotCertificate, IdSet, Message, SignedBallot};
 
 /// A reply stops growing at this many bytes, so that one read holds a bounded amount of memory.
@@ -25,16 +24,16 @@ const MAX_RECORDS_PER_READ: usize = 128;
 pub enum Write {
     /// Append an entry to the journal of an open round.
     Journal(Round, JournalEntry),
-    /// Store a verified proof, replacing any with the same round and id.
-    Proof(Round, TransactionId, Bytes),
+    /// Store a verified transaction, with its signature and proof, replacing any with the same id.
+    Transaction(Round, TransactionId, Transaction),
     /// Append the next record, replace the ledger state and delete the round's journal.
     Record {
         /// The record.
         record: Arc<FinalRecord>,
         /// The state after it.
         state: LedgerState,
-        /// Stored proofs of the round that are not in the record, to be deleted.
-        discarded_proofs: Vec<TransactionId>,
+        /// Stored transactions of the round that are not in the record, to be deleted.
+        discarded_transactions: Vec<TransactionId>,
     },
     /// Replace the checkpoint.
     Checkpoint(Checkpoint),
@@ -63,7 +62,7 @@ pub enum JournalEntry {
 pub struct Checkpoint {
     /// The highest round that readers may have seen.
     pub reported_round: Round,
-    /// Every proof up to this round is verified and stored.
+    /// Every transaction up to this round is verified and stored.
     pub backfilled_round: Round,
     /// Former validators that are still peers, each with the last round in which it was a member.
     pub retired_validators: Vec<(Round, Validator)>,
@@ -78,8 +77,8 @@ pub struct DurableState {
     pub checkpoint: Checkpoint,
     /// The journals of the rounds after the ledger's, each in the order of writing.
     pub journal: Vec<(Round, JournalEntry)>,
-    /// The keys of the stored proofs of those rounds.
-    pub stored_proofs: Vec<(Round, TransactionId)>,
+    /// The keys of the stored transactions of those rounds.
+    pub stored_transactions: Vec<(Round, TransactionId)>,
 }
 
 impl DurableState {
@@ -89,24 +88,24 @@ impl DurableState {
             ledger: LedgerState::from_genesis(genesis),
             checkpoint: Checkpoint::default(),
             journal: Vec::new(),
-            stored_proofs: Vec::new(),
+            stored_transactions: Vec::new(),
         }
     }
 }
 
-/// The stored records and proofs, including every completed write.
+/// The stored records and transactions, including every completed write.
 ///
 /// A value that cannot be read counts as absent; reporting the damage is the host's job.
 pub trait History {
     /// Returns the record of `round`.
     fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>>;
 
-    /// Returns a stored proof of an open or final round.
-    fn read_proof(&self, round: Round, id: TransactionId) -> Option<Bytes>;
+    /// Returns a stored transaction of an open or final round.
+    fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction>;
 
-    /// Returns whether the proof is stored.
-    fn has_proof(&self, round: Round, id: TransactionId) -> bool {
-        self.read_proof(round, id).is_some()
+    /// Returns whether the transaction is stored.
+    fn has_transaction(&self, round: Round, id: TransactionId) -> bool {
+        self.read_transaction(round, id).is_some()
     }
 }
 
@@ -117,8 +116,8 @@ pub struct Read(pub(crate) Query);
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
     Records { peer: PublicKey, first_round: Round },
-    Proofs { peer: PublicKey, round: Round, ids: Vec<TransactionId> },
-    MissingProofs { first_round: Round, last_round: Round },
+    Transactions { peer: PublicKey, round: Round, ids: Vec<TransactionId> },
+    MissingTransactions { first_round: Round, last_round: Round },
 }
 
 /// The result of a [`Read`].
@@ -128,9 +127,9 @@ pub struct ReadResult(pub(crate) QueryResult);
 #[derive(Clone, Debug)]
 pub(crate) enum QueryResult {
     Reply(PublicKey, Box<Message>),
-    /// No proof is missing in the scanned rounds before `round`, and `tasks` are missing in it.
+    /// No transaction is missing in the scanned rounds before `round`, and `ids` are missing in it.
     /// `None` if the first record could not be read.
-    MissingProofs(Option<(Round, BTreeMap<TransactionId, ProofTask>)>),
+    MissingTransactions(Option<(Round, MissingIds)>),
 }
 
 impl Read {
@@ -142,32 +141,36 @@ impl Read {
                 let records = records.take(MAX_RECORDS_PER_READ).map(Arc::unwrap_or_clone);
                 QueryResult::Reply(peer, Box::new(Message::Records(collect_reply(records))))
             }
-            Query::Proofs { peer, round, ids } => {
-                let proofs =
-                    ids.into_iter().filter_map(|id| Some((id, history.read_proof(round, id)?)));
-                QueryResult::Reply(peer, Box::new(Message::Proofs(round, collect_reply(proofs))))
+            Query::Transactions { peer, round, ids } => {
+                let transactions =
+                    ids.into_iter().filter_map(|id| history.read_transaction(round, id));
+                let reply = Message::Transactions(round, collect_reply(transactions));
+                QueryResult::Reply(peer, Box::new(reply))
             }
-            Query::MissingProofs { first_round, last_round } => {
-                QueryResult::MissingProofs(find_missing_proofs(history, first_round, last_round))
+            Query::MissingTransactions { first_round, last_round } => {
+                QueryResult::MissingTransactions(find_missing_transactions(
+                    history,
+                    first_round,
+                    last_round,
+                ))
             }
         })
     }
 }
 
-fn find_missing_proofs(
+fn find_missing_transactions(
     history: &impl History,
     first_round: Round,
     last_round: Round,
-) -> Option<(Round, BTreeMap<TransactionId, ProofTask>)> {
+) -> Option<(Round, MissingIds)> {
     let mut result = None;
     for round in (first_round..=last_round).take(MAX_RECORDS_PER_READ) {
         let Some(final_record) = history.read_record(round) else { break };
-        let tasks =
-            ProofTask::list_missing(&final_record.record, |id| history.has_proof(round, id));
-        if !tasks.is_empty() {
-            return Some((round, tasks));
+        let ids = list_missing_ids(&final_record.record, |id| history.has_transaction(round, id));
+        if !ids.is_empty() {
+            return Some((round, ids));
         }
-        result = Some((round, tasks));
+        result = Some((round, ids));
     }
     result
 }
@@ -193,28 +196,34 @@ pub struct MemoryStorage {
     checkpoint: Checkpoint,
     journal: Vec<(Round, JournalEntry)>,
     records: BTreeMap<Round, Arc<FinalRecord>>,
-    proofs: BTreeMap<(Round, TransactionId), Bytes>,
+    transactions: BTreeMap<(Round, TransactionId), Transaction>,
 }
 
 impl MemoryStorage {
     /// Creates an empty disk.
     pub fn new(genesis: Arc<Configuration>) -> Self {
         let DurableState { ledger, checkpoint, journal, .. } = DurableState::from_genesis(genesis);
-        Self { ledger, checkpoint, journal, records: BTreeMap::new(), proofs: BTreeMap::new() }
+        Self {
+            ledger,
+            checkpoint,
+            journal,
+            records: BTreeMap::new(),
+            transactions: BTreeMap::new(),
+        }
     }
 
     /// Applies one write.
     pub fn apply_write(&mut self, write: Write) {
         match write {
             Write::Journal(round, entry) => self.journal.push((round, entry)),
-            Write::Proof(round, id, proof) => {
-                self.proofs.insert((round, id), proof);
+            Write::Transaction(round, id, transaction) => {
+                self.transactions.insert((round, id), transaction);
             }
-            Write::Record { record, state, discarded_proofs } => {
+            Write::Record { record, state, discarded_transactions } => {
                 let final_round = state.get_round();
                 self.journal.retain(|(round, _)| *round != final_round);
-                for id in discarded_proofs {
-                    self.proofs.remove(&(final_round, id));
+                for id in discarded_transactions {
+                    self.transactions.remove(&(final_round, id));
                 }
                 self.records.insert(final_round, record);
                 self.ledger = state;
@@ -230,7 +239,11 @@ impl MemoryStorage {
             ledger: self.ledger.clone(),
             checkpoint: self.checkpoint.clone(),
             journal: self.journal.clone(),
-            stored_proofs: self.proofs.range(first_open_key..).map(|(key, _)| *key).collect(),
+            stored_transactions: self
+                .transactions
+                .range(first_open_key..)
+                .map(|(key, _)| *key)
+                .collect(),
         }
     }
 }
@@ -240,7 +253,7 @@ impl History for MemoryStorage {
         self.records.get(&round).cloned()
     }
 
-    fn read_proof(&self, round: Round, id: TransactionId) -> Option<Bytes> {
-        self.proofs.get(&(round, id)).cloned()
+    fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {
+        self.transactions.get(&(round, id)).cloned()
     }
 }

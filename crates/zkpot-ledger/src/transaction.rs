@@ -10,7 +10,7 @@ use zkpot_proof::{MAX_PROOF_LENGTH, Statement};
 
 use crate::{
     BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature,
-    SignedChange, Signer, TransactionId, compute_hash,
+    SignatureScheme, SignedChange, Signer, TransactionId, compute_hash,
 };
 
 /// The longest encoded [`Header`], in bytes. Only a configuration change comes near it.
@@ -148,6 +148,14 @@ impl Transaction {
     /// Returns the header.
     pub fn get_header(&self) -> &Header {
         &self.signed_header.header
+    }
+
+    /// Returns whether this is the transaction `id`, with its sender's signature and its proof.
+    pub fn is_authentic(&self, id: TransactionId, scheme: &dyn SignatureScheme) -> bool {
+        let SignedHeader { header, signature } = &self.signed_header;
+        header.compute_id() == id
+            && header.matches_proof(&self.proof)
+            && scheme.is_valid(&Digest(id.0), &header.sender, signature)
     }
 }
 

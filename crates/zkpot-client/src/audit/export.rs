@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! manifest.zkm             the range; written last, so an interrupted export has none
-//! round-R.zkr              each round from 1; with its proofs if it is in the range
+//! round-R.zkr              each round from 1; with its transactions if it is in the range
 //! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about
 //! ```
 
@@ -59,7 +59,7 @@ impl Export {
         Ok(Self { directory: directory.to_owned(), manifest })
     }
 
-    /// Returns the rounds whose proofs it holds.
+    /// Returns the rounds whose transactions it holds.
     pub fn get_rounds(&self) -> RangeInclusive<Round> {
         self.manifest.first_round..=self.manifest.last_round
     }

@@ -2,7 +2,7 @@
 //!
 //! For every round, an audit checks the finality certificate, and recomputes the record from the
 //! previous one: hash link, configuration, ranks, rewards and balances. For the rounds in its range
-//! it also checks each transaction's admission rules and proof.
+//! it also checks each transaction's signature, admission rules and proof.
 
 mod export;
 mod source;
@@ -16,16 +16,15 @@ use serde::Serialize;
 use tokio::task::{spawn, spawn_blocking};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, Ed25519, Entry, Header, HeaderError, LedgerState,
-    Outcome, RecordError, RecordHash, Round, RoundContext, TransactionId,
+    BenchmarkDigest, ChainError, Configuration, Ed25519, Entry, HeaderError, LedgerState, Outcome,
+    RecordError, RecordHash, Round, RoundContext, Transaction, TransactionId,
 };
 use zkpot_proof::Verifier;
 
 pub use self::export::{Export, ExportError, export_rounds};
 use self::source::RoundData;
 pub use self::source::Source;
-use crate::proving::verify_proof;
-use crate::{ReadError, SubmissionError};
+use crate::{ReadError, SubmissionError, verify_submission};
 
 /// The rounds that are loaded while an earlier one is checked.
 const PREFETCHED_ROUND_COUNT: usize = 4;
@@ -54,8 +53,8 @@ pub enum AuditErrorKind {
     Certificate(#[from] ChainError),
     #[error(transparent)]
     Record(#[from] RecordError),
-    #[error("the proofs are not as many as the record's entries")]
-    MissingProofs,
+    #[error("the transactions are not those that the record lists")]
+    WrongTransactions,
     #[error("the benchmark does not have the scheduled digest {0}")]
     WrongBenchmark(BenchmarkDigest),
     #[error("transaction {id}: {cause}")]
@@ -120,7 +119,7 @@ pub async fn audit_rounds(
     Ok(summary)
 }
 
-/// Yields the rounds from 1 to the end of `rounds`; those in `rounds` have their proofs.
+/// Yields the rounds from 1 to the end of `rounds`; those in `rounds` have their transactions.
 fn load_rounds(
     source: &Source,
     rounds: RangeInclusive<Round>,
@@ -136,7 +135,7 @@ fn load_rounds(
 
 impl AuditSummary {
     fn add_round(&mut self, data: &RoundData) {
-        let entries = data.proofs.iter().flat_map(|_| &data.final_record.record.entries);
+        let entries = data.transactions.iter().flat_map(|_| &data.final_record.record.entries);
         for Entry { outcome, .. } in entries {
             self.transaction_count += 1;
             if let Outcome::Scored { reward, .. } = outcome {
@@ -150,7 +149,7 @@ impl AuditSummary {
 /// Checks the round after `state`, and returns the next state.
 fn check_round(
     state: &LedgerState,
-    RoundData { final_record, proofs }: RoundData,
+    RoundData { final_record, transactions }: RoundData,
     verifier: Option<&Verifier>,
 ) -> Result<LedgerState, AuditErrorKind> {
     let context = state
@@ -158,36 +157,29 @@ fn check_round(
         .expect("a state has the context of its next round");
     let final_record = context.get_committee().verify_record(final_record)?;
     let next_state = state.apply_record(&final_record.record)?;
-    let (entries, Some(proofs)) = (&final_record.record.entries, proofs) else {
-        return Ok(next_state);
-    };
-    if proofs.len() != entries.len() {
-        return Err(AuditErrorKind::MissingProofs);
+    if let Some(transactions) = transactions {
+        let headers = final_record.record.entries.iter().map(|entry| &entry.header);
+        if !headers.eq(transactions.iter().map(Transaction::get_header)) {
+            return Err(AuditErrorKind::WrongTransactions);
+        }
+        transactions.into_par_iter().try_for_each(|transaction| {
+            let id = transaction.get_header().compute_id();
+            check_transaction(&context, transaction, verifier)
+                .map_err(|cause| AuditErrorKind::Transaction { id, cause })
+        })?;
     }
-    entries.par_iter().zip(proofs).try_for_each(|(Entry { header, .. }, proof)| {
-        check_transaction(&context, header, &proof, verifier)
-            .map_err(|cause| AuditErrorKind::Transaction { id: header.compute_id(), cause })
-    })?;
     Ok(next_state)
 }
 
 fn check_transaction(
     context: &RoundContext,
-    header: &Header,
-    proof: &[u8],
+    transaction: Transaction,
     verifier: Option<&Verifier>,
 ) -> Result<(), SubmissionError> {
-    if let zkpot_ledger::Body::Change(change) = &header.body {
-        change
-            .verify_approvals(context.get_configuration(), &Ed25519)
-            .map_err(HeaderError::from)?;
-    }
-    if header.get_submission().is_none() {
-        return Ok(header
-            .matches_proof(proof)
-            .then_some(())
-            .ok_or(HeaderError::ProofHashMismatch)?);
+    let transaction = context.verify_transaction(transaction)?;
+    if transaction.get_header().get_submission().is_none() {
+        return Ok(());
     }
     let verifier = verifier.ok_or(HeaderError::NoBenchmark(context.get_round()))?;
-    verify_proof(verifier, context.get_configuration(), header, proof)
+    verify_submission(verifier, context.get_configuration(), &transaction)
 }

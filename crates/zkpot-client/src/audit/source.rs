@@ -1,18 +1,17 @@
 //! Where an audit gets its input. It checks the input the same way wherever it came from.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, FinalRecord, Header, Round};
+use zkpot_ledger::{BenchmarkDigest, FinalRecord, Round, Transaction};
 use zkpot_model::Benchmark;
 
 use super::{AuditErrorKind, Export};
-use crate::{Client, ReadError};
+use crate::Client;
 
 const CONCURRENT_DOWNLOAD_COUNT: usize = 16;
 
-/// The origin of records, proofs and benchmarks.
+/// The origin of records, transactions and benchmarks.
 #[derive(Clone, Debug)]
 pub enum Source {
     /// The validators.
@@ -25,8 +24,8 @@ pub enum Source {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RoundData {
     pub(super) final_record: FinalRecord,
-    /// The proof of each entry, if the round is in the audited range.
-    pub(super) proofs: Option<Vec<Bytes>>,
+    /// The transactions in the order of the entries, if the round is in the audited range.
+    pub(super) transactions: Option<Vec<Transaction>>,
 }
 
 impl FileFormat for RoundData {
@@ -38,8 +37,8 @@ impl FileFormat for RoundData {
 impl RoundData {
     /// Returns the round's benchmark, if there is a proof to verify against it.
     pub(super) fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
-        self.proofs.as_ref()?;
-        self.final_record.record.entries.iter().find_map(|entry| entry.header.get_submission())?;
+        let mut transactions = self.transactions.iter().flatten();
+        transactions.find_map(|transaction| transaction.get_header().get_submission())?;
         Some(self.final_record.record.header.benchmark?.digest)
     }
 }
@@ -48,29 +47,29 @@ impl Source {
     pub(super) async fn load_round(
         self,
         round: Round,
-        needs_proofs: bool,
+        needs_transactions: bool,
     ) -> Result<RoundData, AuditErrorKind> {
         let client = match self {
             Self::Network(client) => client,
             Self::Export(export) => {
                 let mut data = RoundData::read_file(&export.get_round_path(round))?;
-                if needs_proofs && data.proofs.is_none() {
-                    return Err(AuditErrorKind::MissingProofs);
+                if needs_transactions && data.transactions.is_none() {
+                    return Err(AuditErrorKind::WrongTransactions);
                 }
-                data.proofs.take_if(|_| !needs_proofs);
+                data.transactions.take_if(|_| !needs_transactions);
                 return Ok(data);
             }
         };
         let final_record = client.fetch_record(round).await?.into_inner();
-        let mut proofs = None;
-        if needs_proofs {
+        let mut transactions = None;
+        if needs_transactions {
             let entries = final_record.record.entries.iter();
             let downloads: Vec<_> =
-                entries.map(|entry| load_proof(&client, &entry.header)).collect();
+                entries.map(|entry| client.fetch_transaction(&entry.header)).collect();
             let downloads = stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT);
-            proofs = Some(downloads.try_collect().await?);
+            transactions = Some(downloads.try_collect().await?);
         }
-        Ok(RoundData { final_record, proofs })
+        Ok(RoundData { final_record, transactions })
     }
 
     pub(super) async fn load_benchmark(
@@ -85,12 +84,5 @@ impl Source {
             return Err(AuditErrorKind::WrongBenchmark(digest));
         }
         Ok(benchmark)
-    }
-}
-
-async fn load_proof(client: &Client, header: &Header) -> Result<Bytes, ReadError> {
-    match header.get_submission() {
-        Some(_) => client.fetch_proof(header).await,
-        None => Ok(Bytes::new()),
     }
 }

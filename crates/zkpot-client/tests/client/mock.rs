@@ -134,10 +134,10 @@ impl Ledger {
             ["records", round, "entries", id] => {
                 encode_value(find_record(round)?.prove_inclusion(id.parse().unwrap())?)
             }
-            ["records", _, "proofs", id] => {
-                let mut proof = self.transactions[&id.parse().unwrap()].proof.to_vec();
-                proof.extend(is_forging.then_some(0));
-                proof.into_response()
+            ["records", _, "transactions", id] => {
+                let mut transaction = self.transactions[&id.parse().unwrap()].clone();
+                transaction.signed_header.signature.0[0] ^= u8::from(is_forging);
+                encode_value(transaction)
             }
             ["balances"] => {
                 let mut balances = (**self.states[last_round].get_balances()).clone();

@@ -74,7 +74,7 @@ async fn accepts_nothing_that_is_forged() {
         client.fetch_final_round().await.unwrap_err(),
         client.fetch_record(3).await.unwrap_err(),
         client.fetch_balances(3).await.unwrap_err(),
-        client.fetch_proof(&header).await.unwrap_err(),
+        client.fetch_transaction(&header).await.unwrap_err(),
         client.fetch_inclusion_proof(3, header.compute_id()).await.unwrap_err(),
     ];
     for error in errors {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    Claim, Committee, Digest, Header, LedgerState, PublicKey, Round, RoundContext, Signed,
+    BankId, Claim, Committee, Digest, Header, LedgerState, PublicKey, Round, RoundContext, Signed,
     TransactionId, Verified,
 };
 
@@ -31,7 +31,6 @@ pub(crate) use self::window::OpenRounds;
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
 use crate::storage::collect_reply;
-use crate::verification::ProofTask;
 use crate::{
     Admission, IdSet, JournalEntry, Message, Phase, RoundMessage, RoundStatus, RoundSummary,
     Timestamp, Write,
@@ -46,10 +45,10 @@ pub(crate) struct OpenRound {
     is_member: bool,
     /// The transactions whose admission certificates are held. Each is in the journal.
     admissions: Admissions,
-    /// The proofs that are verified, and whose writes have been issued.
-    stored_proofs: BTreeSet<TransactionId>,
-    /// Admissions whose proofs are missing, and which the backfill has yet to hear of.
-    new_proof_tasks: Vec<(TransactionId, ProofTask)>,
+    /// The transactions that are verified, and whose writes have been issued.
+    stored_transactions: BTreeSet<TransactionId>,
+    /// Admissions whose transactions are not stored, and which the backfill has yet to hear of.
+    new_missing_ids: Vec<TransactionId>,
     /// The members that drop this round's messages, because they have not opened it yet.
     lagging_members: BTreeSet<PublicKey>,
     rebroadcast: Backoff,
@@ -70,8 +69,8 @@ impl OpenRound {
         Self {
             is_member: members.contains(&context.own_key),
             admissions: Admissions::new(),
-            stored_proofs: BTreeSet::new(),
-            new_proof_tasks: Vec::new(),
+            stored_transactions: BTreeSet::new(),
+            new_missing_ids: Vec::new(),
             lagging_members: members.iter().copied().filter(is_lagging).collect(),
             rebroadcast: Backoff::default(),
             gateway: Gateway::default(),
@@ -268,10 +267,10 @@ impl OpenRound {
         Ok(hashes)
     }
 
-    /// Ends the round once it is final, and returns the ids of its stored proofs.
+    /// Ends the round once it is final, and returns the ids of its stored transactions.
     pub fn close(mut self, context: &mut Context) -> BTreeSet<TransactionId> {
         self.settle_flights(context);
-        self.stored_proofs
+        self.stored_transactions
     }
 
     /// Takes the steps that do not depend on the previous round's record.
@@ -343,8 +342,8 @@ impl OpenRound {
 
     fn insert_admission(&mut self, admission: Admission) {
         let id = admission.certificate.claim.transaction_id;
-        if !self.stored_proofs.contains(&id) {
-            self.new_proof_tasks.extend(self.build_proof_task(&admission.header).map(|t| (id, t)));
+        if !self.stored_transactions.contains(&id) {
+            self.new_missing_ids.push(id);
         }
         self.admissions.insert(id, admission);
     }
@@ -372,11 +371,8 @@ impl OpenRound {
         Ok(())
     }
 
-    /// Returns `None` for a transaction that has no proof.
-    fn build_proof_task(&self, header: &Header) -> Option<ProofTask> {
-        header.get_submission()?;
-        let bank_id = self.rules.get_configuration().find_bank_id(&header.sender)?;
-        Some(ProofTask { header: header.clone(), bank_id })
+    fn find_bank_id(&self, header: &Header) -> Option<BankId> {
+        self.rules.get_configuration().find_bank_id(&header.sender)
     }
 
     /// Checks that `signed` is a valid claim of `signer` about this round.

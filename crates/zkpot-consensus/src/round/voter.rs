@@ -112,7 +112,7 @@ impl OpenRound {
             return Ok(examined.validity);
         }
         let (header, proof) = (transaction.get_header(), &transaction.proof);
-        let task = self.build_proof_task(header).filter(|_| !self.stored_proofs.contains(&id));
+        let bank_id = self.find_bank_id(header);
         let Context { parameters, verifications, outbox, .. } = context;
         let sender = self.voter.senders.entry(header.sender).or_default();
         if sender.transaction_count >= parameters.max_transactions_per_sender {
@@ -125,10 +125,12 @@ impl OpenRound {
         let is_demoted =
             sender.has_sent_invalid_proof || sender.transaction_count > UNDEMOTED_TRANSACTION_COUNT;
         let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
-        let validity = task.map_or(Validity::Valid, |task| {
-            verifications.start_job(&task, proof.clone(), priority, outbox);
+        let validity = if self.stored_transactions.contains(&id) {
+            Validity::Valid
+        } else {
+            verifications.start_job(Transaction::clone(transaction), bank_id, priority, outbox);
             Validity::Pending(priority)
-        });
+        };
         let examined =
             ExaminedTransaction { sender: header.sender, validity, attempts: Vec::new() };
         self.voter.transactions.insert(id, examined);
@@ -160,10 +162,10 @@ impl OpenRound {
         }
     }
 
-    /// Handles a verdict. The write of a valid proof has been issued.
+    /// Handles a verdict. The write of a valid transaction has been issued.
     pub fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict, context: &mut Context) {
         if verdict == Verdict::Valid {
-            self.stored_proofs.insert(id);
+            self.stored_transactions.insert(id);
         }
         let Some(examined) = self.voter.transactions.get_mut(&id) else { return };
         match verdict {

@@ -50,11 +50,11 @@ impl OpenRounds {
     pub fn restore(
         &mut self,
         journal: Vec<(Round, JournalEntry)>,
-        stored_proofs: Vec<(Round, TransactionId)>,
+        stored_transactions: Vec<(Round, TransactionId)>,
         context: &mut Context,
     ) {
-        for (round, id) in stored_proofs {
-            self.get_mut(round).map(|round| round.stored_proofs.insert(id));
+        for (round, id) in stored_transactions {
+            self.get_mut(round).map(|round| round.stored_transactions.insert(id));
         }
         for (round, entry) in journal {
             let Some(round) = self.get_mut(round) else { continue };
@@ -90,8 +90,9 @@ impl OpenRounds {
         let due_at = context.clock.get_time() + context.get_retry_interval();
         for round in self.iter_mut() {
             round.contents.send_requests(round.rules.get_round(), &round.admissions, context);
-            for (id, task) in round.new_proof_tasks.drain(..) {
-                backfill.add_task(id, task, due_at);
+            for id in mem::take(&mut round.new_missing_ids) {
+                let bank_id = round.find_bank_id(&round.admissions[&id].header);
+                backfill.add_missing_id(round.get_round(), id, bank_id, due_at);
             }
         }
     }

@@ -199,5 +199,5 @@ fn votes_only_once_the_benchmark_is_held() {
     assert!(matches!(cluster.wait_for_response(request_id), Response::Saved(_)));
     assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [transaction.get_header().compute_id()]);
     let refused_id = cluster.sign_submission(1, 1).get_header().compute_id();
-    assert!(cluster.nodes.iter().all(|node| !node.disk.has_proof(1, refused_id)));
+    assert!(cluster.nodes.iter().all(|node| !node.disk.has_transaction(1, refused_id)));
 }

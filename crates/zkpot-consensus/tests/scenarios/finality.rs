@@ -80,7 +80,7 @@ fn fetches_an_admission_and_its_proof_that_only_other_manifests_list() {
     cluster.stop(1);
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), [id]);
-    assert!(cluster.nodes[0].disk.has_proof(1, id));
+    assert!(cluster.nodes[0].disk.has_transaction(1, id));
 }
 
 #[test]

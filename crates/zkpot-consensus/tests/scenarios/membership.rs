@@ -50,7 +50,7 @@ fn retired_validators_stay_peers_until_their_successors_hold_the_history() {
     assert!(cluster.nodes[4].peer_keys.contains(&retired_key));
     cluster.run_to(4 * ROUND_DURATION + seconds(1));
     for node in &cluster.nodes[4..] {
-        assert!(node.disk.has_proof(1, id));
+        assert!(node.disk.has_transaction(1, id));
         assert!(!node.peer_keys.contains(&retired_key));
     }
 }

@@ -50,7 +50,7 @@ fn wiping_every_validator_in_turn_loses_nothing() {
         wait_for_recovery(&mut cluster, index);
     }
     assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
-    assert!(cluster.nodes.iter().all(|node| node.disk.has_proof(1, id)));
+    assert!(cluster.nodes.iter().all(|node| node.disk.has_transaction(1, id)));
 }
 
 #[test]
@@ -107,7 +107,7 @@ fn an_empty_validator_catches_up_and_backfills_every_proof() {
     wait_for_recovery(&mut cluster, 3);
     assert_eq!(cluster.nodes[3].reported_round, 6);
     cluster.run_until(seconds(1), |cluster| cluster.get_status(3).backfilled_round == 6);
-    assert!(proofs.into_iter().all(|(round, id)| cluster.nodes[3].disk.has_proof(round, id)));
+    assert!(proofs.into_iter().all(|(round, id)| cluster.nodes[3].disk.has_transaction(round, id)));
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn a_validator_that_rejoins_obtains_the_open_rounds_proofs_before_the_deadline()
     cluster.run_for(seconds(2));
     let id = cluster.save(0, &cluster.sign_submission(0, 1));
     cluster.heal();
-    cluster.run_until(seconds(1), |cluster| cluster.nodes[3].disk.has_proof(1, id));
+    cluster.run_until(seconds(1), |cluster| cluster.nodes[3].disk.has_transaction(1, id));
 }
 
 #[test]

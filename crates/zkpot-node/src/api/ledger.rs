@@ -190,28 +190,32 @@ pub(super) async fn get_inclusion_proof(
     Ok(responder.build_response(&proof.ok_or_else(|| refuse_transaction(round, id))?))
 }
 
-/// Returns the bytes of a recorded submission's proof.
+/// Returns a recorded transaction, with its sender's signature and its proof, in Borsh.
 #[utoipa::path(
     get,
-    path = paths::PROOF,
+    path = paths::TRANSACTION,
     params(("round" = String, Path), ("id" = TransactionId, Path)),
     responses(
         (status = 200, content_type = "application/octet-stream"),
         (status = "default", body = ApiError)
     )
 )]
-pub(super) async fn get_proof(
+pub(super) async fn get_transaction(
     State(api): ApiState,
     PathParameters((round, id)): PathParameters<(String, TransactionId)>,
     responder: Responder,
 ) -> ApiResult<Response> {
     let round = api.resolve_round(&round, WaitQuery::default()).await?;
-    let proof = api.run_read(move |api| api.check_read(api.store.read_proof(round, id))).await?;
-    let proof = proof.ok_or_else(|| {
-        let message = format!("this validator holds no proof of transaction {id} in round {round}");
+    let transaction =
+        api.run_read(move |api| api.check_read(api.store.read_transaction(round, id))).await?;
+    let transaction = transaction.ok_or_else(|| {
+        let message = format!("this validator does not hold transaction {id} of round {round}");
         Failure::new(ErrorCode::NotFound, message)
     })?;
-    Ok(responder.wrap_bytes(Encoding::Borsh, proof.into()))
+    Ok(responder.wrap_bytes(
+        Encoding::Borsh,
+        borsh::to_vec(&transaction).expect("a Vec accepts every write"),
+    ))
 }
 
 /// Returns every bank's cumulative reward, with the record that commits to them.

@@ -115,7 +115,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_record))
         .routes(routes!(ledger::get_header))
         .routes(routes!(ledger::get_inclusion_proof))
-        .routes(routes!(ledger::get_proof))
+        .routes(routes!(ledger::get_transaction))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::list_transitions))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))

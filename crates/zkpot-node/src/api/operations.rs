@@ -52,7 +52,8 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
         return Some(format!("round {round}: a quorum admitted {id}, whose proof is invalid"));
     }
     if round <= status.final_round {
-        let (missing, pending) = (status.missing_proof_count, status.pending_verification_count);
+        let (missing, pending) =
+            (status.missing_transaction_count, status.pending_verification_count);
         return Some(format!(
             "round {round}: final, and waiting for a quorum to store it, for {missing} missing \
              proofs and for {pending} verifications"

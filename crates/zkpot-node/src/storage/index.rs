@@ -5,7 +5,7 @@
 //!
 //! - Each value has a checksum that covers its key.
 //! - Only keys that must exist are looked up, so a damaged key cannot hide a value. That is why a
-//!   round's proofs share one value.
+//!   round's transactions share one value.
 //! - A panic in redb, which is how it reacts to some damaged pages, is reported as damage.
 
 use std::collections::BTreeMap;
@@ -33,19 +33,19 @@ pub(super) enum Kind {
     Record = 1,
     Header = 2,
     Transition = 3,
-    Proofs = 4,
+    Transactions = 4,
 }
 
-/// The stored proofs of one final round.
-pub(super) type ProofLocations = BTreeMap<TransactionId, Location>;
+/// The stored transactions of one final round.
+pub(super) type TransactionLocations = BTreeMap<TransactionId, Location>;
 
 /// The history that a commit adds to the index.
 #[derive(Clone, Default)]
 pub(super) struct IndexChanges {
     /// Records, headers and transitions.
     pub locations: BTreeMap<(Round, Kind), Location>,
-    /// Proofs, with an entry for every round whose record is in `locations`.
-    pub proofs: BTreeMap<Round, ProofLocations>,
+    /// Transactions, with an entry for every round whose record is in `locations`.
+    pub transactions: BTreeMap<Round, TransactionLocations>,
 }
 
 impl IndexChanges {
@@ -56,10 +56,10 @@ impl IndexChanges {
     /// Removes what `committed` has added to the index.
     pub fn remove_committed(&mut self, committed: &Self) {
         self.locations.retain(|key, _| !committed.locations.contains_key(key));
-        self.proofs.retain(|round, proofs| {
-            let Some(committed) = committed.proofs.get(round) else { return true };
-            proofs.retain(|id, location| committed.get(id) != Some(location));
-            !proofs.is_empty()
+        self.transactions.retain(|round, transactions| {
+            let Some(committed) = committed.transactions.get(round) else { return true };
+            transactions.retain(|id, location| committed.get(id) != Some(location));
+            !transactions.is_empty()
         });
     }
 }
@@ -72,8 +72,8 @@ pub(super) struct Snapshot {
     pub checkpoint: Checkpoint,
     /// The journal entries of the open rounds, in the order of writing.
     pub journal: Vec<(Round, Location)>,
-    /// The proofs of the open rounds.
-    pub open_proofs: BTreeMap<(Round, TransactionId), Location>,
+    /// The transactions of the open rounds.
+    pub open_transactions: BTreeMap<(Round, TransactionId), Location>,
     /// The activation round of each configuration after the genesis, in ascending order.
     pub activation_rounds: Vec<Round>,
 }
@@ -81,8 +81,8 @@ pub(super) struct Snapshot {
 pub(super) struct Index {
     /// `None` only during `drop`.
     database: Option<Database>,
-    /// Audits and catch-up read one round's proofs after another.
-    last_read_proofs: Mutex<Option<(Round, ProofLocations)>>,
+    /// Audits and catch-up read one round's transactions after another.
+    last_read_transactions: Mutex<Option<(Round, TransactionLocations)>>,
 }
 
 impl Index {
@@ -92,7 +92,7 @@ impl Index {
             let mut builder = Database::builder();
             Ok(builder.set_cache_size(CACHE_LENGTH).create_with_backend(Backend(file))?)
         })?;
-        Ok(Self { database: Some(database), last_read_proofs: Mutex::default() })
+        Ok(Self { database: Some(database), last_read_transactions: Mutex::default() })
     }
 
     /// Returns `None` if the whole log must be replayed.
@@ -111,18 +111,18 @@ impl Index {
             .ok_or_else(|| StorageError::DamagedIndex(describe_absence()))
     }
 
-    /// Looks up a proof of a round whose record has been committed.
-    pub fn find_proof(
+    /// Looks up a transaction of a round whose record has been committed.
+    pub fn find_transaction(
         &self,
         round: Round,
         id: TransactionId,
     ) -> Result<Option<Location>, StorageError> {
-        let mut last_read = self.last_read_proofs.lock();
-        let (_, proofs) = match &mut *last_read {
+        let mut last_read = self.last_read_transactions.lock();
+        let (_, transactions) = match &mut *last_read {
             Some(cached) if cached.0 == round => cached,
-            other => other.insert((round, self.read_required(round, Kind::Proofs)?)),
+            other => other.insert((round, self.read_required(round, Kind::Transactions)?)),
         };
-        Ok(proofs.get(&id).copied())
+        Ok(transactions.get(&id).copied())
     }
 
     /// Atomically stores `changes` and the snapshot that they lead to.
@@ -133,13 +133,13 @@ impl Index {
     ) -> Result<(), StorageError> {
         let mut values = vec![((0, Kind::Snapshot), encode_value(snapshot))];
         values.extend(changes.locations.iter().map(|(key, value)| (*key, encode_value(value))));
-        for (&round, added_proofs) in &changes.proofs {
-            let mut proofs = match changes.contains_record(round) {
-                true => ProofLocations::new(),
-                false => self.read_required(round, Kind::Proofs)?,
+        for (&round, added_transactions) in &changes.transactions {
+            let mut transactions = match changes.contains_record(round) {
+                true => TransactionLocations::new(),
+                false => self.read_required(round, Kind::Transactions)?,
             };
-            proofs.extend(added_proofs);
-            values.push(((round, Kind::Proofs), encode_value(&proofs)));
+            transactions.extend(added_transactions);
+            values.push(((round, Kind::Transactions), encode_value(&transactions)));
         }
         guard_redb(|| {
             let mut transaction = self.get_database().begin_write()?;
@@ -154,7 +154,7 @@ impl Index {
             drop(table);
             Ok(transaction.commit()?)
         })?;
-        *self.last_read_proofs.lock() = None;
+        *self.last_read_transactions.lock() = None;
         Ok(())
     }
 

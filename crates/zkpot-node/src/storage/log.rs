@@ -27,8 +27,8 @@ pub(super) enum Key {
     Journal(Round),
     /// A `Checkpoint`.
     Checkpoint,
-    /// The bytes of a proof.
-    Proof(Round, TransactionId),
+    /// A transaction, with its signature and proof.
+    Transaction(Round, TransactionId),
     /// A `FinalRecord`.
     Record(Round),
     /// A `FinalHeader`, so that a list of rounds reads no entries.

@@ -17,10 +17,9 @@ mod writer;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use zkpot_consensus::DurableState;
-use zkpot_ledger::{FinalHeader, FinalRecord, Round, TransactionId};
+use zkpot_ledger::{FinalHeader, FinalRecord, Round, Transaction, TransactionId};
 
 pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, StoreFiles};
 use self::disk::DiskFile;
@@ -50,20 +49,20 @@ struct Head {
 impl Store {
     /// Returns what the replica starts from, after verifying every value of the open rounds.
     pub fn load_state(&self) -> Result<DurableState, StorageError> {
-        let Snapshot { ledger, checkpoint, journal, open_proofs, .. } =
+        let Snapshot { ledger, checkpoint, journal, open_transactions, .. } =
             self.head.lock().snapshot.clone();
         let journal = journal.into_iter().map(|(round, location)| {
             let value = read_value(&*self.log, Key::Journal(round), location)?;
             Ok((round, decode_value(&value, location)?))
         });
-        let stored_proofs = open_proofs.into_iter().map(|((round, id), location)| {
-            read_value(&*self.log, Key::Proof(round, id), location).map(|_| (round, id))
+        let stored_transactions = open_transactions.into_iter().map(|((round, id), location)| {
+            read_value(&*self.log, Key::Transaction(round, id), location).map(|_| (round, id))
         });
         Ok(DurableState {
             ledger,
             checkpoint,
             journal: journal.collect::<Result<_, StorageError>>()?,
-            stored_proofs: stored_proofs.collect::<Result<_, _>>()?,
+            stored_transactions: stored_transactions.collect::<Result<_, _>>()?,
         })
     }
 
@@ -75,18 +74,20 @@ impl Store {
         self.read_final_round(round, Kind::Header, Key::Header(round))
     }
 
-    pub fn read_proof(
+    pub fn read_transaction(
         &self,
         round: Round,
         id: TransactionId,
-    ) -> Result<Option<Bytes>, StorageError> {
-        let key = Key::Proof(round, id);
-        let location = self.find_proof(round, id)?;
-        location.map(|location| Ok(read_value(&*self.log, key, location)?.into())).transpose()
+    ) -> Result<Option<Transaction>, StorageError> {
+        let key = Key::Transaction(round, id);
+        let location = self.find_transaction(round, id)?;
+        location
+            .map(|location| decode_value(&read_value(&*self.log, key, location)?, location))
+            .transpose()
     }
 
-    pub fn has_proof(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
-        Ok(self.find_proof(round, id)?.is_some())
+    pub fn has_transaction(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
+        Ok(self.find_transaction(round, id)?.is_some())
     }
 
     /// Returns the activation round of each configuration after the genesis, in ascending order.
@@ -140,21 +141,22 @@ impl Store {
         decode_value(&read_value(&*self.log, key, location)?, location)
     }
 
-    fn find_proof(
+    fn find_transaction(
         &self,
         round: Round,
         id: TransactionId,
     ) -> Result<Option<Location>, StorageError> {
         let head = self.head.lock();
         if !(1..=head.snapshot.ledger.get_round()).contains(&round) {
-            return Ok(head.snapshot.open_proofs.get(&(round, id)).copied());
+            return Ok(head.snapshot.open_transactions.get(&(round, id)).copied());
         }
-        let location = head.unindexed.proofs.get(&round).and_then(|proofs| proofs.get(&id));
+        let location =
+            head.unindexed.transactions.get(&round).and_then(|transactions| transactions.get(&id));
         if location.is_some() || head.unindexed.contains_record(round) {
             return Ok(location.copied());
         }
         drop(head);
-        self.index.find_proof(round, id)
+        self.index.find_transaction(round, id)
     }
 }
 

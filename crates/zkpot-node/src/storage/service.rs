@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use zkpot_consensus::{Event, History, Read, Write};
-use zkpot_ledger::{FinalRecord, Round, TransactionId};
+use zkpot_ledger::{FinalRecord, Round, Transaction, TransactionId};
 
 use super::{StorageError, Store, StoreWriter};
 use crate::NodeError;
@@ -121,11 +120,11 @@ impl History for StoredHistory {
         self.unwrap_or_report(self.store.read_record(round)).map(Arc::new)
     }
 
-    fn read_proof(&self, round: Round, id: TransactionId) -> Option<Bytes> {
-        self.unwrap_or_report(self.store.read_proof(round, id))
+    fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {
+        self.unwrap_or_report(self.store.read_transaction(round, id))
     }
 
-    fn has_proof(&self, round: Round, id: TransactionId) -> bool {
-        self.unwrap_or_report(self.store.has_proof(round, id))
+    fn has_transaction(&self, round: Round, id: TransactionId) -> bool {
+        self.unwrap_or_report(self.store.has_transaction(round, id))
     }
 }

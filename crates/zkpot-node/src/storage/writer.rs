@@ -9,7 +9,7 @@ use zkpot_ledger::{
     Configuration, ConfigurationTransition, FinalRecord, LedgerState, TransactionId,
 };
 
-use super::index::{Index, IndexChanges, Kind, ProofLocations, Snapshot};
+use super::index::{Index, IndexChanges, Kind, Snapshot, TransactionLocations};
 use super::log::{Frame, Item, Key, LogWriter, encode_value};
 use super::{Head, StorageError, Store, StoreFiles, decode_value};
 
@@ -31,7 +31,7 @@ impl StoreWriter {
             ledger: LedgerState::from_genesis(genesis),
             checkpoint: Checkpoint::default(),
             journal: Vec::new(),
-            open_proofs: BTreeMap::new(),
+            open_transactions: BTreeMap::new(),
             activation_rounds: Vec::new(),
         });
         let indexed_length = snapshot.log_length;
@@ -97,12 +97,14 @@ fn encode_writes(writes: Vec<Write>) -> (Frame, Vec<RecordResult>) {
             Write::Journal(round, entry) => {
                 frame.add_item(Key::Journal(round), &encode_value(&entry));
             }
-            Write::Proof(round, id, proof) => frame.add_item(Key::Proof(round, id), &proof),
+            Write::Transaction(round, id, transaction) => {
+                frame.add_item(Key::Transaction(round, id), &encode_value(&transaction))
+            }
             Write::Checkpoint(checkpoint) => {
                 frame.add_item(Key::Checkpoint, &encode_value(&checkpoint));
             }
-            // A proof is indexed only if the record lists it, which discards the others.
-            Write::Record { record, state, discarded_proofs: _ } => {
+            // A transaction is indexed only if the record lists it, which discards the others.
+            Write::Record { record, state, discarded_transactions: _ } => {
                 let (round, final_header) = (state.get_round(), record.to_final_header());
                 frame.add_item(Key::Record(round), &encode_value(&record));
                 frame.add_item(Key::Header(round), &encode_value(&final_header));
@@ -148,11 +150,11 @@ impl Store {
             match key {
                 Key::Journal(round) => snapshot.journal.push((round, location)),
                 Key::Checkpoint => snapshot.checkpoint = decode_value(value, location)?,
-                Key::Proof(round, id) if round > snapshot.ledger.get_round() => {
-                    snapshot.open_proofs.insert((round, id), location);
+                Key::Transaction(round, id) if round > snapshot.ledger.get_round() => {
+                    snapshot.open_transactions.insert((round, id), location);
                 }
-                Key::Proof(round, id) => {
-                    head.unindexed.proofs.entry(round).or_default().insert(id, location);
+                Key::Transaction(round, id) => {
+                    head.unindexed.transactions.entry(round).or_default().insert(id, location);
                 }
                 Key::Record(round) => {
                     let result = get_result(&snapshot.ledger, item)?;
@@ -177,13 +179,14 @@ impl Head {
     /// Moves a round from the snapshot to history.
     fn finalize_round(&mut self, (record, state): RecordResult) {
         let round = state.get_round();
-        let later_proofs =
-            self.snapshot.open_proofs.split_off(&(round + 1, TransactionId([0; 32])));
-        let proofs = std::mem::replace(&mut self.snapshot.open_proofs, later_proofs);
+        let later_transactions =
+            self.snapshot.open_transactions.split_off(&(round + 1, TransactionId([0; 32])));
+        let transactions =
+            std::mem::replace(&mut self.snapshot.open_transactions, later_transactions);
         let ids = record.record.entries.iter().map(|entry| entry.header.compute_id());
-        let recorded_proofs: ProofLocations =
-            ids.filter_map(|id| Some((id, *proofs.get(&(round, id))?))).collect();
-        self.unindexed.proofs.insert(round, recorded_proofs);
+        let recorded_transactions: TransactionLocations =
+            ids.filter_map(|id| Some((id, *transactions.get(&(round, id))?))).collect();
+        self.unindexed.transactions.insert(round, recorded_transactions);
         self.snapshot.journal.retain(|(entry_round, _)| *entry_round > round);
         self.snapshot.ledger = state;
     }

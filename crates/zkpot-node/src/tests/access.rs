@@ -34,7 +34,7 @@ fn serves_the_ledger_only_to_members() {
             cluster.expect_code(read_latest(&endpoint)),
             cluster.expect_code(endpoint.fetch_record(RoundSelector::Latest, Duration::ZERO)),
             cluster.expect_code(endpoint.fetch_inclusion_proof(1, id)),
-            cluster.expect_code(endpoint.fetch_proof(1, id)),
+            cluster.expect_code(endpoint.fetch_transaction(1, id)),
             cluster.expect_code(endpoint.fetch_balances()),
             cluster.expect_code(endpoint.fetch_benchmark(digest.into())),
             cluster.expect_code(endpoint.fetch_status()),

@@ -133,7 +133,7 @@ fn reports_a_damaged_log_and_rebuilds_the_ledger_from_peers() {
     std::fs::rename(cluster.get_path("data-3"), cluster.get_path("damaged")).unwrap();
     cluster.start_nodes([3]);
     let (endpoint, id) = (cluster.connect_to(3), first.get_header().compute_id());
-    wait_until(|| cluster.runtime.block_on(endpoint.fetch_proof(1, id)) == Ok(first.proof.clone()));
+    wait_until(|| cluster.runtime.block_on(endpoint.fetch_transaction(1, id)) == Ok(first.clone()));
     cluster.stop_node(0);
     assert_recorded(&cluster.finalize_round(2), &[&second]);
 }

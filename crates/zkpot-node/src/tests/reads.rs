@@ -16,11 +16,11 @@ fn saves_a_submission_and_serves_its_record_proof_and_reward() {
     let receipt = cluster.submit_to(0, &transaction).unwrap();
     assert_eq!(verify_admission(&chain, &receipt), Ok(transaction.get_header()));
     let endpoint = cluster.connect_to(3);
-    assert_eq!(cluster.expect_code(endpoint.fetch_proof(1, id)), ErrorCode::NotFinal);
+    assert_eq!(cluster.expect_code(endpoint.fetch_transaction(1, id)), ErrorCode::NotFinal);
 
     let record = cluster.finalize_round(1);
     assert_recorded(&chain.verify_record(record.clone()).unwrap(), &[&transaction]);
-    assert_eq!(cluster.runtime.block_on(endpoint.fetch_proof(1, id)).unwrap(), transaction.proof);
+    assert_eq!(cluster.runtime.block_on(endpoint.fetch_transaction(1, id)).unwrap(), transaction);
     let inclusion = cluster.runtime.block_on(endpoint.fetch_inclusion_proof(1, id)).unwrap();
     assert_eq!(chain.verify_inclusion(inclusion).unwrap().entry, record.record.entries[0]);
     let balances = cluster.runtime.block_on(endpoint.fetch_balances()).unwrap().balances;
@@ -114,7 +114,7 @@ fn answers_bad_requests_with_a_code() {
 fn documents_every_route_and_every_referenced_schema() {
     use paths::*;
     let (_, document) = TestCluster::start(1).fetch_json(OPENAPI);
-    let ledger_routes = [RECORDS, RECORD, RECORD_HEADER, INCLUSION_PROOF, PROOF, BALANCES];
+    let ledger_routes = [RECORDS, RECORD, RECORD_HEADER, INCLUSION_PROOF, TRANSACTION, BALANCES];
     let other_routes = [GATEWAY, STATUS, ATTEMPTS, CONFIGURATIONS, BENCHMARK];
     for route in ledger_routes.into_iter().chain(other_routes).chain([HEALTH, READINESS, METRICS]) {
         assert!(document["paths"][route].is_object(), "{route}");

@@ -9,7 +9,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use zkpot_consensus::{Event, Message};
 use zkpot_devnet::PortLease;
-use zkpot_ledger::TransactionId;
+use zkpot_ledger::testing::TestConsortium;
 
 use super::wire::{Hello, Preamble, read_value, write_value};
 use super::*;
@@ -136,7 +136,8 @@ impl TestPeer {
 }
 
 fn build_catch_up_message(length: usize) -> Message {
-    Message::Proofs(1, vec![(TransactionId([0; 32]), Bytes::from(vec![1; length]))])
+    let proof = Bytes::from(vec![1; length]);
+    Message::Transactions(1, vec![TestConsortium::new(1, 1, 1).sign_submission(0, 1, 50, proof)])
 }
 
 /// Returns whether validator 0, whose peers are 1 and 2, completes the handshake.

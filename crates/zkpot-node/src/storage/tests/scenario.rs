@@ -18,20 +18,20 @@ pub struct Content {
     ledger: LedgerState,
     checkpoint: Checkpoint,
     journal: Vec<(Round, JournalEntry)>,
-    stored_proofs: Vec<(Round, TransactionId)>,
+    stored_transactions: Vec<(Round, TransactionId)>,
     records: Vec<Option<FinalRecord>>,
-    proofs: Vec<Option<Bytes>>,
+    transactions: Vec<Option<Transaction>>,
 }
 
 pub struct Scenario {
     pub genesis: Arc<Configuration>,
     pub batches: Vec<Vec<Write>>,
     round_count: Round,
-    proof_keys: Vec<(Round, TransactionId)>,
+    transaction_keys: Vec<(Round, TransactionId)>,
 }
 
 impl Scenario {
-    /// In each round bank 0's proof is stored before the record, bank 1's after it, and bank 2's is
+    /// In each round bank 0's transaction is stored before the record, bank 1's after it, and bank 2's is
     /// discarded. The next round's first writes precede the record.
     pub fn new(round_count: Round) -> Self {
         let consortium = TestConsortium::new(1, 1, 3);
@@ -41,38 +41,38 @@ impl Scenario {
             consortium.sign_submission(bank, round, 50, proof)
         };
         let get_id = |transaction: &Transaction| transaction.get_header().compute_id();
-        let write_proof = |transaction: Transaction| {
-            Write::Proof(transaction.get_header().round, get_id(&transaction), transaction.proof)
+        let write_transaction = |transaction: Transaction| {
+            Write::Transaction(transaction.get_header().round, get_id(&transaction), transaction)
         };
         let write_ids = |round, transaction: Transaction| {
             Write::Journal(round, JournalEntry::IdSet([get_id(&transaction)].into_iter().collect()))
         };
         let mut state = LedgerState::from_genesis(Arc::clone(&genesis));
-        let mut batches = vec![vec![write_proof(sign(0, 1))]];
+        let mut batches = vec![vec![write_transaction(sign(0, 1))]];
         for round in 1..=round_count {
             let context = state.get_round_context(round, &Ed25519).unwrap();
             let recorded = [sign(0, round), sign(1, round)];
             let (record, next) =
                 state.build_record(recorded.iter().map(|t| t.get_header())).unwrap();
             let record = Arc::new(consortium.finalize_record(context.get_committee(), record));
-            let discarded_proofs = vec![get_id(&sign(2, round))];
+            let discarded_transactions = vec![get_id(&sign(2, round))];
             let checkpoint = Checkpoint { reported_round: round, ..Checkpoint::default() };
             state = next;
             batches.extend([
-                vec![write_proof(sign(2, round)), write_ids(round, sign(0, round))],
+                vec![write_transaction(sign(2, round)), write_ids(round, sign(0, round))],
                 vec![
                     write_ids(round + 1, sign(1, round + 1)),
-                    write_proof(sign(0, round + 1)),
-                    Write::Record { record, state: state.clone(), discarded_proofs },
+                    write_transaction(sign(0, round + 1)),
+                    Write::Record { record, state: state.clone(), discarded_transactions },
                 ],
-                vec![write_proof(sign(1, round)), Write::Checkpoint(checkpoint)],
+                vec![write_transaction(sign(1, round)), Write::Checkpoint(checkpoint)],
             ]);
         }
-        let proof_keys = (1..=round_count + 1)
+        let transaction_keys = (1..=round_count + 1)
             .flat_map(|round| (0..3).map(move |bank| (round, bank)))
             .map(|(round, bank)| (round, get_id(&sign(bank, round))))
             .collect();
-        Self { genesis, batches, round_count, proof_keys }
+        Self { genesis, batches, round_count, transaction_keys }
     }
 
     pub fn open_writer(&self, disk: &SimulatedDisk) -> Result<StoreWriter, StorageError> {
@@ -95,8 +95,9 @@ impl Scenario {
         self.batches[..batch_count].iter().flatten().for_each(|w| storage.apply_write(w.clone()));
         let records = (0..=self.round_count + 1).map(|round| storage.read_record(round));
         let records = records.map(|record| record.map(Arc::unwrap_or_clone)).collect();
-        let proofs = self.proof_keys.iter().map(|&(round, id)| storage.read_proof(round, id));
-        build_content(storage.load_state(), records, proofs.collect())
+        let transactions =
+            self.transaction_keys.iter().map(|&(round, id)| storage.read_transaction(round, id));
+        build_content(storage.load_state(), records, transactions.collect())
     }
 
     pub fn read_content(&self, store: &Store) -> Result<Content, StorageError> {
@@ -110,8 +111,9 @@ impl Scenario {
         };
         let records = (0..=self.round_count + 1).map(read_record);
         let records = records.collect::<Result<_, StorageError>>()?;
-        let proofs = self.proof_keys.iter().map(|&(round, id)| store.read_proof(round, id));
-        Ok(build_content(store.load_state()?, records, proofs.collect::<Result<_, _>>()?))
+        let transactions =
+            self.transaction_keys.iter().map(|&(round, id)| store.read_transaction(round, id));
+        Ok(build_content(store.load_state()?, records, transactions.collect::<Result<_, _>>()?))
     }
 
     /// Opens `disk` and reads everything.
@@ -121,9 +123,9 @@ impl Scenario {
 }
 
 fn build_content(
-    DurableState { ledger, checkpoint, journal, stored_proofs }: DurableState,
+    DurableState { ledger, checkpoint, journal, stored_transactions }: DurableState,
     records: Vec<Option<FinalRecord>>,
-    proofs: Vec<Option<Bytes>>,
+    transactions: Vec<Option<Transaction>>,
 ) -> Content {
-    Content { ledger, checkpoint, journal, stored_proofs, records, proofs }
+    Content { ledger, checkpoint, journal, stored_transactions, records, transactions }
 }
