@@ -242,7 +242,7 @@ impl Peers {
     }
 
     pub fn charge_request(&mut self, key: PublicKey, now: Duration) -> bool {
-        let peer = self.get_or_insert(key, now);
+        let Some(peer) = self.peers.get_mut(&key) else { return false };
         let paid_at = peer.requests_paid_at.max(now) + REQUEST_INTERVAL;
         let is_allowed = paid_at <= now + REQUEST_INTERVAL * REQUEST_BURST;
         if is_allowed {
@@ -253,9 +253,10 @@ impl Peers {
 
     /// Returns whether `key` may have another read outstanding, and if so counts it.
     pub fn reserve_read(&mut self, key: PublicKey, now: Duration) -> bool {
-        let is_allowed = self.get_or_insert(key, now).pending_read_count < MAX_PENDING_READS
-            && self.charge_request(key, now);
-        self.get_or_insert(key, now).pending_read_count += usize::from(is_allowed);
+        let is_allowed =
+            self.get(&key).is_some_and(|peer| peer.pending_read_count < MAX_PENDING_READS)
+                && self.charge_request(key, now);
+        self.peers.entry(key).and_modify(|peer| peer.pending_read_count += usize::from(is_allowed));
         is_allowed
     }
 
@@ -344,6 +345,7 @@ impl Peers {
     }
 
     fn get_or_insert(&mut self, key: PublicKey, now: Duration) -> &mut Peer {
+        assert_ne!(key, self.own_key, "a validator is not its own peer");
         let create_peer = || Peer { suspected_since: Some(now), ..Peer::default() };
         self.peers.entry(key).or_insert_with(create_peer)
     }

@@ -293,8 +293,7 @@ impl OpenRound {
         let timeout_at = entered_at + self.compute_view_timeout(current_view, context);
         let timed_out_count = usize::from(context.clock.has_reached(timeout_at));
         let is_inactive = |view: &View| !self.is_active(&self.get_proposer(*view, ledger), context);
-        // The run ends at the latest at this validator's own view.
-        let later_views = (current_view..=View::MAX).skip(timed_out_count);
+        let later_views = (current_view..=View::MAX).take(self.members.len()).skip(timed_out_count);
         let mut inactive_count = later_views.take_while(is_inactive).count();
         if inactive_count > 0 && !self.is_quorum(|key| self.is_active(key, context)) {
             inactive_count = 0;
