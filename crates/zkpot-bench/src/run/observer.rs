@@ -134,8 +134,8 @@ async fn read_proofs(session: &Session, validator: usize, entries: &[Entry]) -> 
     for Entry { header, outcome } in entries.sample(&mut rng, SAMPLED_PROOF_COUNT) {
         let Outcome::Scored { bank, .. } = *outcome else { continue };
         let transaction_id = header.compute_id();
-        let proof =
-            retry_read(end_time, || endpoint.fetch_proof(header.round, transaction_id)).await.ok();
+        let fetch = || endpoint.fetch_transaction(header.round, transaction_id);
+        let proof = retry_read(end_time, fetch).await.ok().map(|transaction| transaction.proof);
         let model = session.scenario.train_model(bank as usize, 0)?;
         session.lock_history().stored_proofs.push(StoredProofEvent {
             validator,

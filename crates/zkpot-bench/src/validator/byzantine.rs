@@ -129,8 +129,8 @@ fn corrupt_history(mut message: Message) -> Message {
         Message::Records(records) => {
             records.iter_mut().for_each(|entry| entry.record.entries.truncate(1));
         }
-        Message::Proofs(_, proofs) => {
-            proofs.iter_mut().for_each(|(_, proof)| *proof = invert_bytes(proof));
+        Message::Transactions(_, transactions) => {
+            transactions.iter_mut().for_each(|entry| entry.proof = invert_bytes(&entry.proof));
         }
         _ => {}
     }
