@@ -1,7 +1,7 @@
 """Usage: python sklearn_to_receipt.py TRAINING_CSV LABEL_COLUMN BENCHMARK BANK_TOML"""
 
-import subprocess
 import sys
+from subprocess import check_call
 
 import onnx
 import pandas as pd
@@ -11,8 +11,9 @@ from sklearn import neural_network, pipeline, preprocessing
 csv_path, label_column, benchmark, config = sys.argv[1:]
 features = pd.read_csv(csv_path).astype("float32")
 labels = features.pop(label_column).astype(int)
-model = pipeline.make_pipeline(preprocessing.StandardScaler(), neural_network.MLPClassifier([16]))
-onnx.save(to_onnx(model.fit(features, labels), features[:1]), "bank.onnx")
-import_arguments = ["bank.onnx", "--benchmark", benchmark, "--output", "bank.model"]
-subprocess.run(["zkpot", "model", "import", *import_arguments], check=True)
-subprocess.run(["zkpot", "submit", "--config", config, "--model", "bank.model"], check=True)
+steps = preprocessing.StandardScaler(), neural_network.MLPClassifier([16])
+model = pipeline.make_pipeline(*steps).fit(features, labels)
+onnx.save(to_onnx(model, features[:1]), "bank.onnx")
+options = ["--benchmark", benchmark, "--output", "bank.model"]
+check_call(["zkpot", "model", "import", "bank.onnx", *options])
+check_call(["zkpot", "submit", "--config", config, "--model", "bank.model"])
