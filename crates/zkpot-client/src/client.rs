@@ -4,13 +4,16 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use tokio::task::spawn_blocking;
 use zkpot_api::GatewayStatus;
 use zkpot_ledger::{
     CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHash,
-    ConfigurationTransition, Ed25519, PublicKey, Round, SecretKey, Validator,
+    ConfigurationTransition, Domain, Ed25519, FinalHeader, PublicKey, Round, SecretKey, Settings,
+    Validator, Verified, compute_hash,
 };
 use zkpot_tls::Identity;
 
+use crate::reads::check_answer;
 use crate::{Endpoint, RequestError};
 
 /// Returns the wall clock, in Unix milliseconds.
@@ -31,6 +34,8 @@ struct State {
     chain: Arc<ConfigurationChain>,
     /// The evidence for each configuration of `chain` but the first.
     transitions: Vec<ConfigurationTransition>,
+    /// The latest round that a read has proven to be final.
+    final_round: Round,
     /// Indexed by validator key and API URL.
     endpoints: HashMap<(PublicKey, String), Arc<Endpoint>>,
 }
@@ -40,7 +45,8 @@ impl Client {
     /// `key` authenticates it to validators that serve TLS.
     pub fn new(trusted: Arc<Configuration>, key: Option<&SecretKey>) -> Self {
         let chain = Arc::new(ConfigurationChain::new(trusted, &Ed25519));
-        let state = State { chain, transitions: Vec::new(), endpoints: HashMap::new() };
+        let state =
+            State { chain, transitions: Vec::new(), final_round: 0, endpoints: HashMap::new() };
         let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
         Self { identity, state: Arc::new(Mutex::new(state)) }
     }
@@ -90,6 +96,15 @@ impl Client {
     pub fn get_endpoints(&self) -> Vec<Arc<Endpoint>> {
         let configuration = self.get_configuration(self.get_open_round());
         configuration.validators.iter().map(|validator| self.get_endpoint(validator)).collect()
+    }
+
+    pub(crate) fn is_known_final(&self, round: Round) -> bool {
+        round <= self.lock_state().final_round
+    }
+
+    pub(crate) fn record_finality(&self, header: &Verified<FinalHeader>) {
+        let final_round = &mut self.lock_state().final_round;
+        *final_round = header.header.round.max(*final_round);
     }
 
     /// Returns a validator's status, after learning any configuration that it announces.
@@ -145,15 +160,32 @@ impl Client {
             if is_extended() {
                 continue;
             }
-            let transitions: Vec<_> =
-                borsh::from_slice(&encoding).map_err(RequestError::from_invalid)?;
-            for transition in transitions {
-                self.add_transition(transition).map_err(RequestError::from_invalid)?;
-            }
+            // A faulty validator must not be able to block the task that fails over from it.
+            let client = self.clone();
+            spawn_blocking(move || client.add_encoded_transitions(&encoding))
+                .await
+                .map_err(RequestError::from_invalid)??;
             if !is_extended() {
                 return Ok(());
             }
         }
+    }
+
+    /// Validating a configuration's keys is costly, so its certificate is checked first.
+    fn add_encoded_transitions(&self, encoding: &[u8]) -> Result<(), RequestError> {
+        let transitions: Vec<(FinalHeader, Settings)> =
+            borsh::from_slice(encoding).map_err(RequestError::from_invalid)?;
+        for (final_header, settings) in transitions {
+            let hash = compute_hash(Domain::Configuration, &settings);
+            let is_scheduled = final_header.header.scheduled_configuration_hash == Some(hash);
+            check_answer(is_scheduled, "a configuration that the record does not schedule")?;
+            let verified = self.get_chain().verify_header(final_header);
+            let final_header = verified.map_err(RequestError::from_invalid)?.into_inner();
+            let configuration = Arc::new(settings.try_into().map_err(RequestError::from_invalid)?);
+            self.add_transition(ConfigurationTransition { final_header, configuration })
+                .map_err(RequestError::from_invalid)?;
+        }
+        Ok(())
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

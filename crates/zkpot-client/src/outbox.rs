@@ -5,12 +5,13 @@
 //! | File | Written | Removed |
 //! | --- | --- | --- |
 //! | `ID.transaction` | before the first attempt | never |
-//! | `ID.unanswered` | before the first attempt | once it is saved, or known to be absent |
+//! | `ID.NONCE.unanswered` | before each call's first attempt | once all its attempts are refused, or the transaction is saved or known to be absent |
 //! | `ID.receipt` | after the receipt is verified | never |
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use rand::RngExt;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_files::{Access, FileError, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{Body, Header, InclusionProof, Round, Signer, Transaction};
@@ -78,20 +79,25 @@ impl<'a> Outbox<'a> {
             return Err(SessionError::WrongSender { expected, actual });
         }
         self.session.store_file(&self.get_path(header, TRANSACTION_EXTENSION), transaction)?;
-        let was_unanswered = self.is_unanswered(header);
-        let marker_path = self.get_path(header, UNANSWERED_EXTENSION);
-        write_atomically(&marker_path, &[], Access::Public, IfExists::Replace)?;
+        let nonce: u64 = rand::rng().random();
+        let marker_path = self.get_path(header, &format!("{nonce:016x}.{UNANSWERED_EXTENSION}"));
+        write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
 
-        let report = self.session.get_client().submit(key, transaction, options).await?;
-        let refusal = match report.outcome {
-            SubmitOutcome::Saved(proof) => {
+        let result = self.session.get_client().submit(key, transaction, options).await;
+        let refusal = match result.map(|report| report.outcome) {
+            Ok(SubmitOutcome::Saved(proof)) => {
                 self.store_receipt(header, &proof)?;
                 return Ok(SubmitOutcome::Saved(proof));
             }
-            SubmitOutcome::Unknown { refusal } => refusal,
-            SubmitOutcome::Refused(refusal) if was_unanswered => Some(refusal),
-            SubmitOutcome::Unreachable(_) if was_unanswered => None,
-            outcome => return Ok(self.remove_marker(header).map(|()| outcome)?),
+            Ok(SubmitOutcome::Unknown { refusal }) => refusal,
+            result => {
+                remove_file(&marker_path)?;
+                match (result?, self.is_unanswered(header)?) {
+                    (SubmitOutcome::Refused(refusal), true) => Some(refusal),
+                    (_, true) => None,
+                    (outcome, false) => return Ok(outcome),
+                }
+            }
         };
         match self.settle_transaction(header).await {
             Ok(Some(proof)) => Ok(SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into()))),
@@ -114,7 +120,7 @@ impl<'a> Outbox<'a> {
         if let Some(proof) = proof.clone().filter(|_| self.find_receipt(header).is_none()) {
             self.store_receipt(header, &AdmissionProof::Inclusion(proof.into()))?;
         }
-        self.remove_marker(header)?;
+        self.remove_markers(header)?;
         Ok(proof)
     }
 
@@ -127,21 +133,20 @@ impl<'a> Outbox<'a> {
         Ok(rounds)
     }
 
-    /// Returns this chain's stored transactions of `kind` in `round`.
+    /// Returns this chain's stored transactions of `kind` in `round`. A damaged file is left out,
+    /// so that it cannot keep a bank from proving again.
     pub fn list_transactions(
         &self,
         kind: TransactionKind,
         round: Round,
     ) -> Result<Vec<Transaction>, FileError> {
         let chain_id = self.session.get_client().get_configuration(round).chain_id;
-        list_directory(&self.get_directory(kind, round))?
+        Ok(list_directory(&self.get_directory(kind, round))?
             .iter()
             .filter(|path| path.extension().is_some_and(|name| name == TRANSACTION_EXTENSION))
-            .map(|path| Transaction::read_file(path))
-            .filter(
-                |result| !matches!(result, Ok(other) if other.get_header().chain_id != chain_id),
-            )
-            .collect()
+            .filter_map(|path| Transaction::read_file(path).ok())
+            .filter(|transaction| transaction.get_header().chain_id == chain_id)
+            .collect())
     }
 
     /// Returns the stored receipt of `header`, if it verifies.
@@ -152,8 +157,8 @@ impl<'a> Outbox<'a> {
     }
 
     /// Returns whether an attempt for `header` may have succeeded without a receipt arriving.
-    pub fn is_unanswered(&self, header: &Header) -> bool {
-        self.get_path(header, UNANSWERED_EXTENSION).exists()
+    pub fn is_unanswered(&self, header: &Header) -> Result<bool, FileError> {
+        Ok(!self.list_markers(header)?.is_empty())
     }
 
     /// Returns where the receipt of `header` is stored.
@@ -170,15 +175,22 @@ impl<'a> Outbox<'a> {
         // The receipt may be signed under a configuration that was learned with it.
         self.session.store_transitions()?;
         self.session.store_file(&self.get_receipt_path(header), &StoredReceipt(proof.clone()))?;
-        self.remove_marker(header)
+        self.remove_markers(header)
     }
 
-    fn remove_marker(&self, header: &Header) -> Result<(), FileError> {
-        let path = self.get_path(header, UNANSWERED_EXTENSION);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map_err(describe_io(&path)),
-        }
+    fn list_markers(&self, header: &Header) -> Result<Vec<PathBuf>, FileError> {
+        let directory = self.get_directory(TransactionKind::from_body(&header.body), header.round);
+        let id = header.compute_id().to_string();
+        let mut paths = list_directory(&directory)?;
+        paths.retain(|path| {
+            path.file_prefix().is_some_and(|prefix| *prefix == *id)
+                && path.extension().is_some_and(|extension| extension == UNANSWERED_EXTENSION)
+        });
+        Ok(paths)
+    }
+
+    fn remove_markers(&self, header: &Header) -> Result<(), FileError> {
+        self.list_markers(header)?.iter().try_for_each(|path| remove_file(path))
     }
 
     fn get_directory(&self, kind: TransactionKind, round: Round) -> PathBuf {
@@ -188,6 +200,14 @@ impl<'a> Outbox<'a> {
     fn get_path(&self, header: &Header, extension: &str) -> PathBuf {
         let directory = self.get_directory(TransactionKind::from_body(&header.body), header.round);
         directory.join(format!("{}.{extension}", header.compute_id()))
+    }
+}
+
+/// Removes a file, unless a concurrent process has.
+fn remove_file(path: &Path) -> Result<(), FileError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(describe_io(path)),
     }
 }
 

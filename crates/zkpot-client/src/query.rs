@@ -24,6 +24,8 @@ pub enum ReadError {
     Absent { resource: String, cause: RequestError },
     #[error("no validator supplied {resource}; {validator}: {cause}")]
     Failed { resource: String, validator: String, cause: RequestError },
+    #[error("the validators do not serve the ledger to the configured key: {0}")]
+    Denied(RequestError),
     #[error(transparent)]
     Chain(#[from] ChainError),
 }
@@ -105,15 +107,20 @@ impl Client {
         let mut requests: FuturesUnordered<_> = unasked.by_ref().take(1).collect();
         let mut hedge_time = Instant::now() + hedge_delay;
         let (mut failures, mut absence_count) = (Vec::new(), 0);
-        while !requests.is_empty() && absence_count < get_quorum_size(endpoints.len()) {
+        while !requests.is_empty() {
             let additional_count = match receive_until(&mut requests, Some(hedge_time)).await {
                 Some(Ok(answer)) => return Ok(answer),
                 Some(Err(failure)) => {
                     let is_absent = is_absence(&failure.1);
                     absence_count += usize::from(is_absent);
                     failures.push(failure);
+                    if is_absent && absence_count == get_quorum_size(endpoints.len()) {
+                        hedge_time = Instant::now() + hedge_delay;
+                    }
                     if is_absent { 2 } else { 1 }
                 }
+                // Only faulty validators need be silent this long.
+                None if absence_count >= get_quorum_size(endpoints.len()) => break,
                 // More than f validators are silent, and one of the others is correct.
                 None if unasked.len() == 0
                     && absence_count > get_fault_limit(endpoints.len())

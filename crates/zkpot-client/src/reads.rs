@@ -6,23 +6,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
-use zkpot_api::BalancesResponse;
+use tokio::time::{Instant, sleep_until};
+use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
     BenchmarkDigest, ChainError, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, Round,
     Transaction, TransactionId, Verified, get_fault_limit,
 };
 use zkpot_model::Benchmark;
 
-use crate::query::is_absence;
+use crate::query::{is_absence, receive_until};
 use crate::{Client, Endpoint, QuorumRead, ReadError, RequestError, RoundSelector};
 
 /// The silence after which another validator is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for a benchmark, which is too large to download several times without need.
 const BENCHMARK_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Validators report a round at slightly different times.
+const REPORT_WAIT: Duration = Duration::from_secs(2);
 const LONG_POLL_DURATION: Duration = Duration::from_secs(5);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -67,7 +68,8 @@ impl Client {
     pub async fn fetch_header(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
         self.check_trusted(round)?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            self.fetch_header_from(&endpoint, RoundSelector::Number(round), Duration::ZERO).await
+            self.fetch_header_from(&endpoint, RoundSelector::Number(round), self.get_wait(round))
+                .await
         };
         self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await
     }
@@ -76,7 +78,8 @@ impl Client {
     pub async fn fetch_record(&self, round: Round) -> Result<Verified<FinalRecord>, ReadError> {
         self.check_trusted(round)?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            self.fetch_record_from(&endpoint, RoundSelector::Number(round), Duration::ZERO).await
+            self.fetch_record_from(&endpoint, RoundSelector::Number(round), self.get_wait(round))
+                .await
         };
         self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await
     }
@@ -94,12 +97,20 @@ impl Client {
                     self.fetch_header_from(endpoint, round, LONG_POLL_DURATION)
                 })
                 .collect();
-            while let Some(result) = polls.next().await {
-                if let Ok(header) = result {
-                    return Ok(header);
+            let (start_time, poll_count, mut denial_count) = (Instant::now(), polls.len(), 0);
+            while let Some(result) =
+                receive_until(&mut polls, Some(start_time + LONG_POLL_DURATION)).await
+            {
+                let cause = match result {
+                    Ok(header) => return Ok(header),
+                    Err(cause) => cause,
+                };
+                denial_count += usize::from(cause.get_code() == Some(ErrorCode::Unauthorized));
+                if denial_count == poll_count {
+                    return Err(ReadError::Denied(cause));
                 }
             }
-            sleep(POLL_RETRY_DELAY).await;
+            sleep_until(start_time + POLL_RETRY_DELAY).await;
             // The validators may have been replaced. An outage only prolongs the wait.
             let _ = self.synchronize().await;
         }
@@ -183,7 +194,13 @@ impl Client {
     ) -> Result<Verified<FinalHeader>, RequestError> {
         let header = endpoint.fetch_header(round, wait).await?;
         check_round(round, header.header.round)?;
-        self.verify_answer(endpoint, |chain| chain.verify_header(header.clone())).await
+        let verified = self.verify_answer(endpoint, |chain| chain.verify_header(header.clone()));
+        verified.await.inspect(|header| self.record_finality(header))
+    }
+
+    /// Returns how long a validator should wait for `round` before it answers `not_final`.
+    fn get_wait(&self, round: Round) -> Duration {
+        if self.is_known_final(round) { REPORT_WAIT } else { Duration::ZERO }
     }
 
     fn check_trusted(&self, round: Round) -> Result<(), ChainError> {

@@ -71,8 +71,11 @@ impl Client {
         };
         let outcome = loop {
             let committee = self.get_chain().get_committee(transaction.get_header().round)?;
-            if let Some(outcome) = submission.run_failover(&committee).await? {
-                break outcome;
+            match submission.run_failover(&committee).await {
+                Ok(Some(outcome)) => break outcome,
+                Ok(None) => {}
+                Err(error) if submission.attempts.is_empty() => return Err(error),
+                Err(_) => break SubmitOutcome::from_failures(&submission.attempts, None),
             }
         };
         let (mut attempts, end_time) = (submission.attempts, Instant::now());

@@ -188,3 +188,13 @@ async fn only_the_final_record_settles_an_attempt_of_an_earlier_process() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_call_that_sent_nothing_leaves_no_unanswered_attempt() {
+    let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
+    let (session, transaction) = (cluster.open_session(&directory), create_submission(&cluster));
+    session.get_outbox().send_transaction(&transaction, &create_options(&[7])).await.unwrap_err();
+    cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
+    let outcome = session.get_outbox().send_transaction(&transaction, &create_options(&[0])).await;
+    assert!(matches!(outcome, Ok(SubmitOutcome::Refused(_))), "{outcome:?}");
+}

@@ -47,7 +47,10 @@ impl Arguments {
             let session = self.config.open_session()?;
             session.find_preferred_gateway(get_next_round(&session))?;
             // The last rounds of an earlier run may not have been checked.
-            let stored_rounds = session.get_outbox().list_rounds(TransactionKind::Submission)?;
+            let mut stored_rounds =
+                session.get_outbox().list_rounds(TransactionKind::Submission)?;
+            let chain = session.get_client().get_chain();
+            stored_rounds.retain(|round| chain.get_committee(*round).is_ok());
             let agent = Agent {
                 session,
                 output,
@@ -198,7 +201,7 @@ impl Agent {
                 if explanation.status == Status::Pending {
                     return Ok(());
                 }
-                if outbox.is_unanswered(header) {
+                if outbox.is_unanswered(header)? {
                     outbox.settle_transaction(header).await?;
                 }
                 let is_broken_promise =

@@ -95,10 +95,12 @@ pub async fn find_registration(
         let mut saved = Vec::new();
         for transaction in outbox.list_transactions(TransactionKind::Registration, round)? {
             let header = transaction.get_header();
-            if outbox.is_unanswered(header) && round < get_next_round(session) {
+            if outbox.is_unanswered(header)? && round < get_next_round(session) {
                 outbox.settle_transaction(header).await?;
             }
-            if let (Body::Registration(body), Some(_)) = (&header.body, outbox.find_receipt(header))
+            // The receipt was verified when it was stored, and may precede the trusted checkpoint.
+            if let Body::Registration(body) = &header.body
+                && outbox.get_receipt_path(header).exists()
             {
                 saved.push((body.sequence_number, Reverse(header.compute_id()), body.commitment));
             }

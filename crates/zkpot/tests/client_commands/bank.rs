@@ -107,8 +107,10 @@ fn validators_refuse_late_early_and_non_member_submissions() {
         cluster.get_failure("submit --config outsider.toml --model model-0"),
         "unknown_bank"
     );
-    let failure = cluster.get_failure("ledger show --config outsider.toml");
-    assert!(failure.contains("unauthorized"), "{failure}");
+    for option in ["", "--wait"] {
+        let failure = cluster.get_failure(format!("ledger show --config outsider.toml {option}"));
+        assert!(failure.contains("unauthorized"), "{failure}");
+    }
     assert_eq!(cluster.get_failure(format!("submit {bank} --submission for-1")), "late");
     for round in [1, round] {
         assert_eq!(cluster.read_record(round)["entries"], serde_json::json!([]));
