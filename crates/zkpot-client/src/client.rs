@@ -151,7 +151,7 @@ impl Client {
     ) -> Result<(), RequestError> {
         loop {
             let chain = self.get_chain();
-            if chain.get_configurations().iter().rev().any(|known| known.get_hash() == target) {
+            if self.is_known_configuration(target) {
                 return Ok(());
             }
             let newest = chain.get_newest();
@@ -177,6 +177,9 @@ impl Client {
             borsh::from_slice(encoding).map_err(RequestError::from_invalid)?;
         for (final_header, settings) in transitions {
             let hash = compute_hash(Domain::Configuration, &settings);
+            if self.is_known_configuration(hash) {
+                continue;
+            }
             let is_scheduled = final_header.header.scheduled_configuration_hash == Some(hash);
             check_answer(is_scheduled, "a configuration that the record does not schedule")?;
             let verified = self.get_chain().verify_header(final_header);
@@ -186,6 +189,10 @@ impl Client {
                 .map_err(RequestError::from_invalid)?;
         }
         Ok(())
+    }
+
+    fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
+        self.get_chain().get_configurations().iter().rev().any(|known| known.get_hash() == hash)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
