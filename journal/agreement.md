@@ -48,6 +48,9 @@ rounds in one instance would be faster, but needs a second kind of finality cert
 
 - **Timeouts double every f + 1 views, not every view.** Ten proposers that send heartbeats and nothing else would otherwise cost
   the sum of ten doublings. Only f + 1 failures in a row are evidence that the timeout is too short.
+- **Timeouts follow the disk as well as the network.** They first adapted to the round trip alone. With 600 ms per write on all 31
+  validators, every view then timed out until the first doubling, and a round took 16.8 s (virtual). Counting the validator's own write
+  latency brought that to 3.0 s, the five writes of the path.
 - **A notarized record is proposed again by hash, and only after 200 ms.** In Simplex the next view starts at the notarization. Its
   proposer would start a second vote that competes for the disk with the `Finalize` that is about to end the round.
 - **A `Finalize` is dropped unless its notarization is held.** The first design attached the notarization to it. The certificate is

@@ -52,6 +52,11 @@ reads between a vote and its ack. The replica emits a job that the host runs on 
 records that came by catch-up would exempt any validator that loses a race by a millisecond. A round is missed if it was final when
 recovery ended, or if a later round is final. The second case also keeps a lost proof from blocking reads forever.
 
+**Messages to itself.** A replica counts its own signatures by sending them to itself through the same queue that waits for the disk. The
+simulator found the cost of that uniformity: after a restart, an offer that a replica sent itself reached the per-peer rate limit, which created a
+peer entry for its own key. That entry never got a heartbeat, so the replica suspected itself, miscounted quorums and could nullify views without end.
+Only links and configurations create peers now.
+
 **A stalled disk stalls the validator.** At first a validator whose writes never completed kept applying its peers' finality certificates in
 memory, and its unwritten records grew without bound. The next record now waits for the last one's write, which has always finished by then
 on a working disk.

@@ -53,6 +53,9 @@ moment behind their recovery answer had been "suspected" since the start. The gr
 verify that signature, or it stores and serves bytes that others reject. The certificate already proves that f + 1 correct
 validators checked it, so the admission carries the bare header and saves a verification per validator and transaction.
 
+The first version went further and stored only the proof. That was a mistake: an audit could then show that a quorum had vouched for an
+entry, but not that the bank had signed it. Validators now store, serve and backfill the whole transaction, of all three kinds.
+
 **No proofs for suspected peers.** Sending to 10 dead peers is a third of a gateway's egress, and a paused peer would
 wake up to a backlog of stale attempts. They are skipped, and unanswered attempts are sent when the suspicion ends.
 

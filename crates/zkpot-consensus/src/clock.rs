@@ -94,3 +94,24 @@ impl Backoff {
 pub(crate) fn convert_to_ms(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
+
+/// A smoothed latency. It follows a fall quickly and a rise slowly, so that a spike fades.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LatencyEstimate(Option<Duration>);
+
+impl LatencyEstimate {
+    /// A longer sample reflects a stalled process, not the network or the disk.
+    const MAX_SAMPLE: Duration = Duration::from_secs(2);
+
+    pub fn get(self) -> Option<Duration> {
+        self.0
+    }
+
+    pub fn add_sample(&mut self, sample: Duration) {
+        if sample <= Self::MAX_SAMPLE {
+            let previous = self.0.unwrap_or(sample);
+            let weight = if sample < previous { 2 } else { 8 };
+            self.0 = Some((previous * (weight - 1) + sample) / weight);
+        }
+    }
+}

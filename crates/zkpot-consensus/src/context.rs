@@ -86,14 +86,19 @@ impl Context {
         Some(committee.sign_claim(self.identity.signer.as_ref(), claim)?.into_inner())
     }
 
+    /// Returns how long a quorum takes to answer with a signature, if its disks are like this one's.
+    pub fn get_step_latency(&self) -> Duration {
+        self.peers.get_quorum_round_trip() + self.outbox.get_write_latency()
+    }
+
     /// Returns how long to wait for something that peers send unasked.
     pub fn get_retry_interval(&self) -> Duration {
-        self.parameters.retry_interval + 4 * self.peers.get_quorum_round_trip()
+        self.parameters.retry_interval + 4 * self.get_step_latency()
     }
 
     /// Returns how long to wait for a reply that a peer reads from its disk.
     pub fn get_request_timeout(&self) -> Duration {
-        self.parameters.request_timeout + 8 * self.peers.get_quorum_round_trip()
+        self.parameters.request_timeout + 8 * self.get_step_latency()
     }
 
     /// Charges `peer` for a request with a large reply, and returns whether to serve it (rule R7).

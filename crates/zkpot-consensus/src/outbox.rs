@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 
 use zkpot_ledger::{PublicKey, Round, TransactionId};
 
+use crate::clock::LatencyEstimate;
 use crate::{Checkpoint, Effect, Message, Verdict, Write};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
@@ -37,6 +39,8 @@ pub(crate) struct Outbox {
     local_events: VecDeque<LocalEvent>,
     /// The outputs that wait for the batch that the host is writing, if there is one.
     held_for_current_batch: Option<Vec<Output>>,
+    current_batch_started_at: Duration,
+    write_latency: LatencyEstimate,
     next_batch: Vec<Write>,
     held_for_next_batch: Vec<Output>,
 }
@@ -48,6 +52,8 @@ impl Outbox {
             effects: VecDeque::new(),
             local_events: VecDeque::new(),
             held_for_current_batch: None,
+            current_batch_started_at: Duration::ZERO,
+            write_latency: LatencyEstimate::default(),
             next_batch: Vec::new(),
             held_for_next_batch: Vec::new(),
         }
@@ -88,7 +94,12 @@ impl Outbox {
         self.hold(Output::Local(event));
     }
 
-    pub fn handle_write_completed(&mut self) {
+    pub fn get_write_latency(&self) -> Duration {
+        self.write_latency.get().unwrap_or_default()
+    }
+
+    pub fn handle_write_completed(&mut self, now: Duration) {
+        self.write_latency.add_sample(now - self.current_batch_started_at);
         for output in self.held_for_current_batch.take().into_iter().flatten() {
             self.release(output);
         }
@@ -102,10 +113,11 @@ impl Outbox {
         self.local_events.pop_front()
     }
 
-    pub fn poll_effect(&mut self) -> Option<Effect> {
+    pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
         self.effects.pop_front().or_else(|| {
             let can_write = self.held_for_current_batch.is_none() && !self.next_batch.is_empty();
             can_write.then(|| {
+                self.current_batch_started_at = now;
                 self.held_for_current_batch = Some(mem::take(&mut self.held_for_next_batch));
                 Effect::Write(mem::take(&mut self.next_batch))
             })

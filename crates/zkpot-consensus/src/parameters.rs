@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// The timeouts and limits of a replica. Those that wait for the network are lower bounds, to
-/// which the replica adds a multiple of the measured round trip.
+/// which the replica adds a multiple of the measured round trip and write latency.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parameters {
     /// How long after its own deadline a validator still votes for a newly seen attempt.

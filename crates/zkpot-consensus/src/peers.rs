@@ -7,14 +7,12 @@ use std::time::Duration;
 
 use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, LatencyEstimate};
 use crate::outbox::Outbox;
 use crate::{Heartbeat, Message, Parameters, PeerStatus};
 
 /// Above this many peers, the heartbeat interval grows in proportion.
 const FULL_RATE_PEER_COUNT: u32 = 50;
-/// A longer sample reflects a stalled process, not the network.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// A peer may make one costly request per this interval, and this burst of them.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const REQUEST_BURST: u32 = 64;
@@ -35,7 +33,7 @@ pub(crate) struct Peer {
     /// Its latest heartbeat, and when that arrived.
     heartbeat: Option<(Heartbeat, Duration)>,
     suspected_since: Option<Duration>,
-    round_trip: Option<Duration>,
+    round_trip: LatencyEstimate,
     link_epoch: u64,
     is_heartbeat_due: bool,
     needs_resend: bool,
@@ -69,13 +67,6 @@ impl Peer {
         } else if self.suspected_since.take().is_some() {
             self.needs_resend = true;
         }
-    }
-
-    /// Follows a shorter round trip quickly and a longer one slowly, so that a spike fades.
-    fn add_round_trip_sample(&mut self, sample: Duration) {
-        let previous = self.round_trip.unwrap_or(sample);
-        let weight = if sample < previous { 2 } else { 8 };
-        self.round_trip = Some((previous * (weight - 1) + sample) / weight);
     }
 }
 
@@ -155,7 +146,7 @@ impl Peers {
             public_key,
             is_suspected: peer.suspected_since.is_some(),
             is_recovering: peer.is_recovering(),
-            round_trip: peer.round_trip,
+            round_trip: peer.round_trip.get(),
             final_round: peer.get_final_round(),
         });
         statuses.collect()
@@ -214,10 +205,7 @@ impl Peers {
             && boot_id == own_boot_id
             && heartbeat.is_receiving
         {
-            let sample = now.saturating_sub(Duration::from_micros(echo_us));
-            if sample <= MAX_ROUND_TRIP {
-                peer.add_round_trip_sample(sample);
-            }
+            peer.round_trip.add_sample(now.saturating_sub(Duration::from_micros(echo_us)));
         }
         let is_link_reset = previous.is_none_or(|last| last.link_epoch != heartbeat.link_epoch);
         peer.needs_resend |= is_link_reset;
@@ -278,7 +266,7 @@ impl Peers {
         let mut resend_keys = Vec::new();
         for (key, peer) in &mut self.peers {
             // A retransmission after packet loss delays a heartbeat by more than a round trip.
-            let timeout = base_timeout + 2 * peer.round_trip.unwrap_or_default();
+            let timeout = base_timeout + 2 * peer.round_trip.get().unwrap_or_default();
             if peer.last_heard_at.is_some_and(|heard_at| clock.has_reached(heard_at + timeout)) {
                 peer.last_heard_at = None;
                 peer.is_heartbeat_due = true;
@@ -338,7 +326,8 @@ impl Peers {
     /// cannot lengthen the timeouts while the others are up (rule F3).
     fn compute_quorum_round_trip(&self) -> Duration {
         let reachable_peers = self.peers.values().filter(|peer| peer.is_reachable());
-        let mut round_trips: Vec<_> = reachable_peers.filter_map(|peer| peer.round_trip).collect();
+        let mut round_trips: Vec<_> =
+            reachable_peers.filter_map(|peer| peer.round_trip.get()).collect();
         round_trips.sort_unstable();
         round_trips.truncate(get_quorum_size(self.peers.len() + 1) - 1);
         round_trips.pop().unwrap_or(self.quorum_round_trip)

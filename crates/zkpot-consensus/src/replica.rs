@@ -98,7 +98,7 @@ impl Replica {
                 self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
             }
             Event::PeerDisconnected(peer) => context.peers.handle_disconnected(peer, now),
-            Event::WriteCompleted => context.outbox.handle_write_completed(),
+            Event::WriteCompleted => context.outbox.handle_write_completed(now),
             Event::ReadCompleted(ReadResult(QueryResult::Reply(peer, reply))) => {
                 context.peers.release_read(&peer);
                 context.outbox.send([peer], *reply);
@@ -122,7 +122,7 @@ impl Replica {
 
     /// Returns the next thing that the host must do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.context.outbox.poll_effect()
+        self.context.outbox.poll_effect(self.context.clock.get_time())
     }
 
     /// Returns the monotonic time at which to call [`handle_timeout`](Self::handle_timeout).

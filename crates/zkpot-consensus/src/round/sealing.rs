@@ -215,7 +215,7 @@ impl OpenRound {
         let is_awaited = |key: &PublicKey| {
             !self.sealing.closed_members.contains(key) && self.is_active(key, context)
         };
-        let seal_delay = context.parameters.seal_delay + 4 * context.peers.get_quorum_round_trip();
+        let seal_delay = context.parameters.seal_delay + 4 * context.get_step_latency();
         if is_overdue
             || !self.members.iter().any(is_awaited)
             || context.clock.has_reached(certified_at + seal_delay)

@@ -310,6 +310,6 @@ impl OpenRound {
     fn compute_view_timeout(&self, view: View, context: &Context) -> Duration {
         let doubling_count = view as usize / (self.get_committee().get_fault_limit() + 1);
         let timeout = context.parameters.view_timeout * (1 << doubling_count.min(16));
-        timeout.min(context.parameters.max_view_timeout) + 8 * context.peers.get_quorum_round_trip()
+        timeout.min(context.parameters.max_view_timeout) + 8 * context.get_step_latency()
     }
 }

@@ -55,6 +55,7 @@ pub struct Cluster {
     pub genesis: Arc<Configuration>,
     pub nodes: Vec<Node>,
     pub one_way_delay: Duration,
+    pub write_time: Duration,
     pub now: Duration,
     loss_filter: LossFilter,
     /// Each input's recipient and that one's boot count, by time and then in order of creation.
@@ -74,6 +75,7 @@ impl Cluster {
             genesis: consortium.build_genesis(),
             nodes: Vec::new(),
             one_way_delay,
+            write_time: WRITE_TIME,
             now: Duration::ZERO,
             loss_filter: Box::new(|_, _, _| false),
             queue: BTreeMap::new(),
@@ -284,7 +286,9 @@ impl Cluster {
             let node = &mut self.nodes[index];
             match effect {
                 Effect::Send(keys, message) => self.send_message(index, &keys, &message),
-                Effect::Write(writes) => self.schedule(index, WRITE_TIME, Input::Writes(writes)),
+                Effect::Write(writes) => {
+                    self.schedule(index, self.write_time, Input::Writes(writes))
+                }
                 Effect::Read(read) => {
                     let event = Event::ReadCompleted(read.execute(&node.disk));
                     self.schedule(index, milliseconds(1), Input::Event(event));

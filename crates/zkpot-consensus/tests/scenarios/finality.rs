@@ -128,3 +128,14 @@ fn a_week_of_missed_rounds_takes_under_600_seconds_at_a_250_ms_round_trip() {
     (0..3).for_each(|index| cluster.restart(index));
     cluster.wait_for_report(1_008, seconds(600));
 }
+
+#[test]
+fn slow_disks_do_not_make_views_time_out() {
+    let mut cluster = Cluster::start(31);
+    cluster.write_time = milliseconds(600);
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION);
+    cluster.wait_for_report(1, 5 * cluster.write_time + milliseconds(10));
+    let record = cluster.nodes[0].disk.read_record(1).expect("round 1 is final");
+    assert_eq!(record.certificate.claim.view, 0);
+}
