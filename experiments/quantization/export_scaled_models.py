@@ -25,21 +25,15 @@ SCALERS = [StandardScaler, RobustScaler, MinMaxScaler, MaxAbsScaler]
 ARCHITECTURES = [(16,), (32, 16), (64, 32, 16)]
 
 
-def export_model(
-    scaler: type, hidden_widths: tuple[int, ...], positive_weight: int
-) -> None:
+def export_model(scaler: type, hidden_widths: tuple[int, ...], positive_weight: int) -> None:
     frame = pd.read_csv(sys.argv[1])
     labels = frame.pop(sys.argv[2]).to_numpy()
     features = frame.to_numpy(np.float32)
-    pipeline = make_pipeline(
-        scaler(), MLPClassifier(hidden_widths, max_iter=20, random_state=0)
-    )
+    pipeline = make_pipeline(scaler(), MLPClassifier(hidden_widths, max_iter=20, random_state=0))
     row_weights = np.where(labels == 1, positive_weight, 1)
     pipeline.fit(features, labels, mlpclassifier__sample_weight=row_weights)
     name = f"{scaler.__name__}_{'_'.join(map(str, hidden_widths))}_weight_{positive_weight}.onnx"
-    Path(sys.argv[3], name).write_bytes(
-        to_onnx(pipeline, features[:1]).SerializeToString()
-    )
+    Path(sys.argv[3], name).write_bytes(to_onnx(pipeline, features[:1]).SerializeToString())
 
 
 if __name__ == "__main__":

@@ -42,9 +42,7 @@ def generate_datasets() -> Iterator[tuple[str, Any, Any]]:
     yield "correlated", features, labels
     generator = np.random.default_rng(0)
     amounts = np.exp(2.0 * features[:, :16] / features[:, :16].std(axis=0))
-    categories = np.eye(12)[
-        np.minimum(generator.geometric(0.4, ROW_COUNT) + labels, 12) - 1
-    ]
+    categories = np.eye(12)[np.minimum(generator.geometric(0.4, ROW_COUNT) + labels, 12) - 1]
     yield (
         "heavy tails",
         np.hstack([amounts, categories, np.ones((ROW_COUNT, 1))]),
@@ -57,9 +55,7 @@ def run_zkpot(*arguments: object) -> Any:
     return json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
 
 
-def print_losses(
-    name: str, training_path: Path, benchmark_path: Path, label_name: str
-) -> None:
+def print_losses(name: str, training_path: Path, benchmark_path: Path, label_name: str) -> None:
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(8) as pool:
         benchmark = Path(directory, "benchmark")
         summary = run_zkpot(
@@ -77,18 +73,12 @@ def print_losses(
             options = ["--seed", seed, "--class-weight", class_weight]
             options += ["--output", Path(directory, f"{hidden}-{seed}-{class_weight}")]
             options += ["--hidden", hidden] if hidden else []
-            report = run_zkpot(
-                "model", "train", training_path, "--benchmark", benchmark, *options
-            )
+            report = run_zkpot("model", "train", training_path, "--benchmark", benchmark, *options)
             return float(100 * report["changed_row_count"] / summary["row_count"])
 
         cases = itertools.product(ARCHITECTURES, range(3), ["1", "balanced"])
-        losses = np.reshape(
-            list(pool.map(measure_loss, cases)), (len(ARCHITECTURES), -1)
-        )
-        print(
-            name, *(f"{row.mean():.3f} / {row.max():.3f}" for row in losses), sep=" | "
-        )
+        losses = np.reshape(list(pool.map(measure_loss, cases)), (len(ARCHITECTURES), -1))
+        print(name, *(f"{row.mean():.3f} / {row.max():.3f}" for row in losses), sep=" | ")
 
 
 def main() -> None:

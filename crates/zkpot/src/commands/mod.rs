@@ -8,6 +8,7 @@ mod client_arguments;
 mod csv_arguments;
 mod demo;
 mod devnet;
+mod explorer;
 mod genesis;
 mod holdout;
 mod key;
@@ -54,6 +55,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Show whether rounds finalize, and which validators are unreachable.
     Status(status::Arguments),
+    /// Serve a local, read-only page with the leaderboard, histories and validator health.
+    Explorer(explorer::Arguments),
     /// Create or show a key.
     Key(key::Arguments),
     /// Create or show a consortium's first configuration.
@@ -79,6 +82,7 @@ impl Command {
             Self::Ledger(arguments) => arguments.run(output),
             Self::Audit(arguments) => arguments.run(output),
             Self::Status(arguments) => arguments.run(output),
+            Self::Explorer(arguments) => arguments.run(output),
             Self::Key(arguments) => arguments.run(output),
             Self::Genesis(arguments) => arguments.run(output),
             Self::Change(arguments) => arguments.run(output),

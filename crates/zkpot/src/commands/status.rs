@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use serde::Serialize;
 use zkpot_api::Availability;
 use zkpot_client::treasury::format_time;
-use zkpot_client::{Endpoint, RequestError, get_time_ms};
+use zkpot_client::{Client, Endpoint, RequestError, get_time_ms};
 use zkpot_ledger::{Round, get_quorum_size};
 
 use super::client_arguments::{ConfigArgument, block_on, format_table, get_exit_code};
@@ -30,38 +30,41 @@ impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let report = block_on(async {
             let session = self.config.connect_session().await?;
-            let (client, time_ms) = (session.get_client(), get_time_ms());
-            let queries = join_all(client.get_endpoints().into_iter().map(query_validator));
-            let (validators, final_round) = join(queries, client.fetch_final_round()).await;
-            let final_round = final_round.ok().map(|read| read.value);
-            let timing = client.get_chain().get_newest().timing;
-            let open_round = timing.get_round_at(time_ms);
-            let stalled_round = final_round
-                .map(|round| round + 1)
-                .filter(|round| timing.get_deadline_ms(*round) + STALL_THRESHOLD_MS < time_ms);
-            let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
-            let ready_count = validators.iter().filter(is_ready).count();
-            let quorum_size = get_quorum_size(validators.len());
-            Ok(Report {
-                is_healthy: ready_count >= quorum_size
-                    && final_round.is_some()
-                    && stalled_round.is_none(),
-                open_round,
-                deadline: format_time(timing.get_deadline_ms(open_round)),
-                final_round,
-                stalled_round,
-                ready_count,
-                quorum_size,
-                validators,
-            })
+            Ok(collect_report(session.get_client()).await)
         })?;
         output.print_report(&report)?;
         Ok(get_exit_code(report.is_healthy))
     }
 }
 
+/// Asks every validator for its status.
+pub async fn collect_report(client: &Client) -> Report {
+    let time_ms = get_time_ms();
+    let queries = join_all(client.get_endpoints().into_iter().map(query_validator));
+    let (validators, final_round) = join(queries, client.fetch_final_round()).await;
+    let final_round = final_round.ok().map(|read| read.value);
+    let timing = client.get_chain().get_newest().timing;
+    let open_round = timing.get_round_at(time_ms);
+    let stalled_round = final_round
+        .map(|round| round + 1)
+        .filter(|round| timing.get_deadline_ms(*round) + STALL_THRESHOLD_MS < time_ms);
+    let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
+    let ready_count = validators.iter().filter(is_ready).count();
+    let quorum_size = get_quorum_size(validators.len());
+    Report {
+        is_healthy: ready_count >= quorum_size && final_round.is_some() && stalled_round.is_none(),
+        open_round,
+        deadline: format_time(timing.get_deadline_ms(open_round)),
+        final_round,
+        stalled_round,
+        ready_count,
+        quorum_size,
+        validators,
+    }
+}
+
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     is_healthy: bool,
     open_round: Round,
     deadline: String,

@@ -2,7 +2,7 @@
 
 mod balances;
 mod export;
-mod show;
+pub mod show;
 
 use std::process::ExitCode;
 

@@ -50,7 +50,7 @@ impl Arguments {
 }
 
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     record_hash: RecordHash,
     #[serde(flatten)]
     header: RecordHeader,
@@ -91,7 +91,7 @@ struct ChangeRow {
 }
 
 impl Report {
-    fn new(
+    pub fn new(
         configuration: &Configuration,
         FinalRecord { record, certificate }: FinalRecord,
     ) -> Self {

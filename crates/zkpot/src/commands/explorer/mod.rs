@@ -1,0 +1,51 @@
+//! `zkpot explorer`: a read-only page on a loopback port, fed by verified reads.
+
+mod history;
+mod routes;
+
+use std::fmt;
+use std::net::Ipv4Addr;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Args;
+use serde::Serialize;
+use tokio::net::TcpListener;
+
+use super::client_arguments::{ConfigArgument, block_on};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The loopback port of the page; 0 selects a free one.
+    #[arg(long, default_value_t = 8800)]
+    port: u16,
+}
+
+impl Arguments {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        block_on(async {
+            let session = self.config.connect_session().await?;
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, self.port)).await;
+            let listener = listener.with_context(|| {
+                format!("cannot listen on port {}; choose another with --port", self.port)
+            })?;
+            output.print_report(&Report { url: format!("http://{}/", listener.local_addr()?) })?;
+            axum::serve(listener, routes::build_router(session)).await?;
+            Ok(ExitCode::SUCCESS)
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    url: String,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Open {} in a browser. Press Ctrl-C to stop.", self.url)
+    }
+}
