@@ -29,8 +29,8 @@ pub struct ValidatorConfig {
     /// through the API or fetched from peers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub benchmarks: Vec<PathBuf>,
-    /// The protection of the API. By default it is `members` unless `api_listen_address` is a
-    /// loopback address; then it is `public` or `plaintext`, as the validator's `api_url` requires.
+    /// The protection of the API. By default it is `members`, or `plaintext` if
+    /// `api_listen_address` is a loopback address and the validator's `api_url` is not HTTPS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_access: Option<ApiAccess>,
     /// The number of threads that verify proofs. By default it is the core count, at most 8.
@@ -100,13 +100,15 @@ impl ValidatorConfig {
 
     /// Returns the protection of the API, given the validator's `api_url` in the configuration.
     pub(crate) fn resolve_api_access(&self, api_url: Option<&str>) -> ApiAccess {
-        let is_https = api_url.is_some_and(|url| url.to_ascii_lowercase().starts_with("https:"));
-        match self.api_access {
-            Some(access) => access,
-            None if !self.api_listen_address.ip().is_loopback() => ApiAccess::Members,
-            None if is_https => ApiAccess::Public,
-            None => ApiAccess::Plaintext,
+        let is_https = api_url.map(|url| url.to_ascii_lowercase().starts_with("https:"));
+        let is_local = self.api_listen_address.ip().is_loopback() && is_https != Some(true);
+        let default = if is_local { ApiAccess::Plaintext } else { ApiAccess::Members };
+        let access = self.api_access.unwrap_or(default);
+        // Not an error: after the loss of a disk, the known configuration is an old one.
+        if is_https == Some(access == ApiAccess::Plaintext) {
+            tracing::warn!(api_url, ?access, "the scheme of api_url does not match api_access");
         }
+        access
     }
 }
 
@@ -151,10 +153,10 @@ mod tests {
     }
 
     #[test]
-    fn restricts_the_api_to_members_beyond_loopback() {
+    fn restricts_the_api_to_members_unless_it_is_plain_http_on_loopback() {
         assert_eq!(resolve_access("0.0.0.0:7001", "http://validator.invalid"), ApiAccess::Members);
         assert_eq!(resolve_access("[::]:7001", "https://validator.invalid"), ApiAccess::Members);
-        assert_eq!(resolve_access("[::1]:7001", "https://[::1]:7001"), ApiAccess::Public);
+        assert_eq!(resolve_access("[::1]:7001", "https://[::1]:7001"), ApiAccess::Members);
         assert_eq!(resolve_access("127.0.0.1:7001", "http://127.0.0.1:7001"), ApiAccess::Plaintext);
     }
 }

@@ -105,7 +105,7 @@ impl Store {
 
     /// Brings the index up to date, which shortens the next start and frees memory. Calls must not
     /// overlap.
-    fn update_index(&self) -> Result<(), StorageError> {
+    pub fn update_index(&self) -> Result<(), StorageError> {
         let Head { snapshot, unindexed, indexed_length } = self.head.lock().clone();
         if snapshot.log_length == indexed_length {
             return Ok(());

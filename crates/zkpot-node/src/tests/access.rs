@@ -90,6 +90,8 @@ fn admits_through_a_validator_that_replaced_another_without_a_restart() {
     cluster.stop_node(3);
     cluster.stop_node(2);
     cluster.wait_for_availability(4, Availability::Ready);
+    let (endpoint, digest) = (cluster.connect_to(4), cluster.benchmark.get_digest().into());
+    super::wait_until(|| cluster.runtime.block_on(endpoint.fetch_benchmark(digest)).is_ok());
     let transaction = cluster.prove_score(0, 3);
     cluster.submit_to(4, &transaction).unwrap();
     assert_recorded(&cluster.finalize_round(3), &[&transaction]);

@@ -1,8 +1,8 @@
 //! The bytes on a peer connection.
 //!
 //! The dialer sends a [`Preamble`] in plaintext, completes a mutually authenticated TLS handshake,
-//! sends a [`Hello`] and reads the listener's boot id. Then it only sends frames: a little-endian `u32`
-//! length and a Borsh-encoded [`PeerMessage`].
+//! sends a [`Hello`] and reads the listener's boot id. Then it only sends frames: a little-endian
+//! `u32` length and a Borsh-encoded [`PeerMessage`].
 
 use std::io;
 use std::time::Duration;
