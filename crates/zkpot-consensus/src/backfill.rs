@@ -204,8 +204,7 @@ impl Backfill {
             .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
         let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
         if context.verifications.count_running_backfill_jobs() >= MAX_UNVERIFIED_COUNT
-            || context.verifications.get_proof_bytes()
-                > context.parameters.max_pending_proof_bytes / 2
+            || !context.has_proof_capacity(0, Priority::Backfill)
         {
             return None;
         }

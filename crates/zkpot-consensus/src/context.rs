@@ -12,7 +12,7 @@ use crate::clock::Clock;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::verification::Verifications;
-use crate::{Parameters, Timestamp};
+use crate::{Parameters, Priority, Timestamp};
 
 /// Who a replica is during one run of its process.
 #[derive(Clone)]
@@ -99,6 +99,14 @@ impl Context {
     /// Returns how long to wait for a reply that a peer reads from its disk.
     pub fn get_request_timeout(&self) -> Duration {
         self.parameters.request_timeout + 8 * self.get_step_latency()
+    }
+
+    /// Returns whether `length` more bytes of proofs may await a verdict. The lower priorities get
+    /// half of the limit, so that their backlog cannot get a first submission declined (rule A11).
+    pub fn has_proof_capacity(&self, length: usize, priority: Priority) -> bool {
+        let divisor = if priority == Priority::Receipt { 1 } else { 2 };
+        self.verifications.get_proof_bytes() + length
+            <= self.parameters.max_pending_proof_bytes / divisor
     }
 
     /// Charges `peer` for a request with a large reply, and returns whether to serve it (rule R7).

@@ -113,18 +113,18 @@ impl OpenRound {
         }
         let (header, proof) = (transaction.get_header(), &transaction.proof);
         let bank_id = self.find_bank_id(header);
-        let Context { parameters, verifications, outbox, .. } = context;
         let sender = self.voter.senders.entry(header.sender).or_default();
-        if sender.transaction_count >= parameters.max_transactions_per_sender {
+        if sender.transaction_count >= context.parameters.max_transactions_per_sender {
             return Err(DeclineReason::SubmissionLimit);
         }
-        if verifications.get_proof_bytes() + proof.len() > parameters.max_pending_proof_bytes {
+        let is_demoted = sender.has_sent_invalid_proof
+            || sender.transaction_count >= UNDEMOTED_TRANSACTION_COUNT;
+        let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
+        if !context.has_proof_capacity(proof.len(), priority) {
             return Err(DeclineReason::Overloaded);
         }
         sender.transaction_count += 1;
-        let is_demoted =
-            sender.has_sent_invalid_proof || sender.transaction_count > UNDEMOTED_TRANSACTION_COUNT;
-        let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
+        let Context { verifications, outbox, .. } = context;
         let validity = if self.stored_transactions.contains(&id) {
             Validity::Valid
         } else {

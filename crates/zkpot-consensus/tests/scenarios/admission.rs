@@ -201,3 +201,33 @@ fn votes_only_once_the_benchmark_is_held() {
     let refused_id = cluster.sign_submission(1, 1).get_header().compute_id();
     assert!(cluster.nodes.iter().all(|node| !node.disk.has_transaction(1, refused_id)));
 }
+
+#[test]
+fn a_flood_of_proofs_leaves_capacity_for_other_banks() {
+    let mut cluster = Cluster::start(1);
+    cluster.parameters.max_pending_proof_bytes = 6 * INVALID_PROOF.len();
+    cluster.restart(0);
+    let request_ids = [0, 1, 2, 3, 4, 5].map(|score| {
+        cluster.send(0, &cluster.consortium.sign_submission(0, 1, score, INVALID_PROOF))
+    });
+    cluster.save(0, &cluster.sign_submission(1, 1));
+    assert_eq!(cluster.wait_for_response(request_ids[2]), Response::Refused(Refusal::InvalidProof));
+    assert_eq!(cluster.wait_for_response(request_ids[3]), Response::Refused(Refusal::Overloaded));
+}
+
+#[test]
+fn verifying_before_forwarding_adds_a_verification_and_keeps_invalid_proofs_local() {
+    let mut cluster = Cluster::start(4);
+    cluster.parameters.verify_before_forwarding = true;
+    cluster.restart(0);
+    cluster.run_for(seconds(1));
+    let start = cluster.now;
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    let network_time = 4 * cluster.one_way_delay;
+    assert_eq!(cluster.now - start, network_time + 2 * VERIFICATION_TIME + 2 * WRITE_TIME);
+    cluster.send(0, &cluster.consortium.sign_submission(1, 1, 99, INVALID_PROOF));
+    for _ in 0..20 {
+        cluster.run_for(milliseconds(1));
+        assert_eq!(cluster.get_status(1).pending_verification_count, 0);
+    }
+}

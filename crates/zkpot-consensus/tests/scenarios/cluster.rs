@@ -56,6 +56,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub one_way_delay: Duration,
     pub write_time: Duration,
+    /// The parameters of validators that start from now on.
+    pub parameters: Parameters,
     pub now: Duration,
     loss_filter: LossFilter,
     /// Each input's recipient and that one's boot count, by time and then in order of creation.
@@ -76,6 +78,7 @@ impl Cluster {
             nodes: Vec::new(),
             one_way_delay,
             write_time: WRITE_TIME,
+            parameters: Parameters::default(),
             now: Duration::ZERO,
             loss_filter: Box::new(|_, _, _| false),
             queue: BTreeMap::new(),
@@ -122,7 +125,7 @@ impl Cluster {
             boot_id: BootId([node.boot_count; 16]),
         };
         let state = node.disk.load_state();
-        node.replica = Some(Replica::new(identity, Parameters::default(), state, now));
+        node.replica = Some(Replica::new(identity, self.parameters.clone(), state, now));
         self.perform_effects(index);
         self.report_connections(index);
     }
