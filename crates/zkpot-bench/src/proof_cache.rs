@@ -1,18 +1,18 @@
 //! Real proofs, made before the clock starts and kept between runs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::fs;
+use std::path::Path;
+use std::time::Instant;
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressStyle};
 use sha2::{Digest, Sha256};
+use zkpot_devnet::map_on_each_core;
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_proof::{MAX_PROOF_LENGTH, Prover, Statement, Verifier, get_proof_length};
+use zkpot_proof::{MAX_PROOF_LENGTH, Prover, Statement, Verifier};
 
 use crate::scenario::Scenario;
 use crate::schedule::ProofSpec;
@@ -45,28 +45,17 @@ pub fn obtain_proofs(
     let progress = ProgressBar::new(specs.len() as u64).with_style(style);
     Verifier::new(scenario.public_benchmark.clone()).warm_up();
 
-    let queue = Mutex::new(specs.into_iter());
-    let take_spec = || queue.lock().expect("taking a spec does not panic").next();
-    // With a pool per worker, no thread starts a second proof while it waits inside the first,
-    // so memory is bounded by one proof per core.
-    let run_worker = || {
-        rayon::ThreadPoolBuilder::new().num_threads(1).build()?.install(|| {
-            let specs = std::iter::from_fn(take_spec).inspect(|_| progress.inc(1));
-            specs.map(|spec| Ok((spec, obtain_proof(scenario, spec, &directory)?))).collect()
-        })
-    };
-    let batches: anyhow::Result<Vec<Vec<_>>> = thread::scope(|scope| {
-        let workers: Vec<_> =
-            (0..rayon::current_num_threads()).map(|_| scope.spawn(run_worker)).collect();
-        workers.into_iter().map(|worker| worker.join().expect("a prover panicked")).collect()
-    });
+    let specs = specs.into_iter().inspect(|_| progress.inc(1));
+    let proofs =
+        map_on_each_core(specs, |spec| Ok((spec, obtain_proof(scenario, spec, &directory)?)));
     progress.finish_and_clear();
-    eprintln!("prepared in {:?}", Duration::from_secs(start_time.elapsed().as_secs()));
-    Ok(batches?.into_iter().flatten().collect())
+    eprintln!("prepared in {:.1} s", start_time.elapsed().as_secs_f64());
+    proofs.into_iter().collect()
 }
 
 /// A cached proof is used only if this build verifies it, so a change of the proof format, or a
-/// damaged file, costs time but never a wrong result.
+/// damaged file, costs time but never a wrong result. Proofs in other formats are kept, so that
+/// two builds can be timed alternately.
 fn obtain_proof(
     scenario: &Scenario,
     spec: ProofSpec,
@@ -76,15 +65,19 @@ fn obtain_proof(
     let key = scenario.get_bank_key(spec.bank, spec.key_generation);
     let context = scenario.build_proof_context(spec.bank, &key, spec.round);
     let model = scenario.train_model(spec.bank, spec.model_variant)?;
-    let proof_length = get_proof_length(model.model.get_architecture(), benchmark.get_row_count());
-    let inputs = borsh::to_vec(&(proof_length, benchmark.get_digest(), &context, &model))?;
-    let path: PathBuf = directory.join(hex::encode(Sha256::digest(inputs)));
+    let inputs = borsh::to_vec(&(benchmark.get_digest(), &context, &model))?;
+    let mut path = directory.join(hex::encode(Sha256::digest(inputs)));
 
     let verifier = Verifier::new(benchmark.clone());
-    if let Ok(cached) = ProvenStatement::read_file(&path)
-        && verifier.verify(&cached.statement, &cached.proof).is_ok()
-    {
-        return Ok(cached);
+    let mut format_index = 0;
+    while path.exists() {
+        if let Ok(cached) = ProvenStatement::read_file(&path)
+            && verifier.verify(&cached.statement, &cached.proof).is_ok()
+        {
+            return Ok(cached);
+        }
+        format_index += 1;
+        path.set_extension(format_index.to_string());
     }
     let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model)?;
     verifier.verify(&statement, &proof).context("an honest proof is invalid")?;

@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Runs every kind of fault on 31 validator processes, and checks the history. At the same time it
+# runs a small workload as two hosts would, on two loopback addresses.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+
+cargo build --release --workspace
+bench=target/release/zkpot-bench
+directory=$(mktemp --directory)
+host_process_ids=()
+trap 'kill "${host_process_ids[@]}"; wait; rm -r "$directory"' EXIT
+
+cluster=(workloads/smoke.toml --hosts 127.0.0.2,127.0.0.3 --first-port 15000)
+$bench prepare workloads/smoke.toml
+$bench prepare workloads/all-faults.toml
+cluster+=(--start-time $(($(date +%s) + 10)))
+for index in 0 1; do
+  $bench host "${cluster[@]}" --host-index $index --listen-address 127.0.0.$((index + 2)) \
+    --directory "$directory/$index" &
+  host_process_ids+=($!)
+done
+$bench run "${cluster[@]}" >"$directory/summary" &
+cluster_process_id=$!
+
+$bench run workloads/all-faults.toml --require-receipts
+status=0
+wait $cluster_process_id || status=$?
+cat "$directory/summary"
+exit $status

@@ -1,0 +1,55 @@
+//! The commands, with real proofs and real validator processes.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+/// Returns whether the command succeeded, and its report.
+fn run_command(arguments: &[&str], cache_directory: &Path) -> (bool, Value) {
+    let output = Command::new(env!("CARGO_BIN_EXE_zkpot-bench"))
+        .arg("--json")
+        .args(arguments)
+        .env("XDG_CACHE_HOME", cache_directory)
+        .output()
+        .unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    (output.status.success(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[test]
+fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+    let path = directory.path().join("history.json");
+    let path = path.to_str().unwrap();
+    let (is_success, summary) =
+        run_command(&["run", workload, "--history", path], directory.path());
+    assert!(is_success && summary["violations"] == json!([]), "{summary:#}");
+    assert_eq!(summary["on_time_count"], 63);
+    assert!(summary["receipt_ms"]["p99"].is_f64() && summary["finality_ms"]["max"].is_f64());
+    for code in ["invalid_proof", "late", "unknown_bank"] {
+        assert!(summary["refusals"][code].is_u64(), "no {code} in {summary:#}");
+    }
+    assert!(run_command(&["check", path], directory.path()).0);
+
+    let mut file: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    for submission in file["history"]["submissions"].as_array_mut().unwrap() {
+        submission["is_authentic"] = false.into();
+    }
+    std::fs::write(path, file.to_string()).unwrap();
+    let (is_success, report) = run_command(&["check", path], directory.path());
+    assert!(!is_success && report["violations"][0]["promise"] == "valid_proofs", "{report:#}");
+}
+
+#[test]
+fn measures_a_proof() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments =
+        ["proof", "--rows", "100", "--features", "5", "--hidden", "4", "--threads", "1"];
+    let (is_success, report) = run_command(&arguments, directory.path());
+    assert!(is_success, "{report:#}");
+    for field in ["prove_cpu_seconds", "prove_wall_seconds", "verify_ms", "proof_bytes"] {
+        assert!(report[field].as_f64().unwrap() > 0.0, "{field} in {report:#}");
+    }
+}
