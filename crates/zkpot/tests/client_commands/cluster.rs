@@ -95,6 +95,14 @@ impl Workspace {
         workspace
     }
 
+    /// Has the ULB card data in `data/`.
+    pub fn with_card_data() -> Self {
+        let directory = PathBuf::from(std::env::var_os("ZKPOT_CARD_DATA_DIRECTORY").unwrap());
+        let workspace = Self::new();
+        std::os::unix::fs::symlink(directory.join("data"), workspace.get_path("data")).unwrap();
+        workspace
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }

@@ -2,8 +2,6 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::symlink;
-use std::path::Path;
 
 use flate2::read::GzDecoder;
 use zkpot_model::Benchmark;
@@ -22,9 +20,7 @@ fn ranks_registered_models_and_refuses_one_fitted_to_the_rows() {
 #[test]
 #[ignore = "needs the card data; see .ci/checks/client-commands.sh"]
 fn does_so_on_two_halves_of_the_card_data() {
-    let (workspace, directory) =
-        (Workspace::new(), std::env::var_os("ZKPOT_CARD_DATA_DIRECTORY").unwrap());
-    symlink(Path::new(&directory).join("data"), workspace.get_path("data")).unwrap();
+    let workspace = Workspace::with_card_data();
     let file = File::open(workspace.get_path("data/creditcard_benchmark.csv.gz")).unwrap();
     let lines: Vec<_> =
         BufReader::new(GzDecoder::new(file)).lines().map(|line| line.unwrap() + "\n").collect();

@@ -2,6 +2,8 @@
 
 mod agent;
 mod bank;
+mod card_data;
+mod cheats;
 mod cluster;
 mod governance;
 mod holdout;
