@@ -1,0 +1,141 @@
+//! What a scenario does to a cluster.
+
+use enumset::EnumSet;
+use zkpot_ledger::Round;
+
+use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
+
+/// A fault, a repair or a client's request. Durations are in milliseconds.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// A client sends a transaction.
+    Submit(Request),
+    /// The hosts obtain the rows of the holdout benchmark.
+    ReleaseHoldout(HostSet),
+    /// The rule applies for a duration.
+    DisturbLinks(LinkRule, u64),
+    /// No message passes between the hosts and all others, for a duration.
+    Isolate(HostSet, u64),
+    /// Every link rule ends.
+    RepairLinks,
+    /// The hosts crash.
+    Crash(HostSet, Crash),
+    /// Those of the hosts that are down start.
+    Restart(HostSet),
+    /// The hosts run no code for a duration, while their inputs accumulate.
+    Pause(HostSet, u64),
+    /// Those of the hosts that are paused continue.
+    Resume(HostSet),
+    /// Saves the hosts' disks for a later [`DiskFault::RollBack`].
+    SnapshotDisks(HostSet),
+    /// Each write of the hosts takes up to this long.
+    SlowDisks(HostSet, u64),
+    /// The wall clocks of the hosts jump to this offset from the true time.
+    SetClocks(HostSet, i64),
+    /// These hosts see the second instance of each Byzantine validator, and the others the first.
+    AssignTwinPeers(HostSet),
+    /// No fault affects these hosts or the links between them from now on, so they owe receipts.
+    DeclareHealthy(HostSet),
+}
+
+/// How a process ends, and when it starts again.
+#[derive(Clone, Copy, Debug)]
+pub struct Crash {
+    /// The moment.
+    pub trigger: CrashTrigger,
+    /// What the next process finds on the disk.
+    pub disk_fault: DiskFault,
+    /// The time until the restart.
+    pub downtime_ms: u64,
+}
+
+impl Crash {
+    /// Returns an immediate crash that leaves the disk intact.
+    pub fn lasting(downtime_ms: u64) -> Self {
+        Self { trigger: CrashTrigger::Immediate, disk_fault: DiskFault::None, downtime_ms }
+    }
+
+    /// Replaces the moment.
+    pub fn with_trigger(self, trigger: CrashTrigger) -> Self {
+        Self { trigger, ..self }
+    }
+
+    /// Replaces the effect on the disk.
+    pub fn with_disk_fault(self, disk_fault: DiskFault) -> Self {
+        Self { disk_fault, ..self }
+    }
+}
+
+/// The moment of a [`Crash`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CrashTrigger {
+    /// Now.
+    Immediate,
+    /// In the next broadcast of one of these kinds, which reaches only some recipients.
+    DuringSend(EnumSet<MessageKind>),
+    /// Just after the next send of one of these kinds, which reaches all recipients.
+    AfterSend(EnumSet<MessageKind>),
+    /// After this many more writes have completed, while the next one is outstanding.
+    DuringWrite(u32),
+}
+
+/// What a [`Crash`] does to the disk. An outstanding write may be lost in every case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Completed writes remain.
+    None,
+    /// The disk is empty.
+    Wipe,
+    /// The disk returns to its last snapshot.
+    RollBack,
+}
+
+/// One transaction and the way that its sender submits it.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The sending bank. An operator sends a configuration change instead.
+    pub bank: usize,
+    /// The transaction's round.
+    pub round: Round,
+    /// Its content.
+    pub kind: TransactionKind,
+    /// The first gateway.
+    pub gateway: HostIndex,
+    /// How many more gateways the sender tries after a refusal or a silence.
+    pub retry_count: u32,
+}
+
+/// The content of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionKind {
+    /// A valid proof of this many true positives, at most 97, for the bank's usual model.
+    Submission(u32),
+    /// A valid proof for a model that the bank never registers, which a holdout round refuses.
+    UnregisteredModel,
+    /// The registration of the bank's usual model.
+    Registration,
+    /// A change of the newest configuration, approved by a quorum.
+    Change(Vec<Membership>),
+    /// The same, with one approval too few.
+    UnapprovedChange(Vec<Membership>),
+    /// A proof of a lower score than the header states.
+    InflatedScore,
+    /// Another bank's commitment and proof.
+    CopiedProof,
+    /// The bank's proof of the previous round.
+    ReplayedProof,
+    /// A submission by a key that is in no configuration.
+    UnknownBank,
+    /// A valid proof under a header whose signature is invalid.
+    InvalidSignature,
+}
+
+impl TransactionKind {
+    /// Returns whether no round may ever admit a transaction of this kind.
+    pub(crate) fn is_forgery(&self) -> bool {
+        !matches!(
+            self,
+            Self::Submission(_) | Self::UnregisteredModel | Self::Registration | Self::Change(_)
+        )
+    }
+}

@@ -1,0 +1,113 @@
+//! The signatures at the adversary's disposal.
+
+use std::collections::BTreeMap;
+
+use zkpot_ledger::{
+    Certificate, Claim, Round, Signature, Signed, ValidatorIndex, ValidatorSignature,
+};
+
+use crate::monitor::RoundLog;
+use crate::{HostIndex, HostSet, get_validator_signer};
+
+/// The Byzantine members of one round's committee.
+#[derive(Clone, Copy)]
+pub(super) struct Coalition<'a> {
+    pub log: &'a RoundLog,
+    pub members: HostSet,
+}
+
+impl<'a> Coalition<'a> {
+    /// Returns `None` if no member is Byzantine.
+    pub fn new(log: &'a RoundLog, byzantine: HostSet) -> Option<Self> {
+        let members = log.members & byzantine;
+        (!members.is_empty()).then_some(Self { log, members })
+    }
+
+    pub fn get_round(self) -> Round {
+        self.log.context.get_round()
+    }
+
+    pub fn get_quorum_size(self) -> usize {
+        self.log.context.get_committee().get_quorum_size()
+    }
+
+    /// Returns each member's signature on `claim`.
+    pub fn sign_claim<C: Claim>(self, claim: C) -> Vec<(HostIndex, Signed<C>)> {
+        let committee = self.log.context.get_committee();
+        let sign = |host| committee.sign_claim(&get_validator_signer(host), claim.clone());
+        self.members.iter().filter_map(|host| Some((host, sign(host)?.into_inner()))).collect()
+    }
+
+    /// Returns a certificate of `signatures`, whether or not they are valid or enough.
+    pub fn build_certificate<C>(
+        self,
+        claim: C,
+        signatures: impl IntoIterator<Item = (ValidatorIndex, Signature)>,
+    ) -> Certificate<C> {
+        let signatures = signatures.into_iter();
+        Certificate {
+            round: self.get_round(),
+            configuration_hash: self.log.context.get_configuration().get_hash(),
+            claim,
+            signatures: signatures
+                .map(|(signer, signature)| ValidatorSignature { signer, signature })
+                .collect(),
+        }
+    }
+
+    /// Returns a certificate of a quorum's length with the members' signatures alone. They are
+    /// either repeated, or attributed to other signers.
+    pub fn forge_certificate<C: Claim>(self, claim: C, is_repeated: bool) -> Certificate<C> {
+        let own = self.sign_claim(claim.clone());
+        let entries = (0..).zip(own.iter().cycle()).take(self.get_quorum_size());
+        let signatures = entries.map(|(index, (_, signed))| {
+            (if is_repeated { signed.signer } else { index }, signed.signature)
+        });
+        self.build_certificate(claim, signatures)
+    }
+}
+
+/// What adding a signature to a [`SignaturePool`] achieved.
+pub(super) struct Addition<C> {
+    /// The claim had not been seen before.
+    pub is_new_claim: bool,
+    /// The certificate that it completed.
+    pub certificate: Option<Certificate<C>>,
+}
+
+/// The signatures on each claim that has been seen, the coalition's own included.
+pub(super) struct SignaturePool<C>(BTreeMap<C, BTreeMap<ValidatorIndex, Signature>>);
+
+impl<C> Default for SignaturePool<C> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<C: Claim> SignaturePool<C> {
+    pub fn add_signed(&mut self, signed: &Signed<C>, coalition: Coalition<'_>) -> Addition<C> {
+        let is_new_claim = !self.0.contains_key(&signed.claim);
+        let signatures = self.0.entry(signed.claim.clone()).or_insert_with(|| {
+            let own = coalition.sign_claim(signed.claim.clone()).into_iter();
+            own.map(|(_, signed)| (signed.signer, signed.signature)).collect()
+        });
+        let is_complete = signatures.insert(signed.signer, signed.signature).is_none()
+            && signatures.len() == coalition.get_quorum_size();
+        let certificate = is_complete
+            .then(|| coalition.build_certificate(signed.claim.clone(), signatures.clone()));
+        Addition { is_new_claim, certificate }
+    }
+
+    /// Returns one signature of each validator that signed any claim that `is_selected` accepts.
+    pub fn merge_signatures(
+        &self,
+        is_selected: impl Fn(&C) -> bool,
+    ) -> BTreeMap<ValidatorIndex, Signature> {
+        let selected = self.0.iter().filter(|(claim, _)| is_selected(claim));
+        selected.flat_map(|(_, signatures)| signatures.clone()).collect()
+    }
+
+    pub fn list_claims(&self) -> impl Iterator<Item = &C> {
+        self.0.keys()
+    }
+}

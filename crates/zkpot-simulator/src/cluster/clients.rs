@@ -1,0 +1,196 @@
+//! Banks and operators: their attempts, their retries, and the responses that they are owed.
+
+use rand::RngExt;
+use zkpot_consensus::{Event, RequestId, Response};
+use zkpot_ledger::claims::Vote;
+use zkpot_ledger::{Attempt, Nonce, SignedAttempt, Signer, Transaction};
+
+use super::{Cluster, Input, Task};
+use crate::consortium::{HOLDOUT_DIGEST, build_transaction, find_validator};
+use crate::crypto::PlainSigner;
+use crate::{Counter, HostIndex, HostSet, Request, Violation, get_validator_signer};
+
+/// How long after a fault or a recovery a validator may still be suspected or slow.
+const SETTLING_TIME_MS: u64 = 2_000;
+/// A receipt is owed only this far inside a round, because healthy clocks differ slightly.
+const ROUND_MARGIN_MS: u64 = 300;
+
+/// One delivery of an attempt to a gateway.
+#[derive(Clone, Debug)]
+pub struct RequestLog {
+    /// The attempt.
+    pub attempt: SignedAttempt,
+    /// Its transaction.
+    pub transaction: Transaction,
+    /// The gateway.
+    pub gateway: HostIndex,
+    /// When it arrived.
+    pub sent_at_ms: u64,
+    /// The response, and when it was given.
+    pub response: Option<(Response, u64)>,
+    /// Whether it is valid, on time, and sent to a gateway in a healthy quorum.
+    pub is_receipt_owed: bool,
+    /// The gateway's boot, or `None` if the gateway was down or the adversary took the request.
+    pub(super) boot_count: Option<u32>,
+    is_replay: bool,
+    is_forgery: bool,
+    retry_count: u32,
+}
+
+impl RequestLog {
+    fn get_vote(&self) -> Vote {
+        let attempt = self.attempt.attempt;
+        Vote { transaction_id: attempt.transaction_id, attempt_id: attempt.compute_id() }
+    }
+}
+
+impl Cluster {
+    /// Delivers an earlier attempt to its gateway again, as anyone who has seen it can.
+    pub fn replay_attempt(&mut self, attempt: SignedAttempt, transaction: Transaction) {
+        let Some(gateway) = find_validator(&attempt.attempt.gateway) else { return };
+        let log = self.create_log(attempt, transaction, gateway);
+        let event = self.add_request(RequestLog { is_replay: true, ..log });
+        self.schedule_event(0, gateway, event);
+    }
+
+    pub(super) fn submit_request(&mut self, request: &Request) -> Result<(), Violation> {
+        let round_log = self.monitor.get_round(request.round);
+        let configuration =
+            round_log.unwrap_or(self.monitor.get_newest_round()).context.get_configuration();
+        let transaction = build_transaction(request, configuration);
+        let is_forgery = request.kind.is_forgery();
+        self.send_attempt(transaction, request.gateway, is_forgery, request.retry_count)
+    }
+
+    pub(super) fn retry_request(&mut self, request_index: usize) -> Result<(), Violation> {
+        let log = self.requests[request_index].clone();
+        if matches!(log.response, Some((Response::Saved(_), _))) {
+            return Ok(());
+        }
+        let gateway = self.setup.list_validators().draw_host(&mut self.random);
+        let gateway = gateway.unwrap_or(log.gateway);
+        self.send_attempt(log.transaction, gateway, log.is_forgery, log.retry_count - 1)
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        host: HostIndex,
+        request_id: RequestId,
+        response: Response,
+    ) -> Result<(), Violation> {
+        self.write_trace(format_args!("{host} answers request {request_id}: {response:?}"));
+        let log = &mut self.requests[request_id as usize];
+        if log.response.replace((response.clone(), self.queue.get_time_ms())).is_some() {
+            return Err(Violation::InvalidEffect { host, cause: "it answered a request twice" });
+        }
+        if self.hosts[host].is_byzantine {
+            return Ok(());
+        }
+        let vote = log.get_vote();
+        if log.is_receipt_owed && !matches!(response, Response::Saved(_)) {
+            let (id, response) = (vote.transaction_id, Box::new(response));
+            return Err(Violation::ReceiptDenied { host, id, response });
+        }
+        self.monitor.coverage.increment_if(Counter::OwedReceipt, log.is_receipt_owed);
+        // The refusal of a replay says nothing about the first delivery.
+        let refusal_scope = (!log.is_replay).then_some(vote.attempt_id);
+        self.monitor.observe_response(host, vote.transaction_id, refusal_scope, &response)
+    }
+
+    /// Returns the gateways that owe a receipt for any valid transaction of `round` sent now.
+    pub(super) fn list_obliged_gateways(&self, round: u64) -> HostSet {
+        let now_ms = self.get_time_ms();
+        let (Some((healthy, since_ms)), Some(log)) = (self.healthy, self.monitor.get_round(round))
+        else {
+            return HostSet::EMPTY;
+        };
+        let is_holdout = log.context.get_benchmark().is_some_and(|b| b.digest == HOLDOUT_DIGEST);
+        let is_ready = |&index: &HostIndex| {
+            let host = &self.hosts[index];
+            let recovered_at_ms = host.process.as_ref().and_then(|process| process.recovered_at_ms);
+            recovered_at_ms.is_some_and(|time_ms| time_ms.max(since_ms) + SETTLING_TIME_MS < now_ms)
+                && self.monitor.get_host(index).stored_round + 2 >= round
+                && (host.has_holdout_rows || !is_holdout)
+        };
+        let ready = HostSet::of((healthy & log.members).iter().filter(is_ready));
+        let is_on_time = self.get_round_at(now_ms.saturating_sub(ROUND_MARGIN_MS)) == round
+            && self.get_round_at(now_ms + ROUND_MARGIN_MS) == round;
+        // Only more than f faulty clocks can have made a healthy validator close the round early.
+        let is_open = (self.monitor.list_closed_hosts(round) & healthy).is_empty();
+        if is_on_time && is_open && log.is_quorum(ready) { ready } else { HostSet::EMPTY }
+    }
+
+    fn send_attempt(
+        &mut self,
+        transaction: Transaction,
+        gateway: HostIndex,
+        is_forgery: bool,
+        retry_count: u32,
+    ) -> Result<(), Violation> {
+        let (now_ms, header) = (self.get_time_ms(), transaction.get_header());
+        let (round, sender) = (header.round, PlainSigner(header.sender));
+        let attempt = Attempt {
+            transaction_id: header.compute_id(),
+            gateway: get_validator_signer(gateway).get_public_key(),
+            boot_id: self.hosts[gateway].boot_id,
+            nonce: Nonce(self.random.random()),
+        };
+        let log = self.create_log(attempt.sign(&sender), transaction, gateway);
+        let mut log = RequestLog { is_forgery, retry_count, ..log };
+        let vote = log.get_vote();
+        self.monitor.observe_attempt(vote, &log.transaction, is_forgery, now_ms);
+        log.is_receipt_owed = self.list_obliged_gateways(round).contains(gateway)
+            && self.monitor.is_admissible(vote.transaction_id);
+        if retry_count > 0 {
+            let timeout_ms = self.random.random_range(50..3_000);
+            self.queue.push_after(timeout_ms, Task::Retry(self.requests.len()));
+        }
+
+        let host = &self.hosts[gateway];
+        if host.is_byzantine {
+            if self.adversary.take_attempt(
+                gateway,
+                log.attempt,
+                &log.transaction,
+                &mut self.monitor,
+            ) {
+                log.boot_count = None;
+            }
+        } else if host.read_wall_clock(now_ms) >= self.genesis.timing.get_deadline_ms(round)
+            && host.process.as_ref().is_some_and(|process| process.backlog.is_none())
+        {
+            self.monitor.observe_refusal(vote.attempt_id)?;
+        }
+        let boot_count = log.boot_count;
+        let input = Input::Event(Box::new(self.add_request(log)));
+        boot_count.map_or(Ok(()), |boot_count| self.deliver(gateway, boot_count, input))
+    }
+
+    fn create_log(
+        &self,
+        attempt: SignedAttempt,
+        transaction: Transaction,
+        gateway: HostIndex,
+    ) -> RequestLog {
+        let host = &self.hosts[gateway];
+        RequestLog {
+            attempt,
+            transaction,
+            gateway,
+            sent_at_ms: self.get_time_ms(),
+            response: None,
+            is_receipt_owed: false,
+            boot_count: host.process.as_ref().map(|_| host.boot_count),
+            is_replay: false,
+            is_forgery: false,
+            retry_count: 0,
+        }
+    }
+
+    fn add_request(&mut self, log: RequestLog) -> Event {
+        let request_id = self.requests.len() as RequestId;
+        let (attempt, transaction) = (log.attempt, log.transaction.clone());
+        self.requests.push(log);
+        Event::Submit { request_id, attempt, transaction }
+    }
+}

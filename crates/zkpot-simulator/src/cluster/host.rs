@@ -1,0 +1,294 @@
+//! One machine: it feeds its replica and carries out the effects, as the validator process does.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use zkpot_consensus::{
+    Effect, Event, Identity, MemoryStorage, Message, Replica, Timestamp, Verdict, VerificationJob,
+    Write,
+};
+use zkpot_ledger::{BootId, Configuration, Signer};
+
+use super::{Cluster, Input, Setup, Task};
+use crate::consortium::{HOLDOUT_DIGEST, START_TIME_MS, find_validator};
+use crate::crypto::{PlainScheme, compute_proof};
+use crate::{
+    Behavior, Counter, Crash, CrashTrigger, HostIndex, HostSet, Violation, get_validator_signer,
+};
+
+/// The most entries that a replica may buffer, per validator and squared. The workloads of the
+/// simulator are small, so only a leak reaches it.
+const MAX_BUFFERED_ITEMS_PER_LINK: usize = 200;
+
+pub(super) struct Host {
+    /// The validator whose key it holds. That is its own index, unless it is a twin.
+    pub validator: HostIndex,
+    pub is_byzantine: bool,
+    pub process: Option<Process>,
+    pub boot_count: u32,
+    pub boot_id: BootId,
+    /// It never starts again.
+    pub is_decommissioned: bool,
+    pub disk: MemoryStorage,
+    pub snapshot: MemoryStorage,
+    pub has_holdout_rows: bool,
+    /// It has lost its disk, and has not yet made up for that.
+    pub is_rebuilding: bool,
+    pub max_disk_delay_ms: u64,
+    pub clock_offset_ms: i64,
+    /// A crash that waits for its trigger.
+    pub armed_crash: Option<Crash>,
+}
+
+pub(super) struct Process {
+    pub replica: Replica,
+    started_at_ms: u64,
+    pub recovered_at_ms: Option<u64>,
+    /// The validators that it keeps links to.
+    pub peers: HostSet,
+    pub outstanding_batch: Option<Vec<Write>>,
+    timer_at_ms: u64,
+    /// While it is paused, the inputs that have arrived.
+    pub backlog: Option<Vec<Input>>,
+}
+
+impl Host {
+    pub fn new(validator: HostIndex, setup: &Setup, genesis: &Arc<Configuration>) -> Self {
+        let disk = MemoryStorage::new(Arc::clone(genesis));
+        Self {
+            validator,
+            is_byzantine: setup.byzantine.contains(validator),
+            process: None,
+            boot_count: 0,
+            boot_id: BootId([0; 16]),
+            is_decommissioned: false,
+            snapshot: disk.clone(),
+            disk,
+            has_holdout_rows: false,
+            is_rebuilding: false,
+            max_disk_delay_ms: setup.max_disk_delay_ms,
+            clock_offset_ms: 0,
+            armed_crash: None,
+        }
+    }
+
+    pub fn read_wall_clock(&self, now_ms: u64) -> u64 {
+        (START_TIME_MS + now_ms).saturating_add_signed(self.clock_offset_ms)
+    }
+}
+
+impl Cluster {
+    pub(super) fn start_process(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let (now_ms, host) = (self.queue.get_time_ms(), &mut self.hosts[index]);
+        if host.process.is_some() || host.is_decommissioned {
+            return Ok(());
+        }
+        host.boot_count += 1;
+        host.boot_id = BootId(self.random.random());
+        let signer = Arc::new(get_validator_signer(host.validator));
+        let identity = Identity { signer, scheme: &PlainScheme, boot_id: host.boot_id };
+        let now = Timestamp { monotonic: Duration::ZERO, wall_ms: host.read_wall_clock(now_ms) };
+        let parameters = self.setup.parameters.clone();
+        host.process = Some(Process {
+            replica: Replica::new(identity, parameters, host.disk.load_state(), now),
+            started_at_ms: now_ms,
+            recovered_at_ms: None,
+            peers: HostSet::EMPTY,
+            outstanding_batch: None,
+            timer_at_ms: u64::MAX,
+            backlog: None,
+        });
+        self.write_trace(format_args!("{index} starts"));
+        self.execute_effects(index)
+    }
+
+    pub(super) fn deliver(
+        &mut self,
+        index: HostIndex,
+        boot_count: u32,
+        input: Input,
+    ) -> Result<(), Violation> {
+        let host = &mut self.hosts[index];
+        let Some(process) = host.process.as_mut().filter(|_| host.boot_count == boot_count) else {
+            return Ok(());
+        };
+        if let Some(backlog) = &mut process.backlog {
+            backlog.push(input);
+            return Ok(());
+        }
+        self.handle_input(index, input)?;
+        self.execute_effects(index)
+    }
+
+    pub(super) fn handle_input(&mut self, index: HostIndex, input: Input) -> Result<(), Violation> {
+        let now_ms = self.get_time_ms();
+        let event = match input {
+            Input::Message(sender, message) => {
+                let key = get_validator_signer(self.hosts[sender].validator).get_public_key();
+                if !matches!(*message, Message::Heartbeat(_)) {
+                    self.write_trace(format_args!("{index} receives from {sender}: {message:?}"));
+                }
+                Some(Event::Message(key, Rc::unwrap_or_clone(message)))
+            }
+            Input::Event(event) => {
+                self.write_trace(format_args!("{index} handles {event:?}"));
+                Some(*event)
+            }
+            Input::Read(read) => Some(Event::ReadCompleted(read.execute(&self.hosts[index].disk))),
+            Input::WriteCompleted => {
+                self.complete_write(index)?;
+                Some(Event::WriteCompleted)
+            }
+            Input::Timer => None,
+        };
+        let host = &mut self.hosts[index];
+        let wall_ms = host.read_wall_clock(now_ms);
+        let Some(process) = &mut host.process else { return Ok(()) };
+        let monotonic = Duration::from_millis(now_ms - process.started_at_ms);
+        let now = Timestamp { monotonic, wall_ms };
+        match event {
+            Some(event) => process.replica.handle_event(now, event),
+            None if process.timer_at_ms > now_ms => return Ok(()),
+            None => {
+                process.timer_at_ms = u64::MAX;
+                process.replica.handle_timeout(now);
+                if process.recovered_at_ms.is_none() {
+                    self.check_recovery(index)?;
+                }
+            }
+        }
+        self.monitor.coverage.increment(Counter::Input);
+        Ok(())
+    }
+
+    /// Notes when the recovery of `index` has ended.
+    fn check_recovery(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let host = &mut self.hosts[index];
+        let Some(process) = &mut host.process else { return Ok(()) };
+        let status = process.replica.get_status();
+        if status.peers.iter().any(|peer| find_validator(&peer.public_key) == Some(host.validator))
+        {
+            return Err(Violation::InvalidEffect { host: index, cause: "it is its own peer" });
+        }
+        if !status.is_recovering {
+            process.recovered_at_ms = Some(self.queue.get_time_ms());
+            self.monitor.coverage.increment(Counter::RecoveryCompleted);
+        }
+        Ok(())
+    }
+
+    /// Makes the outstanding batch of `index` durable.
+    pub(super) fn complete_write(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let process = self.hosts[index].process.as_mut();
+        for write in process.and_then(|p| p.outstanding_batch.take()).into_iter().flatten() {
+            match &write {
+                Write::Record { record, .. } => {
+                    let claim = record.certificate.claim;
+                    let round = record.certificate.round;
+                    self.write_trace(format_args!("{index} stores record {round}: {claim:?}"));
+                }
+                write => self.write_trace(format_args!("{index} stores {write:?}")),
+            }
+            if !self.hosts[index].is_byzantine {
+                self.monitor.observe_write(index, &write)?;
+            }
+            self.hosts[index].disk.apply_write(write);
+        }
+        Ok(())
+    }
+
+    pub(super) fn execute_effects(&mut self, index: HostIndex) -> Result<(), Violation> {
+        // An effect can trigger a crash, which discards the remaining ones.
+        while let Some(process) = &mut self.hosts[index].process {
+            let Some(effect) = process.replica.poll_effect() else {
+                return self.set_timer(index);
+            };
+            match effect {
+                Effect::Send(keys, message) => self.send_message(index, &keys, message)?,
+                Effect::Write(batch) => self.start_write(index, batch)?,
+                Effect::Read(read) => {
+                    let delay_ms = self.random.random_range(0..=self.setup.max_disk_delay_ms);
+                    self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
+                }
+                Effect::Verify(job) => self.start_verification(index, &job),
+                Effect::Respond(id, response) => self.handle_response(index, id, response)?,
+                Effect::Report(round) => self.handle_report(index, round)?,
+                Effect::SetPeers(validators) => {
+                    let peers = validators.iter().filter_map(|v| find_validator(&v.public_key));
+                    process.peers = HostSet::of(peers);
+                    self.update_links();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn set_timer(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let (now_ms, host) = (self.queue.get_time_ms(), &mut self.hosts[index]);
+        let Some(process) = &mut host.process else { return Ok(()) };
+        let timeout = process.replica.poll_timeout().saturating_add(Duration::from_nanos(999_999));
+        let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
+        let timer_at_ms = process.started_at_ms.saturating_add(timeout_ms);
+        if timer_at_ms >= process.timer_at_ms {
+            return Ok(());
+        }
+        if timer_at_ms <= now_ms {
+            let cause = "it requests a timeout that is not in the future";
+            return Err(Violation::InvalidEffect { host: index, cause });
+        }
+        process.timer_at_ms = timer_at_ms;
+        self.queue
+            .push_after(timer_at_ms - now_ms, Task::Input(index, host.boot_count, Input::Timer));
+        Ok(())
+    }
+
+    fn start_write(&mut self, index: HostIndex, batch: Vec<Write>) -> Result<(), Violation> {
+        let max_item_count = MAX_BUFFERED_ITEMS_PER_LINK * self.hosts.len().pow(2);
+        let host = &mut self.hosts[index];
+        let Some(process) = &mut host.process else { return Ok(()) };
+        let reject = |cause| Err(Violation::InvalidEffect { host: index, cause });
+        if process.outstanding_batch.replace(batch).is_some() {
+            return reject("two batches are outstanding");
+        }
+        if process.replica.count_buffered_items() > max_item_count {
+            return reject("its memory is not bounded");
+        }
+        if let Some(crash) = &mut host.armed_crash
+            && let CrashTrigger::DuringWrite(remaining_count) = &mut crash.trigger
+        {
+            let Some(count) = remaining_count.checked_sub(1) else {
+                return self.fire_armed_crash(index);
+            };
+            *remaining_count = count;
+        }
+        let delay_ms = self.random.random_range(0..=host.max_disk_delay_ms);
+        self.schedule_input(delay_ms, index, Input::WriteCompleted);
+        Ok(())
+    }
+
+    fn start_verification(&mut self, index: HostIndex, job: &VerificationJob) {
+        let host = &self.hosts[index];
+        let verdict = if host.is_byzantine && self.setup.behaviors.contains(Behavior::SkipChecks) {
+            Verdict::Valid
+        } else if job.benchmark_digest == HOLDOUT_DIGEST && !host.has_holdout_rows {
+            self.monitor.coverage.increment(Counter::BenchmarkUnavailable);
+            Verdict::BenchmarkUnavailable
+        } else if job.proof == compute_proof(&job.statement) {
+            Verdict::Valid
+        } else {
+            Verdict::Invalid
+        };
+        let delay_ms = self.random.random_range(0..=self.setup.max_verification_delay_ms);
+        self.schedule_event(delay_ms, index, Event::ProofVerified(job.transaction_id, verdict));
+    }
+
+    fn handle_report(&mut self, index: HostIndex, round: u64) -> Result<(), Violation> {
+        self.write_trace(format_args!("{index} reports round {round}"));
+        if self.hosts[index].is_byzantine {
+            return Ok(());
+        }
+        self.monitor.observe_report(index, round)
+    }
+}

@@ -1,0 +1,197 @@
+//! Connections between hosts, and the path of a message from its sender to the network.
+
+use std::rc::Rc;
+
+use rand::RngExt;
+use zkpot_consensus::{Event, Message};
+use zkpot_ledger::{PublicKey, Signer};
+
+use super::host::Host;
+use super::{Cluster, Input, Task};
+use crate::adversary::Forgery;
+use crate::consortium::find_validator;
+use crate::network::Transmission;
+use crate::{
+    Counter, CrashTrigger, HostIndex, HostSet, MessageKind, Violation, get_validator_signer,
+};
+
+pub(super) struct Links {
+    /// The hosts that hold each validator's key.
+    instances: Vec<HostSet>,
+    /// The hosts that each host has a connection to.
+    connections: Vec<HostSet>,
+    /// For each sender, the recipients that missed a message, with no reconnect reported since.
+    lossy_links: Vec<HostSet>,
+    /// The hosts that connect to twins instead of the first instances.
+    pub twin_peers: HostSet,
+}
+
+impl Links {
+    pub fn new(hosts: &[Host]) -> Self {
+        let find_instances =
+            |validator| HostSet::of((0..hosts.len()).filter(|&i| hosts[i].validator == validator));
+        Self {
+            instances: (0..hosts.len()).map(find_instances).collect(),
+            connections: vec![HostSet::EMPTY; hosts.len()],
+            lossy_links: vec![HostSet::EMPTY; hosts.len()],
+            twin_peers: HostSet::EMPTY,
+        }
+    }
+
+    fn list_instances(&self, validators: impl IntoIterator<Item = HostIndex>) -> HostSet {
+        validators.into_iter().fold(HostSet::EMPTY, |hosts, index| hosts | self.instances[index])
+    }
+}
+
+impl Cluster {
+    /// Opens and closes connections, so that two hosts have one exactly if each accepts the other.
+    pub(super) fn update_links(&mut self) {
+        for host in 0..self.hosts.len() {
+            for peer in 0..self.hosts.len() {
+                let is_connected = self.accepts_peer(host, peer) && self.accepts_peer(peer, host);
+                let key = self.get_key(peer);
+                let event = if is_connected {
+                    self.links.connections[host].insert(peer).then_some(Event::PeerConnected(key))
+                } else {
+                    // A killed process closes its connections, but a machine without power does not.
+                    let is_noticed =
+                        self.links.connections[host].remove(peer) && self.random.random_bool(0.5);
+                    is_noticed.then_some(Event::PeerDisconnected(key))
+                };
+                if let Some(event) = event {
+                    self.schedule_event(0, host, event);
+                }
+            }
+        }
+    }
+
+    /// Reports the loss on a link at one of its ends, which is all that a host promises.
+    pub(super) fn reconnect_link(&mut self, sender: HostIndex, recipient: HostIndex) {
+        if self.links.lossy_links[sender].remove(recipient)
+            && self.links.connections[sender].contains(recipient)
+        {
+            let (host, peer) =
+                if self.random.random() { (sender, recipient) } else { (recipient, sender) };
+            self.schedule_event(0, host, Event::PeerConnected(self.get_key(peer)));
+        }
+    }
+
+    pub(super) fn repair_links(&mut self) {
+        self.network.clear_rules();
+        for sender in 0..self.hosts.len() {
+            for recipient in self.links.lossy_links[sender].iter() {
+                self.reconnect_link(sender, recipient);
+            }
+        }
+    }
+
+    /// Carries out a replica's `Send`.
+    pub(super) fn send_message(
+        &mut self,
+        sender: HostIndex,
+        keys: &[PublicKey],
+        message: Message,
+    ) -> Result<(), Violation> {
+        let kind = MessageKind::classify(&message);
+        let addressees = self.links.list_instances(keys.iter().filter_map(find_validator));
+        let mut recipients = addressees & self.links.connections[sender];
+        if kind != MessageKind::Heartbeat {
+            self.write_trace(format_args!("{sender} sends to {addressees:?}: {message:?}"));
+        }
+        let is_crashing = match self.hosts[sender].armed_crash.map(|crash| crash.trigger) {
+            Some(CrashTrigger::DuringSend(kinds)) if kinds.contains(kind) => {
+                recipients = recipients.draw_subset(&mut self.random);
+                self.monitor.coverage.increment(Counter::CrashDuringBroadcast);
+                true
+            }
+            Some(CrashTrigger::AfterSend(kinds)) => kinds.contains(kind),
+            _ => false,
+        };
+
+        let message = Rc::new(message);
+        let Host { validator, is_byzantine, .. } = self.hosts[sender];
+        if is_byzantine {
+            self.adversary.observe_message(validator, &message, &mut self.monitor);
+            for recipient in recipients.iter() {
+                let coverage = &mut self.monitor.coverage;
+                if let Some(message) = self.adversary.tamper(recipient, &message, coverage) {
+                    self.transmit_message(sender, recipient, message);
+                }
+            }
+        } else {
+            self.monitor.observe_message(sender, &message)?;
+            if recipients.iter().any(|recipient| self.hosts[recipient].is_byzantine) {
+                self.adversary.observe_message(validator, &message, &mut self.monitor);
+            }
+            for recipient in recipients.iter() {
+                self.transmit_message(sender, recipient, Rc::clone(&message));
+            }
+        }
+        if is_crashing { self.fire_armed_crash(sender) } else { Ok(()) }
+    }
+
+    /// Sends `message` in the name of the Byzantine validator `sender`.
+    ///
+    /// # Panics
+    ///
+    /// If `sender` is correct, because links are authenticated.
+    pub fn inject_message(&mut self, sender: HostIndex, recipients: HostSet, message: Message) {
+        assert!(self.setup.byzantine.contains(sender), "validator {sender} is not Byzantine");
+        self.write_trace(format_args!("{sender} forges for {recipients:?}: {message:?}"));
+        let message = Rc::new(message);
+        for instance in self.links.instances[sender].iter() {
+            for recipient in (recipients & self.links.connections[instance]).iter() {
+                self.transmit_message(instance, recipient, Rc::clone(&message));
+            }
+        }
+    }
+
+    pub(super) fn execute_forgery(&mut self, forgery: Forgery) {
+        match forgery {
+            Forgery::Message { sender, recipients, message } => {
+                self.inject_message(sender, recipients, message);
+            }
+            Forgery::Resubmission(attempt, transaction) => {
+                self.replay_attempt(attempt, transaction)
+            }
+        }
+    }
+
+    fn transmit_message(&mut self, sender: HostIndex, recipient: HostIndex, message: Rc<Message>) {
+        let (kind, class) = (MessageKind::classify(&message), message.get_class());
+        let delivery = self.network.plan_delivery(
+            Transmission { sender, recipient, kind, class },
+            self.queue.get_time_ms(),
+            &mut self.random,
+            &mut self.monitor.coverage,
+        );
+        if let Some(delay_ms) = delivery.duplicate {
+            self.schedule_input(delay_ms, recipient, Input::Message(sender, Rc::clone(&message)));
+        }
+        if let Some(delay_ms) = delivery.arrival {
+            self.schedule_input(delay_ms, recipient, Input::Message(sender, message));
+        }
+        if let Some(delay_ms) = delivery.reconnect
+            && self.links.lossy_links[sender].insert(recipient)
+        {
+            self.queue.push_after(delay_ms, Task::Reconnect(sender, recipient));
+        }
+    }
+
+    fn accepts_peer(&self, host: HostIndex, peer: HostIndex) -> bool {
+        let is_twin = |index: HostIndex| self.hosts[index].validator != index;
+        let validator = self.hosts[peer].validator;
+        let expects_twin = self.links.instances[validator].len() > 1
+            && if self.hosts[host].is_byzantine {
+                is_twin(host)
+            } else {
+                self.links.twin_peers.contains(host)
+            };
+        self.hosts[host].process.as_ref().is_some_and(|process| process.peers.contains(validator))
+            && is_twin(peer) == expects_twin
+    }
+
+    fn get_key(&self, host: HostIndex) -> PublicKey {
+        get_validator_signer(self.hosts[host].validator).get_public_key()
+    }
+}

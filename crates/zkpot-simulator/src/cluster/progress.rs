@@ -1,0 +1,148 @@
+//! The end of the faults, and what must happen afterwards.
+
+use zkpot_consensus::History;
+use zkpot_ledger::Round;
+
+use super::{Cluster, RequestLog, TICK_MS};
+use crate::{
+    Action, Counter, Crash, FOREVER_MS, HostIndex, HostSet, Request, TransactionKind, Violation,
+};
+
+impl Cluster {
+    /// Ends every fault, except that the Byzantine validators stay so and `stopped` stay down.
+    pub fn stop_faults(&mut self, stopped: HostSet) -> Result<(), Violation> {
+        for index in 0..self.hosts.len() {
+            let host = &mut self.hosts[index];
+            host.armed_crash = None;
+            if stopped.contains(host.validator) {
+                host.is_decommissioned = true;
+                self.apply_action(Action::Crash(HostSet::of([index]), Crash::lasting(FOREVER_MS)))?;
+            }
+        }
+        if self.hosts.iter().any(|host| host.has_holdout_rows) {
+            self.apply_action(Action::ReleaseHoldout(HostSet::ALL))?;
+        }
+        let live = self.setup.list_correct_validators() - stopped;
+        let repairs = [
+            Action::RepairLinks,
+            Action::SetClocks(HostSet::ALL, 0),
+            Action::SlowDisks(HostSet::ALL, self.setup.max_disk_delay_ms),
+            Action::Resume(HostSet::ALL),
+            Action::Restart(HostSet::ALL),
+            Action::DeclareHealthy(live),
+        ];
+        repairs.into_iter().try_for_each(|action| self.apply_action(action))
+    }
+
+    /// After [`stop_faults`](Self::stop_faults), checks that the ledger becomes current, that a new
+    /// submission gets its receipt and is reported, and that no request or proof is left behind.
+    pub fn check_progress(&mut self) -> Result<(), Violation> {
+        let list_gateways = |cluster: &Self| {
+            cluster.list_obliged_gateways(cluster.get_round_at(cluster.get_time_ms()))
+        };
+        self.wait_until("an open round", |cluster| !list_gateways(cluster).is_empty())?;
+        let round = self.get_round_at(self.get_time_ms());
+        let gateway = list_gateways(self).draw_host(&mut self.random).unwrap_or_default();
+        let kind = TransactionKind::Registration;
+        self.submit_request(&Request { bank: 0, round, kind, gateway, retry_count: 0 })?;
+        self.wait_until_reported(round)?;
+        self.wait_until("complete histories", |cluster| {
+            cluster.list_live_members().iter().all(|host| cluster.has_history(host, round))
+        })?;
+
+        let request_count = self.requests.len();
+        self.wait_until("a response to every request", |cluster| {
+            cluster.requests[..request_count].iter().all(|log| !cluster.is_unanswered(log))
+        })?;
+        let committee = self.monitor.get_newest_round().context.get_committee();
+        let is_exact = self.list_live_members().len() == committee.get_quorum_size();
+        self.monitor.coverage.increment_if(Counter::ProgressWithExactQuorum, is_exact);
+        Ok(())
+    }
+
+    /// Runs until every running, correct member has reported `round`.
+    pub fn wait_until_reported(&mut self, round: Round) -> Result<(), Violation> {
+        let mut reported_round = self.get_lowest_reported_round();
+        while reported_round < round {
+            let is_ahead = |cluster: &Self| cluster.get_lowest_reported_round() > reported_round;
+            self.wait_until("the next report", is_ahead)?;
+            reported_round = self.get_lowest_reported_round();
+        }
+        Ok(())
+    }
+
+    /// Runs until `condition` holds. It fails after the time in which two rounds can pass, a
+    /// Byzantine gateway can delay each, and f + 2 views can reach the longest timeout.
+    pub fn wait_until(
+        &mut self,
+        goal: &'static str,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let parameters = &self.setup.parameters;
+        let view_count =
+            self.monitor.get_newest_round().context.get_committee().get_fault_limit() + 2;
+        let limit =
+            2 * parameters.min_drain_timeout + view_count as u32 * parameters.max_view_timeout;
+        let stalled_ms = 2 * self.setup.round_duration_ms + limit.as_millis() as u64;
+        // Faulty clocks can have closed rounds that lie in the future.
+        let closed_until_ms = self.monitor.get_newest_round().get_deadline_ms();
+        let limit_ms = self.get_time_ms().max(closed_until_ms) + stalled_ms;
+        while !condition(self) {
+            if self.get_time_ms() >= limit_ms {
+                return Err(Violation::Stall { goal, stalled_ms, statuses: self.describe_hosts() });
+            }
+            self.run_for(TICK_MS)?;
+        }
+        Ok(())
+    }
+
+    fn list_live_members(&self) -> HostSet {
+        let members = self.monitor.get_newest_round().members - self.setup.byzantine;
+        let is_running = |&host: &HostIndex| {
+            self.hosts[host].process.as_ref().is_some_and(|p| p.backlog.is_none())
+        };
+        HostSet::of(members.iter().filter(is_running))
+    }
+
+    fn get_lowest_reported_round(&self) -> Round {
+        let hosts = self.list_live_members().iter();
+        hosts.map(|host| self.monitor.get_host(host).reported_round).min().unwrap_or(0)
+    }
+
+    fn has_history(&self, host: HostIndex, last_round: Round) -> bool {
+        let disk = &self.hosts[host].disk;
+        (1..=last_round).all(|round| {
+            disk.read_record(round).is_some_and(|final_record| {
+                let mut entries = final_record.record.entries.iter();
+                entries.all(|entry| disk.has_transaction(round, entry.header.compute_id()))
+            })
+        })
+    }
+
+    fn is_unanswered(&self, log: &RequestLog) -> bool {
+        let host = &self.hosts[log.gateway];
+        log.response.is_none()
+            && !host.is_byzantine
+            && host.process.is_some()
+            && log.boot_count == Some(host.boot_count)
+    }
+
+    fn describe_hosts(&self) -> String {
+        let describe_host = |host: HostIndex| {
+            let Some(status) = self.get_status(host) else { return format!("  {host}: down") };
+            let phases: Vec<_> = status.open_rounds.iter().map(|round| round.phase).collect();
+            format!(
+                "  {host}: recovering {}, final {}, reported {}, backfilled {}, lost disk in {}, {}",
+                status.is_recovering,
+                status.final_round,
+                status.reported_round,
+                status.backfilled_round,
+                self.monitor.get_host(host).lost_round,
+                phases[0],
+            )
+        };
+        let lines: Vec<_> =
+            self.setup.list_correct_validators().iter().map(describe_host).collect();
+        lines.join("\n")
+    }
+}

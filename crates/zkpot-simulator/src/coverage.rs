@@ -1,0 +1,126 @@
+//! Counters that show which faults and rare paths a campaign reached.
+
+use std::fmt;
+use std::ops::Index;
+
+use strum::{EnumCount, IntoEnumIterator};
+
+/// Something that happens in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumCount, strum::EnumIter)]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs, reason = "the names document the variants")]
+pub enum Counter {
+    // Faults.
+    MessageCut,
+    MessageCutUnreported,
+    MessageLost,
+    MessageDelayed,
+    MessageReordered,
+    MessageDuplicated,
+    Crash,
+    CrashDuringBroadcast,
+    UnsyncedWriteLost,
+    UnreportedWriteKept,
+    DiskWiped,
+    DiskRolledBack,
+    Pause,
+    ClockJump,
+    ProgressWithExactQuorum,
+    // Attacks.
+    TwinStarted,
+    MessageWithheld,
+    ConflictingBallotSent,
+    ForgedProposalSent,
+    ForgedManifestSent,
+    FakeIdListed,
+    ForgedCertificateSent,
+    CertificateSentSelectively,
+    AdmissionHidden,
+    UncheckedAttemptForwarded,
+    AttemptReplayed,
+    MessageReplayed,
+    EarlyClosedSent,
+    FalseHeartbeatSent,
+    FalseRecordSent,
+    FalseTransactionSent,
+    FalseRecoveryAnswerSent,
+    // Paths of the replicas.
+    Input,
+    RoundFinalized,
+    RoundFinalizedAfterViewZero,
+    ViewNullified,
+    ViewNotarizedAndNullified,
+    TwoRecordsProposed,
+    TwoRecordsNotarized,
+    NotarizedRecordProposed,
+    ManifestsDiffer,
+    RecordsServed,
+    TransactionsServed,
+    RecoveryCompleted,
+    RecoveryAnswerRelayed,
+    ConflictAfterDiskLoss,
+    TransactionRecorded,
+    RecordedWithoutReceipt,
+    RegistrationRecorded,
+    HoldoutSubmissionRecorded,
+    BenchmarkUnavailable,
+    ChangeApplied,
+    ChangeSuperseded,
+    CommitteeResized,
+    // Responses.
+    Receipt,
+    OwedReceipt,
+    OutcomeUnknown,
+    AnsweredFromRecord,
+    RefusedLate,
+    RefusedNoQuorum,
+    RefusedRecovering,
+    RefusedStaleBootId,
+    RefusedRoundNotOpen,
+    RefusedInvalidHeader,
+    RefusedInvalidProof,
+    RefusedOther,
+}
+
+/// A count for each [`Counter`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage([u64; Counter::COUNT]);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self([0; Counter::COUNT])
+    }
+}
+
+impl Coverage {
+    pub(crate) fn increment(&mut self, counter: Counter) {
+        self.0[counter as usize] += 1;
+    }
+
+    pub(crate) fn increment_if(&mut self, counter: Counter, condition: bool) {
+        self.0[counter as usize] += u64::from(condition);
+    }
+
+    pub(crate) fn add_counts(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(total, count)| *total += count);
+    }
+
+    /// Returns the counters that are zero.
+    pub fn list_unreached(&self) -> Vec<Counter> {
+        Counter::iter().filter(|&counter| self[counter] == 0).collect()
+    }
+}
+
+impl Index<Counter> for Coverage {
+    type Output = u64;
+
+    fn index(&self, counter: Counter) -> &u64 {
+        &self.0[counter as usize]
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Counter::iter().try_for_each(|c| writeln!(formatter, "{c:<36}{:>16}", self[c]))
+    }
+}

@@ -1,0 +1,109 @@
+//! One ledger: in order, without gaps, complete, and reported only once it cannot be lost.
+
+use std::sync::Arc;
+
+use zkpot_ledger::{ChangeResult, Entry, FinalRecord, LedgerState, Outcome, Round};
+
+use super::Monitor;
+use crate::{Counter, HostIndex, HostSet, Violation};
+
+impl Monitor {
+    pub(super) fn observe_record(
+        &mut self,
+        host: HostIndex,
+        final_record: &Arc<FinalRecord>,
+        state: &LedgerState,
+    ) -> Result<(), Violation> {
+        let (expected, round) =
+            (self.hosts[host].stored_round + 1, final_record.record.header.round);
+        if round != expected {
+            return Err(Violation::Gap { host, expected, actual: round });
+        }
+        let reject = |cause: String| Violation::InvalidRecord { host, round, cause };
+        let log = self.get_round_mut(round);
+        let record_hash = final_record.record.header.compute_hash();
+        match log.signatures.decision {
+            None => return Err(reject("no quorum signed Finalize in one view".to_owned())),
+            Some(first) if first != record_hash => {
+                return Err(Violation::Fork { round, first, second: record_hash });
+            }
+            Some(_) => {}
+        }
+        let verified = log.context.get_committee().verify_record(FinalRecord::clone(final_record));
+        verified.map_err(|error| reject(error.to_string()))?;
+        if state.get_record_hash() != record_hash {
+            return Err(reject("the stored state follows another record".to_owned()));
+        }
+        if log.record.is_none() {
+            log.record = Some(Arc::clone(final_record));
+            let next_state = self.ledger.apply_record(&final_record.record);
+            self.ledger = next_state.map_err(|error| reject(error.to_string()))?;
+            self.open_rounds();
+            self.check_new_record(final_record)?;
+        }
+        if round == self.ledger.get_round() && *state != self.ledger {
+            return Err(reject("the stored state differs from the recomputed one".to_owned()));
+        }
+
+        let log = &mut self.hosts[host];
+        log.stored_round = round;
+        log.highest_stored_round = log.highest_stored_round.max(round);
+        log.highest_active_round = log.highest_active_round.max(round);
+        Ok(())
+    }
+
+    /// Checks that `host` may show the rounds up to `round` to readers.
+    pub fn observe_report(&mut self, host: HostIndex, round: Round) -> Result<(), Violation> {
+        let reject = |cause| Err(Violation::InvalidReport { host, round, cause });
+        if round > self.hosts[host].stored_round {
+            return reject("its disk lacks the record");
+        }
+        if round < self.hosts[host].reported_round {
+            return reject("it has reported a later round before");
+        }
+        if round > self.highest_reported_round {
+            let indexes = 0..self.hosts.len();
+            let holders = indexes.filter(|&other| self.hosts[other].highest_stored_round >= round);
+            let holders = HostSet::of(holders) | self.byzantine;
+            if !self.rounds[round as usize - 1..].iter().any(|log| log.is_quorum(holders)) {
+                return reject("no quorum has stored it");
+            }
+            self.highest_reported_round = round;
+        }
+        self.hosts[host].reported_round = round;
+        Ok(())
+    }
+
+    fn check_new_record(&mut self, final_record: &FinalRecord) -> Result<(), Violation> {
+        let FinalRecord { record, certificate } = final_record;
+        let round = record.header.round;
+        let ids: Vec<_> = record.entries.iter().map(|entry| entry.header.compute_id()).collect();
+        let saved_ids = &self.get_round_mut(round).signatures.saved_ids;
+        if let Some(&id) = saved_ids.iter().find(|id| !ids.contains(id)) {
+            return Err(Violation::SavedMissing { round, id });
+        }
+        let has_unsaved_entry = ids.len() > saved_ids.len();
+        for id in ids {
+            self.check_recorded_transaction(round, id)?;
+        }
+
+        let is_holdout = record.header.benchmark.is_some_and(|b| b.get_cutoff_round().is_some());
+        for Entry { outcome, .. } in &record.entries {
+            self.coverage.increment(match outcome {
+                Outcome::Scored { .. } if is_holdout => Counter::HoldoutSubmissionRecorded,
+                Outcome::Scored { .. } => Counter::TransactionRecorded,
+                Outcome::Registered { .. } => Counter::RegistrationRecorded,
+                Outcome::Change(ChangeResult::Applied) => Counter::ChangeApplied,
+                Outcome::Change(ChangeResult::Superseded) => Counter::ChangeSuperseded,
+            });
+        }
+        let is_resized = self.ledger.get_newest_configuration().validators.len()
+            != self.ledger.get_configuration().validators.len();
+        self.coverage.increment(Counter::RoundFinalized);
+        self.coverage
+            .increment_if(Counter::RoundFinalizedAfterViewZero, certificate.claim.view > 0);
+        self.coverage.increment_if(Counter::RecordedWithoutReceipt, has_unsaved_entry);
+        self.coverage.increment_if(Counter::CommitteeResized, is_resized);
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! Which transactions a record may contain: none that is invalid, late or refused.
+
+use std::collections::BTreeMap;
+
+use zkpot_consensus::{Refusal, Response};
+use zkpot_ledger::claims::Vote;
+use zkpot_ledger::{AttemptId, Round, Transaction, TransactionId};
+
+use super::Monitor;
+use crate::{Counter, HostIndex, HostSet, Violation};
+
+#[derive(Default)]
+pub(super) struct TransactionLog {
+    transactions: BTreeMap<TransactionId, KnownTransaction>,
+    attempts: BTreeMap<AttemptId, KnownAttempt>,
+}
+
+struct KnownTransaction {
+    transaction: Transaction,
+    is_forgery: bool,
+    /// The verdict of the round's admission rules, once they are known.
+    is_admissible: Option<bool>,
+    attempt_ids: Vec<AttemptId>,
+    /// The hosts that have ever stored the transaction.
+    holders: HostSet,
+}
+
+struct KnownAttempt {
+    sent_at_ms: u64,
+    /// A correct gateway refused it, or had to because its deadline had passed.
+    is_refused: bool,
+    is_certified: bool,
+}
+
+impl Monitor {
+    /// Notes that a sender signed an attempt. Every transaction enters the simulation this way.
+    pub fn observe_attempt(
+        &mut self,
+        Vote { transaction_id, attempt_id }: Vote,
+        transaction: &Transaction,
+        is_forgery: bool,
+        sent_at_ms: u64,
+    ) {
+        let TransactionLog { transactions, attempts } = &mut self.transactions;
+        let known = transactions.entry(transaction_id).or_insert_with(|| KnownTransaction {
+            transaction: transaction.clone(),
+            is_forgery,
+            is_admissible: None,
+            attempt_ids: Vec::new(),
+            holders: HostSet::EMPTY,
+        });
+        known.attempt_ids.push(attempt_id);
+        attempts.insert(
+            attempt_id,
+            KnownAttempt { sent_at_ms, is_refused: false, is_certified: false },
+        );
+    }
+
+    /// Returns whether the transaction is genuine and satisfies the rules of its round.
+    pub fn is_admissible(&mut self, id: TransactionId) -> bool {
+        let Some(known) = self.transactions.transactions.get_mut(&id) else { return false };
+        let Some(log) = self.rounds.get(known.transaction.get_header().round as usize - 1) else {
+            return false;
+        };
+        *known.is_admissible.get_or_insert_with(|| {
+            !known.is_forgery && log.context.verify_transaction(known.transaction.clone()).is_ok()
+        })
+    }
+
+    /// Notes that an attempt must never have an admission certificate.
+    pub fn observe_refusal(&mut self, attempt_id: AttemptId) -> Result<(), Violation> {
+        self.update_attempt(attempt_id, |attempt| attempt.is_refused = true)
+    }
+
+    /// Checks a correct gateway's response. A refusal binds the attempt `refusal_scope`.
+    pub fn observe_response(
+        &mut self,
+        host: HostIndex,
+        transaction_id: TransactionId,
+        refusal_scope: Option<AttemptId>,
+        response: &Response,
+    ) -> Result<(), Violation> {
+        self.coverage.increment(classify_response(response));
+        match response {
+            Response::Refused(_) => refusal_scope.map_or(Ok(()), |id| self.observe_refusal(id)),
+            Response::Saved(receipt) => {
+                let committee = self.get_round(receipt.round).map(|r| r.context.get_committee());
+                if receipt.claim.transaction_id != transaction_id
+                    || committee.is_none_or(|c| c.verify_certificate(receipt.clone()).is_err())
+                {
+                    return Err(Violation::InvalidEffect { host, cause: "the receipt is invalid" });
+                }
+                self.observe_certificate(host, receipt, Self::observe_ack)
+            }
+            Response::Unknown | Response::RoundFinal(_) => Ok(()),
+        }
+    }
+
+    pub(super) fn observe_admission(&mut self, attempt_id: AttemptId) -> Result<(), Violation> {
+        self.update_attempt(attempt_id, |attempt| attempt.is_certified = true)
+    }
+
+    pub(super) fn observe_transaction(
+        &mut self,
+        host: HostIndex,
+        id: TransactionId,
+        transaction: &Transaction,
+    ) -> Result<(), Violation> {
+        let known = self.transactions.transactions.get_mut(&id);
+        let known = known.filter(|known| !known.is_forgery && known.transaction == *transaction);
+        known.ok_or(Violation::InvalidTransactionStored { host, id })?.holders.insert(host);
+        Ok(())
+    }
+
+    /// Returns why `host` must not have signed `vote`, if there is a reason.
+    pub(super) fn find_vote_error(
+        &mut self,
+        host: HostIndex,
+        round: Round,
+        vote: Vote,
+    ) -> Option<&'static str> {
+        if !self.is_admissible(vote.transaction_id) {
+            return Some("the transaction is invalid");
+        }
+        let known = &self.transactions.transactions[&vote.transaction_id];
+        if !known.holders.contains(host) {
+            return Some("it has not stored the transaction");
+        }
+        let is_late = self.is_late(round, vote.attempt_id) && !self.slow_clocks.contains(host);
+        is_late.then_some("the attempt is late")
+    }
+
+    pub(super) fn check_recorded_transaction(
+        &mut self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<(), Violation> {
+        let reject = |cause| Err(Violation::WronglyRecorded { round, id, cause });
+        if !self.is_admissible(id) {
+            return reject("invalid");
+        }
+        let TransactionLog { transactions, attempts } = &self.transactions;
+        let attempt_ids = &transactions[&id].attempt_ids;
+        if attempt_ids.iter().all(|attempt_id| attempts[attempt_id].is_refused) {
+            return reject("refused");
+        }
+        let are_clocks_faulty =
+            self.rounds[round as usize - 1].is_quorum(self.slow_clocks | self.byzantine);
+        if self.is_late(round, attempt_ids[0]) && !are_clocks_faulty {
+            return reject("late");
+        }
+        Ok(())
+    }
+
+    /// Returns whether the attempt was signed after the deadline and twice the clock skew.
+    fn is_late(&self, round: Round, attempt_id: AttemptId) -> bool {
+        let limit_ms =
+            self.rounds[round as usize - 1].get_deadline_ms() + 2 * self.max_clock_skew_ms;
+        self.transactions.attempts.get(&attempt_id).is_none_or(|a| a.sent_at_ms > limit_ms)
+    }
+
+    fn update_attempt(
+        &mut self,
+        attempt_id: AttemptId,
+        update: impl FnOnce(&mut KnownAttempt),
+    ) -> Result<(), Violation> {
+        let Some(attempt) = self.transactions.attempts.get_mut(&attempt_id) else { return Ok(()) };
+        update(attempt);
+        if attempt.is_refused && attempt.is_certified {
+            return Err(Violation::RefusedAttemptAdmitted { attempt_id });
+        }
+        Ok(())
+    }
+}
+
+fn classify_response(response: &Response) -> Counter {
+    match response {
+        Response::Saved(_) => Counter::Receipt,
+        Response::Unknown => Counter::OutcomeUnknown,
+        Response::RoundFinal(_) => Counter::AnsweredFromRecord,
+        Response::Refused(Refusal::Late { .. }) => Counter::RefusedLate,
+        Response::Refused(Refusal::NoQuorum { .. }) => Counter::RefusedNoQuorum,
+        Response::Refused(Refusal::Recovering) => Counter::RefusedRecovering,
+        Response::Refused(Refusal::StaleBootId { .. }) => Counter::RefusedStaleBootId,
+        Response::Refused(Refusal::RoundNotOpen { .. }) => Counter::RefusedRoundNotOpen,
+        Response::Refused(Refusal::InvalidHeader(_)) => Counter::RefusedInvalidHeader,
+        Response::Refused(Refusal::InvalidProof) => Counter::RefusedInvalidProof,
+        Response::Refused(_) => Counter::RefusedOther,
+    }
+}

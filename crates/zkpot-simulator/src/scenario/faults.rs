@@ -1,0 +1,257 @@
+//! The faults of a random scenario.
+
+use enumset::{EnumSet, EnumSetType};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use zkpot_ledger::Round;
+
+use super::{Generator, draw_one};
+use crate::{
+    Action, Behavior, Crash, CrashTrigger, DiskFault, HostSet, LinkFault, LinkRule, MessageKind,
+    Request, TransactionKind,
+};
+
+/// The largest offset of a healthy clock.
+const MAX_CLOCK_ERROR_MS: i64 = 100;
+const HOUR_MS: i64 = 3_600_000;
+
+#[derive(Debug, EnumSetType)]
+enum FaultKind {
+    Partition,
+    OneWayCut,
+    NoisyLinks,
+    SelectiveFault,
+    Crash,
+    DiskLoss,
+    Pause,
+    SlowDisk,
+    ClockJump,
+}
+
+impl Generator {
+    pub(super) fn add_faults(&mut self) {
+        let setup = &self.scenario.setup;
+        let (validators, correct) = (setup.list_validators(), setup.list_correct_validators());
+        let spare_count = self.fault_limit - setup.byzantine.len();
+        let minority = setup.byzantine | correct.draw_hosts(&mut self.random, spare_count);
+        for host in validators.iter() {
+            let offset_ms = self.random.random_range(-MAX_CLOCK_ERROR_MS..=MAX_CLOCK_ERROR_MS);
+            self.add_action(0, Action::SetClocks(HostSet::of([host]), offset_ms));
+        }
+        let byzantine = self.scenario.setup.byzantine;
+        self.scenario.stopped =
+            draw_one(&mut self.random, &[HostSet::EMPTY, minority, minority - byzantine]);
+        match self.random.random_range(0..8) {
+            0 | 1 => {
+                self.add_action(0, Action::DeclareHealthy(validators - minority));
+                self.add_random_faults(minority, minority);
+            }
+            2 => self.add_rotating_quorum(),
+            3 | 4 => self.add_contested_agreement(),
+            _ => self.add_random_faults(validators, minority),
+        }
+        if self.has_behavior(Behavior::RunTwins) {
+            for index in 0..4 {
+                let time_ms = if index == 0 { 0 } else { self.draw_fault_time() };
+                let hosts = correct.draw_subset(&mut self.random);
+                self.add_action(time_ms, Action::AssignTwinPeers(hosts));
+            }
+        }
+    }
+
+    /// Keeps exactly a quorum live, and changes its members every few seconds.
+    fn add_rotating_quorum(&mut self) {
+        let validators = self.scenario.setup.list_validators();
+        let max_period_ms = draw_one(&mut self.random, &[500, 3_000, 10_000]);
+        let mut time_ms = self.random.random_range(0..3_000);
+        while time_ms < self.scenario.end_time_ms {
+            let period_ms = self.random.random_range(100..=max_period_ms);
+            let hosts = validators.draw_hosts(&mut self.random, self.fault_limit);
+            let action = match self.random.random_range(0..3) {
+                0 => Action::Isolate(hosts, period_ms),
+                1 => Action::Pause(hosts, period_ms),
+                _ => Action::Crash(
+                    hosts,
+                    Crash::lasting(period_ms).with_disk_fault(self.draw_disk_fault()),
+                ),
+            };
+            self.add_action(time_ms, action);
+            time_ms += period_ms;
+        }
+    }
+
+    /// Splits the manifests, and then loses and delays ballots for many views.
+    fn add_contested_agreement(&mut self) {
+        let validators = self.scenario.setup.list_validators();
+        for round in 1..=self.round_count {
+            let deadline_ms = self.get_deadline_ms(round);
+            for bank in 0..2 {
+                self.add_private_admission(bank, round);
+            }
+            let silenced = draw_one(
+                &mut self.random,
+                &[
+                    MessageKind::Notarize | MessageKind::Notarization,
+                    MessageKind::Finalize | MessageKind::FinalityCertificate,
+                ],
+            );
+            let recipients = validators
+                - validators.draw_hosts(&mut self.random, 1).draw_subset(&mut self.random);
+            let rule = LinkRule::cut(HostSet::ALL, recipients).with_kinds(silenced);
+            let duration_ms = self.draw_duration();
+            self.add_action(deadline_ms - 200, Action::DisturbLinks(rule, duration_ms));
+            for _ in 0..self.random.random_range(1..=8) {
+                let kinds = self.draw_kinds(MessageKind::AGREEMENT | MessageKind::Manifest);
+                let rule = self.draw_link_rule(validators).with_kinds(kinds);
+                let rule = draw_one(
+                    &mut self.random,
+                    &[rule, rule, rule.with_fault(LinkFault::UnreportedCut)],
+                );
+                let time_ms =
+                    deadline_ms - 200 + self.random.random_range(0..2) * self.draw_duration();
+                let duration_ms = self.random.random_range(500..8_000);
+                self.add_action(time_ms, Action::DisturbLinks(rule, duration_ms));
+            }
+            for _ in 0..self.random.random_range(0..=3) {
+                let (time_ms, disk_fault) =
+                    (deadline_ms + self.draw_duration(), self.draw_disk_fault());
+                let action = self.draw_crash(validators, disk_fault);
+                self.add_action(time_ms, action);
+            }
+        }
+    }
+
+    /// Lets one gateway admit a transaction that no other manifest lists, and delays its manifest,
+    /// so that proposals differ.
+    fn add_private_admission(&mut self, bank: usize, round: Round) {
+        let gateways = self.scenario.setup.list_validators().draw_hosts(&mut self.random, 1);
+        let time_ms = self.get_deadline_ms(round) - 700;
+        let rule = LinkRule::cut(gateways, HostSet::ALL);
+        let hidden_kinds = MessageKind::Admission | MessageKind::RoundData;
+        let duration_ms = self.random.random_range(1_000..3_500);
+        self.add_action(time_ms, Action::DisturbLinks(rule.with_kinds(hidden_kinds), duration_ms));
+        let rule = LinkRule {
+            recipients: self.draw_targets(self.scenario.setup.list_validators()),
+            ..rule
+        };
+        let duration_ms = self.draw_duration();
+        self.add_action(
+            time_ms,
+            Action::DisturbLinks(rule.with_kinds(MessageKind::Manifest), duration_ms),
+        );
+        for gateway in gateways.iter() {
+            let kind = TransactionKind::Submission(10);
+            self.add_action(
+                time_ms,
+                Action::Submit(Request { bank, round, kind, gateway, retry_count: 0 }),
+            );
+        }
+    }
+
+    /// Adds faults of `targets` and their links. Only `minority` may have clocks that are far off,
+    /// because more could close hundreds of future rounds.
+    fn add_random_faults(&mut self, targets: HostSet, minority: HostSet) {
+        let kinds: EnumSet<FaultKind> =
+            EnumSet::<FaultKind>::all().iter().filter(|_| self.random.random()).collect();
+        let max_count = self.round_count * draw_one(&mut self.random, &[2, 5, 12]);
+        for _ in 0..self.random.random_range(0..=max_count) {
+            let Some(kind) = kinds.iter().choose(&mut self.random) else { return };
+            let (time_ms, duration_ms) = (self.draw_fault_time(), self.draw_duration());
+            let hosts = self.draw_targets(targets);
+            let action = match kind {
+                FaultKind::Partition => Action::Isolate(hosts, duration_ms),
+                FaultKind::OneWayCut => Action::DisturbLinks(
+                    self.draw_link_rule(targets).with_fault(LinkFault::Cut),
+                    duration_ms,
+                ),
+                FaultKind::NoisyLinks => {
+                    Action::DisturbLinks(self.draw_link_rule(targets), duration_ms)
+                }
+                FaultKind::SelectiveFault => {
+                    let kinds = self.draw_kinds(EnumSet::all());
+                    Action::DisturbLinks(
+                        self.draw_link_rule(targets).with_kinds(kinds),
+                        duration_ms,
+                    )
+                }
+                FaultKind::Crash => self.draw_crash(targets, DiskFault::None),
+                FaultKind::DiskLoss => {
+                    let snapshot_time_ms = time_ms.saturating_sub(self.draw_duration());
+                    self.add_action(snapshot_time_ms, Action::SnapshotDisks(targets));
+                    let disk_fault =
+                        draw_one(&mut self.random, &[DiskFault::Wipe, DiskFault::RollBack]);
+                    self.draw_crash(targets, disk_fault)
+                }
+                FaultKind::Pause => Action::Pause(hosts, duration_ms),
+                FaultKind::SlowDisk => Action::SlowDisks(hosts, duration_ms / 8),
+                FaultKind::ClockJump if self.random.random_bool(0.3) => Action::SetClocks(
+                    hosts & minority,
+                    draw_one(&mut self.random, &[-HOUR_MS, HOUR_MS]),
+                ),
+                FaultKind::ClockJump => Action::SetClocks(
+                    hosts,
+                    duration_ms as i64 * draw_one(&mut self.random, &[-1, 1]),
+                ),
+            };
+            self.add_action(time_ms, action);
+        }
+    }
+
+    /// Draws a rule for links that have at least one end in `targets`.
+    fn draw_link_rule(&mut self, targets: HostSet) -> LinkRule {
+        let near_ends = self.draw_targets(targets);
+        let subset = self.scenario.setup.list_validators().draw_subset(&mut self.random);
+        let far_ends = draw_one(&mut self.random, &[subset, HostSet::ALL]);
+        let (senders, recipients) =
+            draw_one(&mut self.random, &[(near_ends, far_ends), (far_ends, near_ends)]);
+        let fault = match self.random.random_range(0..8) {
+            0..3 => LinkFault::Cut,
+            3 | 4 => LinkFault::Loss(self.random.random_range(5..90)),
+            5 => LinkFault::Delay(self.draw_duration() / 3),
+            6 => LinkFault::Reorder(self.draw_duration() / 3),
+            _ => LinkFault::Duplicate,
+        };
+        LinkRule::cut(senders, recipients).with_fault(fault)
+    }
+
+    fn draw_crash(&mut self, targets: HostSet, disk_fault: DiskFault) -> Action {
+        let kinds = self.draw_kinds(EnumSet::all() - MessageKind::Heartbeat);
+        let trigger = match self.random.random_range(0..5) {
+            0 => CrashTrigger::Immediate,
+            1 => CrashTrigger::AfterSend(kinds),
+            2 => CrashTrigger::DuringWrite(self.random.random_range(0..6)),
+            _ => CrashTrigger::DuringSend(kinds),
+        };
+        let crash = Crash { trigger, disk_fault, downtime_ms: self.draw_duration() };
+        Action::Crash(self.draw_targets(targets), crash)
+    }
+
+    fn draw_disk_fault(&mut self) -> DiskFault {
+        draw_one(&mut self.random, &[DiskFault::None, DiskFault::None, DiskFault::Wipe])
+    }
+
+    fn draw_kinds(&mut self, choices: EnumSet<MessageKind>) -> EnumSet<MessageKind> {
+        let share = draw_one(&mut self.random, &[0.2, 0.5]);
+        choices.iter().filter(|_| self.random.random_bool(share)).collect()
+    }
+
+    /// Draws one host, f hosts or any number.
+    fn draw_targets(&mut self, targets: HostSet) -> HostSet {
+        let any_count = self.random.random_range(0..=targets.len());
+        let count = draw_one(&mut self.random, &[1, self.fault_limit, any_count.max(1)]);
+        targets.draw_hosts(&mut self.random, count)
+    }
+
+    fn draw_fault_time(&mut self) -> u64 {
+        let round = self.random.random_range(1..=self.round_count);
+        let deadline_ms = self.get_deadline_ms(round);
+        let times = [
+            0..self.scenario.end_time_ms,
+            deadline_ms - 2_500..deadline_ms,
+            deadline_ms - 150..deadline_ms + 300,
+            deadline_ms..deadline_ms + 4_000,
+        ];
+        let times = draw_one(&mut self.random, &times);
+        self.random.random_range(times)
+    }
+}

@@ -1,0 +1,36 @@
+//! The fixed subset of the random seeds.
+
+use zkpot_simulator::{CampaignReport, run_campaign, run_seed};
+
+fn assert_no_failure(report: &CampaignReport) {
+    let failures: Vec<_> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn small_committees_keep_every_promise_and_reach_every_counter() {
+    let report = run_campaign(0..2_000, 4..=7, 1);
+    assert_no_failure(&report);
+    assert_eq!(report.coverage.list_unreached(), []);
+}
+
+#[test]
+fn thirty_one_validators_keep_every_promise() {
+    assert_no_failure(&run_campaign(0..4, 31..=31, 1));
+}
+
+#[test]
+fn a_seed_determines_the_whole_trace() {
+    let record_trace = |seed| run_seed(seed, 7, true).0.get_trace().to_owned();
+    for seed in 0..8 {
+        let trace = record_trace(seed);
+        assert!(trace == record_trace(seed), "two runs of seed {seed} differ");
+        assert!(trace != record_trace(seed + 1), "seeds {seed} and {} are the same", seed + 1);
+    }
+}
+
+#[test]
+fn tracing_does_not_change_a_run() {
+    let [traced, untraced] = [true, false].map(|is_traced| run_seed(3, 7, is_traced).0);
+    assert_eq!(traced.get_coverage(), untraced.get_coverage());
+}
