@@ -36,12 +36,12 @@ type LeaseKey = (IpAddr, Reverse<usize>, u64);
 
 #[derive(Clone, Debug)]
 pub(crate) struct LeasePool {
-    capacity: usize,
     state: Arc<Mutex<State>>,
 }
 
 #[derive(Debug, Default)]
 struct State {
+    capacity: usize,
     leases: BTreeMap<LeaseKey, CancellationToken>,
     cost_by_source: BTreeMap<IpAddr, usize>,
     sources_by_cost: BTreeSet<(usize, IpAddr)>,
@@ -58,18 +58,20 @@ pub(crate) struct Lease {
 
 impl LeasePool {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, state: Arc::default() }
+        Self { state: Arc::new(Mutex::new(State { capacity, ..State::default() })) }
+    }
+
+    /// Changes the capacity for the next lease.
+    pub fn set_capacity(&self, capacity: usize) {
+        self.state.lock().capacity = capacity;
     }
 
     /// Grants `cost`, and evicts holders until the rest fits. A lease alone always fits.
     pub fn acquire_lease(&self, holder: &Holder, cost: usize) -> Lease {
-        let cost = cost.clamp(1, self.capacity);
         let mut state = self.state.lock();
-        let key = (holder.source, Reverse(cost), state.next_sequence_number);
-        state.next_sequence_number += 1;
-        state.leases.insert(key, holder.evicted.clone());
-        state.change_cost(holder.source, |source_cost| source_cost + cost);
-        while state.total_cost > self.capacity {
+        let cost = cost.clamp(1, state.capacity);
+        let key = state.insert_lease(holder.source, cost, holder.evicted.clone());
+        while state.total_cost > state.capacity {
             let (_, source) = *state.sources_by_cost.last().expect("some source holds the cost");
             let first_key = (source, Reverse(usize::MAX), 0);
             let (&victim, _) = state.leases.range(first_key..).next().expect("it has a lease");
@@ -84,6 +86,19 @@ impl LeasePool {
 }
 
 impl State {
+    fn insert_lease(
+        &mut self,
+        source: IpAddr,
+        cost: usize,
+        evicted: CancellationToken,
+    ) -> LeaseKey {
+        let key = (source, Reverse(cost), self.next_sequence_number);
+        self.next_sequence_number += 1;
+        self.leases.insert(key, evicted);
+        self.change_cost(source, |source_cost| source_cost + cost);
+        key
+    }
+
     fn remove_lease(&mut self, key: LeaseKey) -> Option<CancellationToken> {
         let (evicted, (source, Reverse(cost), _)) = (self.leases.remove(&key)?, key);
         self.change_cost(source, |source_cost| source_cost - cost);
@@ -98,6 +113,16 @@ impl State {
         if new_cost > 0 {
             self.cost_by_source.insert(source, new_cost);
             self.sources_by_cost.insert((new_cost, source));
+        }
+    }
+}
+
+impl Lease {
+    /// Makes this the newest lease of its source, unless it has been evicted.
+    pub fn renew(&mut self) {
+        let (mut state, (source, Reverse(cost), _)) = (self.state.lock(), self.key);
+        if let Some(evicted) = state.remove_lease(self.key) {
+            self.key = state.insert_lease(source, cost, evicted);
         }
     }
 }
@@ -143,6 +168,17 @@ mod tests {
     fn counts_an_ipv6_network_as_one_source() {
         let requests = [("2001:db8:1::1", 2), ("2001:db8::1", 2), ("2001:db8::2", 1)];
         assert_eq!(find_evicted(4, &requests), [false, true, false]);
+    }
+
+    #[test]
+    fn evicts_a_renewed_lease_last() {
+        let pool = LeasePool::new(2);
+        let holders = [(); 3].map(|()| Holder::new([192, 0, 2, 1].into()));
+        let mut first = pool.acquire_lease(&holders[0], 1);
+        let _second = pool.acquire_lease(&holders[1], 1);
+        first.renew();
+        let _third = pool.acquire_lease(&holders[2], 1);
+        assert_eq!(holders.map(|holder| holder.evicted.is_cancelled()), [false, true, false]);
     }
 
     #[test]

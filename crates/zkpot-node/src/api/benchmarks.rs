@@ -20,7 +20,7 @@ use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
 use crate::benchmarks::ImportError;
 
-const DOWNLOAD_CHUNK_LENGTH: usize = 64 << 10;
+const DOWNLOAD_CHUNK_LENGTH: usize = 32 << 10;
 /// The curator may have seen the cut-off round on a validator that reported it a moment earlier.
 const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -38,9 +38,6 @@ use crate::transport::Transport;
 use crate::view::View;
 use crate::{ApiAccess, StorageError};
 
-const MAX_CONNECTION_COUNT: usize = 16_384;
-/// The file descriptors that clients cannot take: those of peers, handshakes and storage.
-const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 3_072;
 /// The bytes of all attempts that are being received or wait for the consensus thread.
 const ATTEMPT_BUDGET: usize = 64 << 20;
 /// The bytes of all benchmark uploads. A larger one proceeds alone.
@@ -90,13 +87,10 @@ struct ApiDocument;
 
 /// Serves clients until the task is dropped.
 pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
-    // A benchmark download holds a file as well as its socket, so a connection counts twice.
-    let limit = settings.file_descriptor_limit;
-    let available_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
     let api = Arc::new(Api {
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
-        connections: LeasePool::new((available_count / 2).min(MAX_CONNECTION_COUNT)),
+        connections: LeasePool::new(server::MIN_CONNECTION_LIMIT),
         attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
         upload_bytes: LeasePool::new(UPLOAD_BUDGET),
         response_bytes: LeasePool::new(RESPONSE_BUDGET),

@@ -8,6 +8,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -16,10 +17,16 @@ use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
 use super::Api;
-use crate::lease::Holder;
+use crate::lease::{Holder, Lease};
 use crate::listener::accept_connection;
 use crate::{ApiAccess, ByteStream};
 
+/// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
+pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
+const CONNECTIONS_PER_BANK: usize = 3;
+const MAX_CONNECTION_LIMIT: usize = 16_384;
+/// The file descriptors of peers, their handshakes, storage and benchmark downloads.
+const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may be idle or take to send a request's header.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -46,9 +53,10 @@ pub(super) async fn accept_clients(api: &Api, router: Router, listener: TcpListe
     loop {
         let (stream, address) = accept_connection(&listener).await;
         let holder = Holder::new(address.ip());
+        api.connections.set_capacity(compute_connection_limit(api));
         let lease = api.connections.acquire_lease(&holder, 1);
         let evicted = holder.evicted.clone();
-        let connection = serve_connection(stream, acceptor.clone(), router.clone(), holder);
+        let connection = serve_connection(stream, acceptor.clone(), router.clone(), holder, lease);
         tokio::spawn(async move {
             match evicted.run_until_cancelled(connection).await {
                 Some(Ok(())) => {}
@@ -57,9 +65,17 @@ pub(super) async fn accept_clients(api: &Api, router: Router, listener: TcpListe
                 }
                 None => tracing::debug!(%address, "evicted a client"),
             }
-            drop(lease);
         });
     }
+}
+
+fn compute_connection_limit(api: &Api) -> usize {
+    let bank_count = api.view.ledger.borrow().ledger.get_newest_configuration().get_member_count();
+    let descriptor_limit = api.file_descriptor_limit;
+    let available_count =
+        descriptor_limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(descriptor_limit / 4);
+    let needed_count = MIN_CONNECTION_LIMIT + CONNECTIONS_PER_BANK * bank_count;
+    needed_count.min(MAX_CONNECTION_LIMIT).min(available_count)
 }
 
 async fn serve_connection(
@@ -67,24 +83,32 @@ async fn serve_connection(
     acceptor: Option<TlsAcceptor>,
     router: Router,
     holder: Holder,
+    lease: Lease,
 ) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
-    let Some(acceptor) = acceptor else {
-        return serve_requests(Box::new(stream), router, Client { public_key: None, holder }).await;
+    let (stream, public_key): (Box<dyn ByteStream>, _) = match acceptor {
+        None => (Box::new(stream), None),
+        Some(acceptor) => {
+            let handshake = Box::pin(acceptor.accept(stream));
+            let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
+            stream.get_mut().1.set_buffer_limit(Some(BUFFER_LENGTH));
+            let public_key = zkpot_tls::get_peer_key(stream.get_ref().1).map(PublicKey);
+            (Box::new(stream), public_key)
+        }
     };
-    let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(acceptor.accept(stream))).await??;
-    stream.get_mut().1.set_buffer_limit(Some(BUFFER_LENGTH));
-    let public_key = zkpot_tls::get_peer_key(stream.get_ref().1).map(PublicKey);
-    serve_requests(Box::new(stream), router, Client { public_key, holder }).await
+    serve_requests(stream, router, Client { public_key, holder }, &Mutex::new(lease)).await
 }
 
 async fn serve_requests(
     mut stream: Box<dyn ByteStream>,
     router: Router,
     client: Client,
+    lease: &Mutex<Lease>,
 ) -> std::io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        // Idle connections are evicted before those that wait for a receipt.
+        lease.lock().renew();
         request.extensions_mut().insert(client.clone());
         router.call(request)
     });

@@ -46,9 +46,9 @@ fn write_history(cluster: &TestCluster, validator_count: usize) -> Vec<(Round, R
         writes.push(Write::Checkpoint(checkpoint));
         let commit = |writer: StoreWriter| writer.commit_writes(writes.clone(), || {}).unwrap();
         writers = writers.into_iter().map(commit).collect();
+        writers.iter().for_each(|writer| writer.get_store().update_index().unwrap());
         hashes.push((round, state.get_record_hash()));
     }
-    writers.iter().for_each(|writer| writer.get_store().update_index().unwrap());
     hashes
 }
 

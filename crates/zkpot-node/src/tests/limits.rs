@@ -87,10 +87,13 @@ fn serves_a_bank_while_stalled_uploads_exceed_the_memory_budget() {
     cluster.submit_to(0, &transaction).unwrap();
 }
 
+/// The validator in this process has raised the file descriptor limit for both ends.
 #[test]
-fn serves_a_bank_while_other_connections_send_nothing() {
+fn serves_a_bank_while_stalled_connections_exceed_the_limit() {
     let cluster = TestCluster::start(1);
-    let streams: Vec<_> = (0..100).map(|_| cluster.send_raw(b"GET /hea")).collect();
+    let streams: Vec<_> = (0..1_100).map(|_| cluster.send_raw(b"GET /hea")).collect();
     cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
-    assert!(streams.iter().all(is_open));
+    let limit = 1_024 + 3 * cluster.consortium.bank_keys.len();
+    wait_until(|| streams.iter().filter(|stream| is_open(stream)).count() <= limit);
+    assert!(!is_open(&streams[0]) && is_open(&streams[1_099]));
 }
