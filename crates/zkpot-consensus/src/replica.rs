@@ -19,7 +19,7 @@ use crate::recovery::{self, Recovery};
 use crate::round::{OpenRounds, Request};
 use crate::storage::{Query, QueryResult};
 use crate::{
-    DurableState, Effect, Event, Identity, Message, Parameters, Read, ReadResult, Refusal,
+    DurableState, Effect, Event, IdSet, Identity, Message, Parameters, Read, ReadResult, Refusal,
     RequestId, Response, Status, Timestamp, Verdict, Write,
 };
 
@@ -35,6 +35,8 @@ const MAX_REFUSED_ATTEMPTS: usize = 1 << 14;
 pub struct Replica {
     context: Context,
     ledger: LedgerState,
+    /// The transactions of the last final round, if it became final since the start.
+    last_recorded_ids: Option<IdSet>,
     rounds: OpenRounds,
     recovery: Option<Recovery>,
 
@@ -58,6 +60,7 @@ impl Replica {
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
+            last_recorded_ids: None,
             recovery: Some(Recovery::default()),
 
             catch_up: CatchUp::default(),
@@ -218,6 +221,14 @@ impl Replica {
         if self.refused_attempts.contains(&request.attempt_id) {
             return Err(Refusal::ReplayedAttempt);
         }
+        // This refusal needs no disk, and does not wait until the round is reported.
+        let is_absent = |ids: &IdSet| !ids.contains(&transaction.get_header().compute_id());
+        if round == self.ledger.get_round()
+            && self.last_recorded_ids.as_ref().is_some_and(is_absent)
+        {
+            let deadline_ms = self.ledger.get_configuration().timing.get_deadline_ms(round);
+            return Err(Refusal::Late { round, deadline_ms });
+        }
         if (1..=self.ledger.get_round()).contains(&round) {
             return Ok(Some(Response::RoundFinal(round)));
         }
@@ -345,11 +356,14 @@ impl Replica {
         let (round, context) = (state.get_round(), &mut self.context);
         let final_round = self.rounds.open_next_round(&state, context);
         let committee = final_round.get_committee().clone();
-        let stored_transactions = final_round.close(context);
+        let ids: IdSet =
+            record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
+        let stored_transactions = final_round.close(&ids, context);
         tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
 
-        let ids = record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
-        let discarded_transactions = stored_transactions.difference(&ids).copied().collect();
+        let discarded_transactions =
+            stored_transactions.iter().copied().filter(|id| !ids.contains(id)).collect();
+        self.last_recorded_ids = Some(ids);
         let missing_ids = list_missing_ids(&record.record, |id| stored_transactions.contains(&id));
         self.backfill.handle_record(round, missing_ids);
         context.verifications.retain_jobs(|job_round: Round, id| {

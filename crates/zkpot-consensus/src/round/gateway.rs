@@ -5,6 +5,7 @@
 //! the flight and share its response.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use zkpot_ledger::claims::{Ack, Vote};
@@ -17,7 +18,7 @@ use super::OpenRound;
 use super::voter::Validity;
 use crate::context::{Context, InvalidMessage};
 use crate::{
-    Admission, DeclineReason, Effect, Priority, Refusal, RequestId, Response, RoundMessage,
+    Admission, DeclineReason, Effect, IdSet, Priority, Refusal, RequestId, Response, RoundMessage,
     Timestamp, Verdict,
 };
 
@@ -275,7 +276,7 @@ impl OpenRound {
         }
     }
 
-    /// Refuses the flights that have no certificate, because this validator has sealed the round.
+    /// Refuses the flights that have no certificate, because the round is sealed or final.
     pub(super) fn refuse_uncertified_flights(&mut self, context: &mut Context) {
         while let Some((_, phase)) = self.gateway.vote_phases.pop_first() {
             phase.waiters.respond(&Response::Refused(self.build_late_refusal()), context);
@@ -283,12 +284,17 @@ impl OpenRound {
     }
 
     /// Leaves the remaining flights to the round's record, which is final.
-    pub(super) fn settle_flights(&mut self, context: &mut Context) {
-        let Gateway { vote_phases, ack_phases, .. } = std::mem::take(&mut self.gateway);
-        let vote_waiters = vote_phases.into_values().map(|phase| phase.waiters);
-        for waiters in vote_waiters.chain(ack_phases.into_values().map(|phase| phase.waiters)) {
+    pub(super) fn settle_flights(&mut self, recorded_ids: &IdSet, context: &mut Context) {
+        let recorded_flights =
+            self.gateway.vote_phases.extract_if(.., |id, _| recorded_ids.contains(id));
+        let mut waiters: Vec<_> = recorded_flights.map(|(_, phase)| phase.waiters).collect();
+        waiters.extend(
+            mem::take(&mut self.gateway.ack_phases).into_values().map(|phase| phase.waiters),
+        );
+        for waiters in waiters {
             waiters.respond(&Response::RoundFinal(self.get_round()), context);
         }
+        self.refuse_uncertified_flights(context);
     }
 
     fn start_vote_phase(
@@ -339,7 +345,7 @@ impl OpenRound {
 
     fn forward_attempt(&mut self, id: TransactionId, context: &mut Context) {
         let Some(phase) = self.gateway.vote_phases.get_mut(&id) else { return };
-        if !std::mem::replace(&mut phase.is_forwarded, true) {
+        if !mem::replace(&mut phase.is_forwarded, true) {
             let attempt = RoundMessage::Attempt(phase.request.attempt, phase.transaction.clone());
             // A suspected member gets it when the suspicion ends (rule R1).
             let mut recipients = self.list_other_members(context);

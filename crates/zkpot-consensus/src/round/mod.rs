@@ -268,8 +268,8 @@ impl OpenRound {
     }
 
     /// Ends the round once it is final, and returns the ids of its stored transactions.
-    pub fn close(mut self, context: &mut Context) -> BTreeSet<TransactionId> {
-        self.settle_flights(context);
+    pub fn close(mut self, recorded_ids: &IdSet, context: &mut Context) -> BTreeSet<TransactionId> {
+        self.settle_flights(recorded_ids, context);
         self.stored_transactions
     }
 

@@ -1,6 +1,6 @@
 //! Sealing, agreement and reporting (rules S, C and P).
 
-use zkpot_consensus::{Event, History, Message, Phase, RoundMessage};
+use zkpot_consensus::{Event, History, Message, Phase, Refusal, Response, RoundMessage};
 use zkpot_ledger::LedgerState;
 use zkpot_ledger::testing::TestConsortium;
 
@@ -90,6 +90,8 @@ fn does_not_report_a_round_before_it_has_verified_the_proofs() {
     cluster.save(0, &cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION + seconds(5));
     assert_eq!((cluster.get_status(3).final_round, cluster.nodes[3].reported_round), (1, 0));
+    let late = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
+    assert_eq!(cluster.submit(3, &cluster.sign_submission(1, 1)), late);
     cluster.nodes[3].has_benchmark = true;
     cluster.deliver(3, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
     cluster.wait_for_report(1, milliseconds(20));
