@@ -1,8 +1,8 @@
 //! Decides which gateway to contact next. It has no I/O and no clock: times are offsets from the
 //! start of the submission.
 //!
-//! 1. A wave of probes goes to the first-choice gateway and f others. Only a gateway that has just
-//!    answered a probe gets an attempt, so a dead one costs no timeout.
+//! 1. A wave of probes goes to the first-choice gateway and, unless that answers at once, to f
+//!    others. Only a gateway that has just answered gets an attempt, so a dead one costs no timeout.
 //! 2. While attempts stay unanswered, the number in flight grows as 1, 3, 7, ... up to f + 1, after
 //!    delays that follow the reported latency and shrink as the deadline nears.
 //! 3. A failed attempt is replaced at once. Its gateway is probed again in a later wave, unless its
@@ -15,6 +15,9 @@ use zkpot_api::{Availability, ErrorCode, GatewayStatus};
 use zkpot_ledger::BootId;
 
 use super::FailoverPolicy;
+
+/// The probes in flight during each of the first probe intervals.
+const INITIAL_PROBE_LIMITS: [usize; 2] = [1, 4];
 
 /// What the caller does next. `gateway` is an index in the caller's order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +100,8 @@ pub(super) struct Failover {
     sufficient_count: usize,
     /// How long an attempt should take according to each probe, in ascending order.
     expected_durations: Vec<Duration>,
-    first_ready_time: Option<Duration>,
+    /// Until when the first attempt waits for the first choice, although another gateway is ready.
+    preference_end_time: Option<Duration>,
     wave_count: u32,
     next_wave_time: Duration,
     hedge_count: u32,
@@ -118,7 +122,7 @@ impl Failover {
             gateways: vec![Gateway::default(); gateway_count],
             sufficient_count: gateway_count.min(fault_limit + 1),
             expected_durations: Vec::new(),
-            first_ready_time: None,
+            preference_end_time: None,
             wave_count: 0,
             next_wave_time: Duration::ZERO,
             hedge_count: 0,
@@ -143,7 +147,7 @@ impl Failover {
             let duration = round_trip + Duration::from_micros(admission_us.into());
             let index = self.expected_durations.partition_point(|other| *other < duration);
             self.expected_durations.insert(index, duration);
-            self.first_ready_time.get_or_insert(now);
+            self.preference_end_time.get_or_insert(now + round_trip / 2);
         }
     }
 
@@ -155,15 +159,44 @@ impl Failover {
 
     /// Returns the next action. The caller repeats the call until it returns `Wait` or `Finish`.
     pub(super) fn poll_action(&mut self, now: Duration) -> Action {
-        if let Some(gateway) = self.find_gateway(|g| g.activity == Activity::Selected) {
-            self.gateways[gateway].activity = Activity::Probing;
-            self.gateways[gateway].probe_time = Some(now);
-            return Action::Probe { gateway };
-        }
         let attempt_count = self.count_gateways(|g| g.activity == Activity::Attempting);
         if self.is_refused(now) {
             return if attempt_count == 0 { Action::Finish } else { Action::Wait(None) };
         }
+        match (self.get_next_probe(attempt_count), self.select_action(attempt_count, now)) {
+            (Some((gateway, time)), Action::Wait(_)) if time <= now => {
+                self.gateways[gateway].activity = Activity::Probing;
+                self.gateways[gateway].probe_time = Some(now);
+                Action::Probe { gateway }
+            }
+            (Some((_, time)), Action::Wait(end_time)) => {
+                Action::Wait(Some(end_time.map_or(time, |end_time| end_time.min(time))))
+            }
+            (_, action) => action,
+        }
+    }
+
+    /// Returns the next gateway of the current wave, and when to probe it.
+    fn get_next_probe(&self, attempt_count: usize) -> Option<(usize, Duration)> {
+        let gateway = self.find_gateway(|g| g.activity == Activity::Selected)?;
+        let time = match self.hedge_start_time {
+            _ if self.wave_count > 1 => Duration::ZERO,
+            Some(_) if attempt_count < self.get_attempt_limit() => Duration::ZERO,
+            // The answers are needed only if it comes to a hedge.
+            Some(start_time) => start_time + self.policy.min_hedge_delay / 2,
+            None if self.find_gateway(Gateway::is_ready).is_some() => return None,
+            None => {
+                let probe_count = self.count_gateways(|g| g.activity == Activity::Probing);
+                let exceeded_count =
+                    INITIAL_PROBE_LIMITS.partition_point(|limit| *limit <= probe_count);
+                self.policy.probe_interval * exceeded_count as u32
+            }
+        };
+        Some((gateway, time))
+    }
+
+    /// Returns the next action other than a probe of the current wave.
+    fn select_action(&mut self, attempt_count: usize, now: Duration) -> Action {
         if self.get_hedge_time().is_some_and(|hedge_time| hedge_time <= now) {
             self.hedge_count += 1;
             self.hedge_start_time = None;
@@ -182,7 +215,9 @@ impl Failover {
 
     /// Returns the next action when an attempt is due and no gateway is known to be ready.
     fn search_gateways(&mut self, attempt_count: usize, now: Duration) -> Action {
-        let is_probing = self.count_gateways(|g| g.activity == Activity::Probing) > 0;
+        let is_probing = self
+            .find_gateway(|g| matches!(g.activity, Activity::Selected | Activity::Probing))
+            .is_some();
         let has_unprobed = self.count_gateways(|g| g.probe_time.is_none()) > 0;
         let is_wave_due = now >= self.next_wave_time || (has_unprobed && !is_probing);
         if is_wave_due && self.start_wave(now) {
@@ -249,14 +284,10 @@ impl Failover {
         self.count_gateways(is_final) >= self.sufficient_count
     }
 
-    /// Returns until when the first attempt waits for the first-choice gateway's probe.
     fn get_preference_end_time(&self) -> Option<Duration> {
         let is_awaited = self.gateways[0].activity == Activity::Probing
-            && self.count_gateways(|gateway| gateway.has_attempt) == 0
-            && self.gateways[0].probe_time <= self.first_ready_time;
-        let first_ready_time = self.first_ready_time.filter(|_| is_awaited)?;
-        let round_trip = first_ready_time - self.gateways[0].probe_time?;
-        Some(first_ready_time + self.policy.min_preference_delay.max(round_trip / 2))
+            && self.count_gateways(|gateway| gateway.has_attempt) == 0;
+        self.preference_end_time.filter(|_| is_awaited)
     }
 
     fn get_attempt_limit(&self) -> usize {

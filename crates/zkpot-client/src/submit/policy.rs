@@ -5,11 +5,11 @@ use std::time::Duration;
 /// When a submission involves another gateway, and when it gives up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FailoverPolicy {
-    /// The gateways that are probed at once. `None` means f + 1, which includes a correct one.
+    /// The gateways in one wave of probes. `None` means f + 1, which includes a correct one.
     pub probe_count: Option<usize>,
-    /// The least time that the first-choice gateway's probe may lag behind the fastest one. It may
-    /// always take half as long again.
-    pub min_preference_delay: Duration,
+    /// The first-choice gateway is probed alone for this long, and four gateways for as long again,
+    /// before the whole wave is. Each probe is a TLS handshake, which delays the others.
+    pub probe_interval: Duration,
     /// The attempts that are sent at once at the start.
     pub initial_attempt_count: usize,
     /// The first hedge waits this long, plus twice the expected duration of an attempt. Each
@@ -29,7 +29,7 @@ impl Default for FailoverPolicy {
     fn default() -> Self {
         Self {
             probe_count: None,
-            min_preference_delay: Duration::from_millis(5),
+            probe_interval: Duration::from_millis(5),
             initial_attempt_count: 1,
             min_hedge_delay: Duration::from_millis(60),
             max_hedge_delay: Duration::from_secs(2),

@@ -161,16 +161,16 @@ impl Scenario {
 #[test]
 fn sends_one_attempt_to_the_live_first_choice() {
     let trace = Scenario::new(0, Live).run();
-    assert_eq!((trace.attempts, trace.probe_count), (vec![(0, from_ms(1))], 11));
+    assert_eq!((trace.attempts, trace.probe_count), (vec![(0, from_ms(1))], 1));
 }
 
 #[test]
 fn ten_dead_gateways_cost_no_timeout() {
-    for (behaviour, expected_ms) in [(Killed, 12), (Paused, 17), (IsolatedUntil(Duration::MAX), 12)]
-    {
+    for behaviour in [Killed, Paused, IsolatedUntil(Duration::MAX)] {
         let trace = Scenario::new(10, behaviour).run();
         assert_eq!((trace.saving_gateway, trace.attempts.len()), (Some(10), 1), "{behaviour:?}");
-        assert_eq!(trace.end_time, from_ms(expected_ms), "{behaviour:?}");
+        // Two probe intervals, one and a half round trips, and the attempt.
+        assert!(trace.end_time < from_ms(23), "{behaviour:?}: {trace:?}");
     }
 }
 
@@ -203,7 +203,7 @@ fn does_not_hedge_while_all_gateways_are_slow() {
 #[test]
 fn stops_at_once_after_eleven_permanent_refusals() {
     let trace = Scenario::new(31, Refusing(ErrorCode::InvalidProof)).run();
-    assert_eq!((trace.attempts.len(), trace.end_time), (11, from_ms(12)));
+    assert_eq!((trace.attempts.len(), trace.end_time), (11, from_ms(13)));
 }
 
 #[test]
@@ -256,8 +256,9 @@ fn compare_policies() {
     let default = FailoverPolicy::default();
     let policies = [
         ("default", default),
-        ("one probe at a time", FailoverPolicy { probe_count: Some(1), ..default }),
-        ("three probes", FailoverPolicy { probe_count: Some(3), ..default }),
+        ("eleven probes at once", FailoverPolicy { probe_interval: Duration::ZERO, ..default }),
+        ("waves of one probe", FailoverPolicy { probe_count: Some(1), ..default }),
+        ("waves of three probes", FailoverPolicy { probe_count: Some(3), ..default }),
         ("three attempts at once", FailoverPolicy { initial_attempt_count: 3, ..default }),
         ("eleven attempts at once", FailoverPolicy { initial_attempt_count: 11, ..default }),
         ("hedge at 60 ms or less", FailoverPolicy { max_hedge_delay: from_ms(60), ..default }),
@@ -282,7 +283,10 @@ fn compare_policies() {
             traces.sort_by_key(|trace| trace.end_time);
             let attempt_count: usize = traces.iter().map(|trace| trace.attempts.len()).sum();
             let [p50, p99] = [5000, 9900].map(|index| traces[index].end_time.as_millis());
-            print!(" {p50} / {p99} / {:.1} |", attempt_count as f64 / 10_000.0);
+            let probe_count: usize = traces.iter().map(|trace| trace.probe_count).sum();
+            let [probes, attempts] =
+                [probe_count, attempt_count].map(|count| count as f64 / 10_000.0);
+            print!(" {p50} / {p99} / {probes:.1} / {attempts:.1} |");
             default_attempt_counts.extend((policy == default).then_some(attempt_count));
         }
         println!();

@@ -21,7 +21,7 @@ fn create_submission(cluster: &MockCluster) -> Transaction {
 /// Prefers gateway 0 however slow the machine is, and does not retry.
 fn create_options(allowed_gateways: &[u16]) -> SubmitOptions {
     let policy = FailoverPolicy {
-        min_preference_delay: Duration::from_secs(4),
+        probe_interval: Duration::from_secs(4),
         retry_timeout: Some(Duration::ZERO),
         attempt_timeout: Duration::from_secs(2),
         ..FailoverPolicy::default()

@@ -10,7 +10,9 @@ use serde::Serialize;
 use zkpot_client::treasury::format_time;
 use zkpot_client::{ReadError, Session, StoredReceipt, verify_admission};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{ChangeResult, Header, Outcome, Record, RecordHash, Round, TransactionId};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, ChangeResult, Header, Outcome, Record, RecordHash, Round, TransactionId,
+};
 use zkpot_model::ConfusionMatrix;
 
 use super::client_arguments::{ConfigArgument, block_on, get_exit_code};
@@ -149,7 +151,10 @@ fn explain_outcome(record: &Record, header: &Header, outcome: Outcome) -> String
             return explain_reward(record, header, rank, reward);
         }
         Outcome::Change(ChangeResult::Applied) => {
-            return format!("The change takes effect in round {}.", header.round + 2);
+            return format!(
+                "The change takes effect in round {}.",
+                header.round + ACTIVATION_DELAY
+            );
         }
         Outcome::Scored { rank: None, .. } => {
             "It has no rank, because another submission of the bank is at least as good."
