@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use zkpot_api::{Availability, GatewayStatus};
 use zkpot_client::Endpoint;
-use zkpot_files::{FileFormat, check_absent, read_toml};
+use zkpot_files::{FileFormat, check_absent};
 use zkpot_ledger::{Configuration, SecretKey, Validator};
+use zkpot_node::ValidatorConfig;
 
 use crate::error::describe_io;
 use crate::ports::parse_port;
@@ -211,16 +212,14 @@ fn read_validator(
     index: usize,
     api_scheme: ApiScheme,
 ) -> Result<Validator, DevnetError> {
-    let config_path = layout.get_validator_config_path(index);
+    let config = ValidatorConfig::read_file(&layout.get_validator_config_path(index))?;
     let operator_key_path = layout.get_operator_config_path(index).with_extension("key");
     let keys = ValidatorKeys {
-        validator_key: SecretKey::read_file(&config_path.with_extension("key"))?,
+        validator_key: SecretKey::read_file(&config.secret_key)?,
         operator_key: SecretKey::read_file(&operator_key_path)?,
     };
-    let config: toml::Table = read_toml(&config_path)?;
-    let get_port = |key| parse_port(config.get(key).and_then(toml::Value::as_str).unwrap_or(""));
     let mut validator = keys.describe_validator(index);
-    let ports = [get_port("peer_listen_address")?, get_port("api_listen_address")?];
+    let ports = [config.peer_listen_address.port(), config.api_listen_address.port()];
     set_addresses(&mut validator, api_scheme, ports);
     Ok(validator)
 }

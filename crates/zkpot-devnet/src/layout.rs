@@ -19,6 +19,7 @@ use serde::Serialize;
 use zkpot_client::ClientConfig;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{Configuration, SecretKey, Validator};
+use zkpot_node::ValidatorConfig;
 
 use crate::error::describe_io;
 use crate::ports::parse_port;
@@ -119,16 +120,14 @@ impl Layout {
     ) -> Result<(), DevnetError> {
         let peer_address = SocketAddr::new(listen_address, parse_port(&validator.peer_address)?);
         let api_address = SocketAddr::new(listen_address, parse_port(&validator.api_url)?);
-        let benchmarks =
-            toml::Value::try_from(self.find_benchmark_paths()).expect("the paths are UTF-8");
-        let config = toml::toml! {
-            genesis = (format!("../{GENESIS_FILE}"))
-            secret_key = "validator.key"
-            data_directory = DATA_DIRECTORY
-            peer_listen_address = (peer_address.to_string())
-            api_listen_address = (api_address.to_string())
-            benchmarks = benchmarks
-        };
+        let mut config = ValidatorConfig::new(
+            Path::new("..").join(GENESIS_FILE),
+            "validator.key".into(),
+            DATA_DIRECTORY.into(),
+            peer_address,
+            api_address,
+        );
+        config.benchmarks = self.find_benchmark_paths();
         write_party(&self.get_validator_config_path(index), &keys.validator_key, &config)?;
         self.write_client(&self.get_operator_config_path(index), &keys.operator_key)
     }
