@@ -19,7 +19,7 @@ use serde::Serialize;
 use zkpot_client::ClientConfig;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{Configuration, SecretKey, Validator};
-use zkpot_node::ValidatorConfig;
+use zkpot_node::{ApiAccess, ValidatorConfig};
 
 use crate::error::describe_io;
 use crate::ports::parse_port;
@@ -128,6 +128,11 @@ impl Layout {
             api_address,
         );
         config.benchmarks = self.find_benchmark_paths();
+        // On loopback the default follows the `api_url` in the ledger, which a validator that has
+        // yet to join cannot know.
+        if listen_address.is_loopback() && validator.api_url.starts_with("https:") {
+            config.api_access = Some(ApiAccess::Public);
+        }
         write_party(&self.get_validator_config_path(index), &keys.validator_key, &config)?;
         self.write_client(&self.get_operator_config_path(index), &keys.operator_key)
     }
