@@ -1,0 +1,66 @@
+"""The reference verifier gives the Rust verifier's verdict on freshly generated proofs."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from zkpot_reference.errors import VerificationError
+from zkpot_reference.group import IDENTITY, decode_point, derive_generator
+from zkpot_reference.opening import HINT_LENGTH, check_hint
+from zkpot_reference.verifier import read_vector, verify_proof
+
+REPOSITORY = Path(__file__).parent.parent
+STORED_VECTOR = REPOSITORY / "crates/zkpot-proof/tests/vector"
+
+
+@pytest.fixture(scope="session")
+def vector_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("vectors")
+    command = "cargo run --quiet --release -p zkpot-proof --example write_test_vectors --"
+    subprocess.run([*command.split(), directory], cwd=REPOSITORY, check=True)
+    return directory
+
+
+def get_verdict(directory):
+    try:
+        verify_proof(*read_vector(directory))
+    except VerificationError:
+        return "invalid"
+    return "valid"
+
+
+@pytest.mark.parametrize("expected", ["valid", "invalid"])
+def test_verdicts_agree(vector_directory, expected):
+    verdicts = {path.name: get_verdict(path) for path in (vector_directory / expected).iterdir()}
+    assert verdicts
+    assert verdicts == dict.fromkeys(verdicts, expected)
+
+
+def test_valid_vectors_cover_every_depth(vector_directory):
+    statements = [read_vector(path)[1] for path in (vector_directory / "valid").iterdir()]
+    assert {len(statement.hidden_widths) for statement in statements} == {0, 1, 2, 3}
+
+
+def test_stored_vector_is_valid():
+    assert get_verdict(STORED_VECTOR) == "valid"
+
+
+@pytest.mark.parametrize(("name", "index"), [(b"G", 1), (b"U", 0), (b"H", 0)])
+def test_generators_match_the_specification(name, index):
+    assert derive_generator(name, index).hex() in (REPOSITORY / "docs/proof.md").read_text()
+
+
+def test_point_with_bit_255_is_rejected():
+    encoding = derive_generator(b"H")
+    with pytest.raises(VerificationError, match="not a canonical point"):
+        decode_point(encoding[:-1] + bytes([encoding[-1] | 0x80]))
+
+
+@pytest.mark.parametrize("index", [0, 1, 64, HINT_LENGTH - 1])
+def test_incorrect_hint_point_is_rejected(index):
+    fold = [1] * HINT_LENGTH
+    hint = [derive_generator(b"G", j) for j in range(HINT_LENGTH)]
+    check_hint(hint, fold)
+    hint[index] = IDENTITY
+    with pytest.raises(VerificationError, match=f"hint point {index} is"):
+        check_hint(hint, fold)

@@ -1,0 +1,1 @@
+"""A plain verifier of the accuracy proof. Section numbers refer to docs/proof.md."""

@@ -1,0 +1,127 @@
+"""The public side of the constraints: `target` (section 7) and `Lambda` (section 8.2)."""
+
+from .group import ORDER
+from .inputs import Benchmark, Statement
+from .layout import (
+    LANE_COUNT,
+    SLOTS_PER_PLANE,
+    WEIGHT_DIGIT_COUNT,
+    WEIGHT_OFFSET,
+    Gate,
+    Layout,
+    divide_ceil,
+)
+from .multilinear import build_eq_table, evaluate_eq
+
+
+def sum_lanes(lane_eq: list[int], values: list[int], group: int) -> int:
+    """Returns `sum_j J(j) values[16 group + j]`, with `values` padded with zeros."""
+    lanes = values[LANE_COUNT * group : LANE_COUNT * (group + 1)]
+    return sum(eq * value for eq, value in zip(lane_eq, lanes, strict=False)) % ORDER
+
+
+def list_digit_values(digit_count: int) -> list[int]:
+    return [4**digit for digit in range(digit_count)]
+
+
+class Constraints:
+    """The constraints of one statement, combined with the challenges `tau` and `alpha`."""
+
+    def __init__(self, benchmark: Benchmark, layout: Layout, tau: list[int], alpha: int) -> None:
+        self.labels = benchmark.labels
+        self.layout = layout
+        self.alpha = alpha
+        _, self.sample_tau, _ = layout.split_point(tau)
+
+        row_eq = build_eq_table(self.sample_tau)[: len(benchmark.rows)]  # e(i)
+        self.mu = sum(row_eq) % ORDER
+        self.feature_sums = [  # xsum_f
+            sum(eq * value for eq, value in zip(row_eq, column, strict=True)) % ORDER
+            for column in zip(*benchmark.rows, strict=True)
+        ]
+
+        self.unit_coefficients: list[list[int]] = []  # u_l(k)
+        self.unit_sums: list[int] = []  # usum_l
+        exponent = 3
+        for layer in layout.layers:
+            lane_count = LANE_COUNT * layer.output_group_count
+            coefficients = [pow(alpha, exponent + k, ORDER) for k in range(lane_count)]
+            self.unit_coefficients.append(coefficients)
+            self.unit_sums.append(sum(coefficients[: layer.unit_count]))
+            exponent += lane_count
+
+    def compute_target(self, statement: Statement) -> int:
+        offsets = sum(
+            2**layer.bias_bits * unit_sum
+            for layer, unit_sum in zip(self.layout.layers, self.unit_sums, strict=True)
+        )
+        target: int = (
+            self.alpha * statement.false_positives
+            + self.alpha**2 * statement.true_positives
+            + self.mu * offsets
+            - WEIGHT_OFFSET * self.unit_sums[0] * sum(self.feature_sums)
+        )
+        return target % ORDER
+
+    def compute_gate_offset(self, gate: Gate) -> int:
+        return WEIGHT_OFFSET * self.unit_sums[gate.layer_index]
+
+    def evaluate_lambda(self, point: list[int], beta: int, gamma: int) -> int:
+        """Returns `Lambda`, the public coefficient of `D~(point)`."""
+        layout = self.layout
+        lane_point, sample_point, plane_point = layout.split_point(point)
+        lane_eq, sample_eq = build_eq_table(lane_point), build_eq_table(sample_point)
+        row_factor = evaluate_eq(self.sample_tau, sample_point)
+        terms: list[tuple[int, int]] = []  # (plane, addend)
+
+        for layer, coefficients in zip(layout.layers[:-1], self.unit_coefficients, strict=False):
+            for group in range(layer.output_group_count):
+                factor = row_factor * sum_lanes(lane_eq, coefficients, group)
+                for digit, plane in enumerate(layout.get_hidden_planes(layer, group)):
+                    terms.append((plane, factor * 4**digit))
+
+        logit_factor = row_factor * self.unit_coefficients[-1][0]
+        digit_values = list_digit_values(LANE_COUNT * len(layout.logit_planes))
+        for group, plane in enumerate(layout.logit_planes):
+            terms.append((plane, logit_factor * sum_lanes(lane_eq, digit_values, group)))
+
+        score = sum(sample_eq[i] * self.alpha ** (1 + label) for i, label in enumerate(self.labels))
+        terms.append((layout.prediction_plane, lane_eq[layout.prediction_lane] * score))
+
+        for t, gate in enumerate(layout.gates):
+            terms.append((gate.sign_plane, pow(gamma, 2 * t + 1, ORDER)))
+            for digit, plane in enumerate(range(gate.low_plane, gate.sign_plane)):
+                terms.append((plane, pow(gamma, 2 * t + 2, ORDER) * 4**digit))
+
+        for slot, omega in self.compute_slot_coefficients(lane_eq, beta).items():
+            plane, sample = divmod(slot, SLOTS_PER_PLANE)
+            terms.append((plane, sample_eq[sample] * omega))
+
+        plane_eq = build_eq_table(plane_point)
+        return sum(plane_eq[plane] * addend for plane, addend in terms) % ORDER
+
+    def compute_slot_coefficients(self, lane_eq: list[int], beta: int) -> dict[int, int]:
+        """Returns `omega(s)` for every model slot `s`."""
+        layers = self.layout.layers
+        input_groups = [  # (layer index, group, the factor of its weights)
+            (0, group, -sum_lanes(lane_eq, self.feature_sums, group))
+            for group in range(layers[0].input_group_count)
+        ] + [
+            (gate.layer_index, gate.group, pow(beta, t + 1, ORDER))
+            for t, gate in enumerate(self.layout.gates)
+        ]
+
+        omega = {}
+        for index, group, factor in input_groups:
+            for unit in range(layers[index].unit_count):
+                for digit in range(WEIGHT_DIGIT_COUNT):
+                    slot = layers[index].get_weight_slot(group, unit, digit)
+                    omega[slot] = self.unit_coefficients[index][unit] * 4**digit * factor
+
+        for layer, coefficients in zip(layers, self.unit_coefficients, strict=True):
+            digit_values = list_digit_values(layer.bias_digit_count)
+            for group in range(divide_ceil(layer.bias_digit_count, LANE_COUNT)):
+                factor = -self.mu * sum_lanes(lane_eq, digit_values, group)
+                for unit in range(layer.unit_count):
+                    omega[layer.get_bias_slot(group, unit)] = coefficients[unit] * factor
+        return omega
