@@ -6,6 +6,8 @@ pub(crate) mod opening;
 pub(crate) mod reader;
 pub(crate) mod reduction;
 pub(crate) mod relation;
+#[cfg(test)]
+mod soundness;
 
 use std::sync::Arc;
 

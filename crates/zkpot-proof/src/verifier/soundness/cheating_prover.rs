@@ -1,0 +1,173 @@
+//! The prover's steps, one at a time, on a table that need not satisfy the constraints.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::forgery::Forgery;
+use crate::constraints::Constraints;
+use crate::field::{Field, ZERO, compute_inner_product, iter_powers};
+use crate::layout::Layout;
+use crate::multilinear::build_eq_table;
+use crate::prover::channel::{Channel, ProofWriter};
+use crate::prover::field_table::FieldTable;
+use crate::prover::lane_rounds::{BoundLanes, run_lane_rounds};
+use crate::prover::opening::{InnerProduct, derive_claim, merge_openings, prove_inner_product};
+use crate::prover::plane_rounds::run_plane_rounds;
+use crate::prover::sample_rounds::{BoundSamples, run_sample_rounds};
+use crate::prover::table::DigitTable;
+use crate::statement::{Instance, ProofContext, Statement, hash_model_rows};
+use crate::verifier::reduction::OpeningClaim;
+use crate::{Verifier, VerifyError};
+
+pub(super) const CONTEXT: ProofContext =
+    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+pub(super) const REJECTED: Result<(), VerifyError> = Err(VerifyError::EquationFailed);
+
+/// A channel that may also change the prover's state between the phases of the sumcheck.
+pub(super) trait Strategy: Channel {
+    fn edit_lanes(&mut self, _lanes: &mut BoundLanes) {}
+    fn edit_samples(&mut self, _samples: &mut BoundSamples) {}
+}
+
+impl Strategy for ProofWriter {}
+
+/// A prover that has committed to the table of `forgery`.
+pub(super) struct CheatingProver<'a> {
+    pub forgery: &'a Forgery,
+    pub statement: Statement,
+    pub constraints: Constraints,
+    row_blindings: Vec<Field>,
+}
+
+/// The verifier's claim after the sumcheck.
+pub(super) struct Opening {
+    pub claim: OpeningClaim,
+    lambda: Field,
+}
+
+impl Opening {
+    /// Returns the residual of a proof in which recorded expression `number` is `value`, and all
+    /// others are zero.
+    pub fn weigh_expression(&self, number: usize, value: Field) -> Field {
+        iter_powers(self.lambda).nth(number).unwrap() * value
+    }
+}
+
+impl<'a> CheatingProver<'a> {
+    /// Sends the rows, under a statement whose commitment is that of the table's model planes.
+    pub fn commit_table(forgery: &'a Forgery) -> (Self, ProofWriter) {
+        Self::commit_table_with(forgery, |_| {})
+    }
+
+    pub fn commit_table_with(
+        forgery: &'a Forgery,
+        edit_statement: impl FnOnce(&mut Statement),
+    ) -> (Self, ProofWriter) {
+        let Forgery { benchmark, model, model_blindings, layout, table, score } = forgery;
+        let mut row_blindings = model_blindings.clone();
+        row_blindings.resize(layout.iter_rows().count(), Field::from(7));
+        let rows = table.commit_rows(layout, &row_blindings);
+        let architecture = model.model.get_architecture().clone();
+        let commitment = hash_model_rows(
+            CONTEXT.bank_id,
+            &architecture,
+            &benchmark.get_schema().get_digest(),
+            &rows[..layout.model_plane_count],
+        );
+        let mut statement = Statement { context: CONTEXT, architecture, commitment, score: *score };
+        edit_statement(&mut statement);
+        let instance = Instance { benchmark, statement: &statement, layout };
+        let mut writer = ProofWriter::new(&instance, StdRng::seed_from_u64(1));
+        writer.send_points(&rows);
+        let constraints = Constraints::draw(&instance, || writer.draw_challenge());
+        (Self { forgery, statement, constraints, row_blindings }, writer)
+    }
+
+    pub fn get_instance(&self) -> Instance<'_> {
+        let Forgery { benchmark, layout, .. } = self.forgery;
+        Instance { benchmark, statement: &self.statement, layout }
+    }
+
+    /// Sends all messages from the first round to the masked factors.
+    pub fn run_sumcheck(&self, table: &FieldTable, strategy: &mut impl Strategy) {
+        // The honest steps skip padding rows, which they know to be zero.
+        let layout = &self.forgery.layout;
+        let padded_layout = Layout { sample_count: layout.sample_count + 1, ..layout.clone() };
+        let padded = Instance { layout: &padded_layout, ..self.get_instance() };
+        let mut lanes = run_lane_rounds(&padded, &self.constraints, table, strategy);
+        strategy.edit_lanes(&mut lanes);
+        let mut samples = run_sample_rounds(&padded, &self.constraints, lanes, strategy);
+        strategy.edit_samples(&mut samples);
+        run_plane_rounds(&self.get_instance(), &self.constraints, samples, strategy);
+    }
+
+    /// Draws `lambda` and `rho`.
+    pub fn derive_opening(&self, writer: &mut ProofWriter) -> Opening {
+        let lambda = writer.transcript.clone().draw_challenge();
+        Opening { claim: derive_claim(&self.get_instance(), writer), lambda }
+    }
+
+    /// Runs the honest sumcheck on the committed table.
+    pub fn reduce_to_opening(&self, writer: &mut ProofWriter) -> Opening {
+        self.run_sumcheck(&self.forgery.table, writer);
+        self.derive_opening(writer)
+    }
+
+    /// Returns `<u, Eq> + <M', A> - Y`, which is zero if the claim is true of `table` and of the
+    /// hidden messages in `writer`.
+    pub fn compute_residual(
+        &self,
+        Opening { claim, .. }: &Opening,
+        table: &FieldTable,
+        writer: &ProofWriter,
+    ) -> Field {
+        let row = table.combine_rows(&self.forgery.layout, &claim.row_weights);
+        let messages = writer.openings.iter().zip(&claim.message_weights);
+        let messages: Vec<Field> = messages
+            .flat_map(|(message, weight)| message.values.iter().map(move |value| *value * weight))
+            .collect();
+        compute_inner_product(&row, &build_eq_table(&claim.column_point))
+            + compute_inner_product(&messages, &claim.coefficients)
+            - claim.target
+    }
+
+    /// Sends `T1` and `T2`.
+    pub fn merge_openings(&self, opening: &Opening, channel: &mut dyn Channel) -> InnerProduct {
+        let weights = &opening.claim.row_weights;
+        let row = self.forgery.table.combine_rows(&self.forgery.layout, weights);
+        let row_blinding = compute_inner_product(&self.row_blindings, weights);
+        merge_openings(&opening.claim, row, row_blinding, channel)
+    }
+
+    /// Sends the rest of the proof, and returns the verifier's result.
+    pub fn submit_proof(
+        &self,
+        opening: &Opening,
+        channel: &mut dyn Channel,
+    ) -> Result<(), VerifyError> {
+        prove_inner_product(self.merge_openings(opening, channel), channel);
+        self.verify_proof(&channel.get_writer().bytes)
+    }
+
+    pub fn verify_proof(&self, proof: &[u8]) -> Result<(), VerifyError> {
+        Verifier::new(self.forgery.benchmark.clone()).verify(&self.statement, proof)
+    }
+
+    /// Returns `g(0) + g(1) - target` for the first round's polynomial `g`.
+    pub fn compute_sum_error(&self, coefficients: &[Field]) -> Field {
+        coefficients[0] + coefficients.iter().sum::<Field>() - self.constraints.target
+    }
+}
+
+/// Proves `forgery` with the honest steps, and returns the verifier's result.
+///
+/// Asserts that the proof satisfies every recorded equation but the first, which compares the sum
+/// of the constraints with the target. So the verifier can reject it for no other reason.
+pub(super) fn submit_table(forgery: &Forgery) -> Result<(), VerifyError> {
+    let (prover, mut writer) = CheatingProver::commit_table(forgery);
+    let opening = prover.reduce_to_opening(&mut writer);
+    let sum_error = prover.compute_sum_error(&writer.openings[0].values);
+    let residual = prover.compute_residual(&opening, &forgery.table, &writer);
+    assert_eq!(residual - opening.weigh_expression(1, sum_error), ZERO, "later equations");
+    prover.submit_proof(&opening, &mut writer)
+}
