@@ -1,0 +1,118 @@
+#!/usr/bin/env bash
+# Removes one rule at a time from a temporary copy of the proof system, and checks that the forgery
+# which targets that rule is then accepted. Arguments select cases by name; the default is all.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+copy_directory=$(mktemp -d)
+trap 'rm -rf "$copy_directory"' EXIT
+tar -c --exclude=target .cargo Cargo.toml Cargo.lock crates docs | tar -x -C "$copy_directory"
+source_directory=$PWD/crates/zkpot-proof/src
+cd "$copy_directory/crates/zkpot-proof/src"
+selected_names=" $* "
+failure_count=0
+
+# Arguments: a name, a test, a pattern for the test's failure, then triples of a file, a text in it
+# and the replacement of that text.
+run_case() {
+  local name=$1 test_name=$2 pattern=$3 edited_files=() text output
+  [[ $selected_names == "  " || $selected_names == *" $name "* ]] || return 0
+  for ((index = 4; index <= $#; index += 3)); do
+    local file=${*:index:1} original=${*:index+1:1} replacement=${*:index+2:1}
+    text=$(<"$file")
+    [[ $text == *"$original"* ]] || { echo "$name: $file does not contain '$original'"; exit 2; }
+    printf '%s\n' "${text/"$original"/"$replacement"}" >"$file"
+    edited_files+=("$file")
+  done
+  output=$(cargo test -p zkpot-proof --lib "$test_name" 2>&1) || true
+  if grep -qE "$pattern" <<<"$output"; then
+    echo "$name: detected by $test_name"
+  else
+    echo "$name: NOT DETECTED by $test_name"
+    tail -n 30 <<<"$output"
+    failure_count=$((failure_count + 1))
+  fi
+  for file in "${edited_files[@]}"; do cp "$source_directory/$file" "$file"; done
+}
+
+accepted='^ +left: [[(]?(Ok\(\(\)\)(, )?)+(true|false)?[])]?$'
+failed='^test result: FAILED'
+zero='crate::field::ZERO'
+reduction=verifier/reduction.rs
+
+# The constraints. The prover shares them, so it follows the weakened verifier.
+no_range_check=(
+  "$reduction" 'range_value * evaluate_eq' "range_value * $zero * evaluate_eq"
+  prover/lane_rounds.rs 'range_rounds.compute_round(&point)' "range_rounds.compute_round(&point) * $zero"
+  prover/sample_rounds.rs 'let lane_eq = ' "let lane_eq = $zero * "
+  prover/plane_rounds.rs 'eq_line * range' "eq_line * range * $zero"
+)
+run_case parameter-range rejects_parameters_out_of_range "$accepted" "${no_range_check[@]}"
+run_case quotient-range rejects_other_quotients "$accepted" "${no_range_check[@]}"
+run_case unique-digits rejects_digits_of_a_value_plus "$accepted" "${no_range_check[@]}"
+run_case padding-lanes rejects_labels_in_padding_lanes "$accepted" constraints.rs \
+  'add_hidden_values(layer, &lane_weights)' \
+  'add_hidden_values(layer, &[unit_weights, &vec![ZERO; lane_count - unit_weights.len()]].concat())'
+run_case group-weights rejects_errors_that_cancel_across_groups "$accepted" constraints.rs \
+  'take(lane_count).collect()' 'take(16).collect::<Vec<_>>().repeat(lane_count / 16)'
+run_case count-weights false_tables::rejects_false_counts "$accepted" constraints.rs \
+  'label_weights = take_array(&mut equation_weights)' 'label_weights = [equation_weights.next().unwrap(); 2]'
+run_case class-totals rejects_false_counts_of_negative '^Ok\(\(\)\)$' verifier/mod.rs \
+  'self.check_statement(statement)?;' ''
+
+# The recorded equations.
+for case in \
+  'round-equation rejects_error_in_each_round self.relation.require_equal(sum' \
+  'factor-equation rejects_false_masked_factors self.relation.require_equal(factor' \
+  'range-equation rejects_false_range_value self.relation.require_equal(evaluate_polynomial(range' \
+  'gate-equation rejects_false_sum_of_products self.relation.require_equal(evaluate_polynomial(&gate' \
+  'last-equation rejects_error_in_the_last_equation relation.require_equal(claim'; do
+  read -r name test_name call <<<"$case"
+  run_case "$name" "$test_name" "$accepted" "$reduction" "$call" "(|_, _| ())(${call#*(}"
+done
+run_case table-opening rejects_sumcheck_on_another_table "$accepted" \
+  "$reduction" 'digit * -ONE' "digit * $zero" \
+  "$reduction" 'plane_eq[plane] *' "$zero * plane_eq[plane] *"
+
+# The challenges.
+run_case beta rejects_false_gate_weights "$accepted" \
+  "$reduction" 'let beta = ' "let beta = $zero * " \
+  prover/lane_rounds.rs 'let beta = ' "let beta = $zero * "
+run_case gamma rejects_false_gate_signs "$accepted" \
+  "$reduction" 'let gamma = ' "let gamma = $zero * " \
+  prover/sample_rounds.rs 'gamma: channel.' "gamma: $zero * channel."
+run_case rho rejects_message_that_changes "$accepted" \
+  "$reduction" 'let (mut coefficients' 'let rho = ONE; let (mut coefficients'
+run_case xi rejects_cross_term_that_changes "$accepted" \
+  verifier/opening.rs 'let x_inverse' 'let xi = ONE; let x_inverse' \
+  prover/opening.rs 'let x_inverse' 'let xi = crate::field::ONE; let x_inverse'
+run_case absorbed-elements rejects_each_point_solved "$accepted" transcript.rs 'self.0.update(element);' ''
+run_case absorbed-statement each_field_of_the_statement "$failed" \
+  transcript.rs 'encode_value(instance.statement)' 'encode_value(&instance.statement.context)'
+run_case absorbed-benchmark each_part_of_the_benchmark "$failed" \
+  transcript.rs 'instance.benchmark.get_digest()' 'instance.benchmark.get_schema().get_digest()'
+
+# The model commitment.
+hashed='(bank_id, architecture, schema_digest)'
+run_case hashed-architecture under_another_architecture "$accepted" statement.rs "$hashed" '(bank_id, schema_digest)'
+run_case hashed-bank under_another_bank_or_schema "$accepted" statement.rs "$hashed" '(architecture, schema_digest)'
+run_case hashed-schema under_another_bank_or_schema "$accepted" statement.rs "$hashed" '(bank_id, architecture)'
+run_case hashed-rows rejects_change_to_each_model_row "$accepted" statement.rs 'model_rows.iter()' 'model_rows.iter().take(2)'
+
+# The hint.
+secret='(0..HINT_LENGTH).map(draw_scalar)'
+run_case last-hint-point rejects_false_hint_at_each_index "$accepted" \
+  verifier/hint.rs "$secret" '(1..HINT_LENGTH).map(draw_scalar).chain([Scalar::ZERO])'
+run_case independent-secrets rejects_false_hint_whose_changes_cancel "$accepted" \
+  verifier/hint.rs "$secret" '[draw_scalar(0); HINT_LENGTH].into_iter()'
+run_case unseeded-secret secret_of_one_process "$accepted" \
+  verifier/hint.rs 'getrandom::fill(bytes.as_mut())' 'Some(bytes.fill(7))'
+
+# Zero knowledge.
+run_case point-blinding each_element_has_its_own_mask "$failed" \
+  prover/channel.rs 'let blinding = self.sample_mask()' "let blinding = $zero * self.sample_mask()"
+run_case factor-masks each_element_has_its_own_mask "$failed" \
+  prover/plane_rounds.rs '|_| channel.sample_mask()' "|_| $zero * channel.sample_mask()"
+run_case model-blinding seed_shared_by_two_models "$failed" \
+  prover/mod.rs '&(bank_id, model)' '&(bank_id, model.blinding_seed)'
+
+((failure_count == 0))
