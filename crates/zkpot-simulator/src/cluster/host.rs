@@ -175,6 +175,7 @@ impl Cluster {
         if !status.is_recovering {
             process.recovered_at_ms = Some(self.queue.get_time_ms());
             self.monitor.coverage.increment(Counter::RecoveryCompleted);
+            self.monitor.observe_serving(index, status.reported_round)?;
         }
         Ok(())
     }

@@ -71,6 +71,8 @@ pub(crate) struct HostLog {
     pub stored_round: Round,
     /// The last round that it has shown to readers since it last lost its disk.
     pub reported_round: Round,
+    /// The last round that it has ever shown to readers.
+    highest_reported_round: Round,
     /// The last record that it has ever stored.
     highest_stored_round: Round,
     /// The last round in which it has ever signed or stored anything.

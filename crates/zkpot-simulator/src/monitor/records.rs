@@ -70,7 +70,18 @@ impl Monitor {
             }
             self.highest_reported_round = round;
         }
-        self.hosts[host].reported_round = round;
+        let log = &mut self.hosts[host];
+        log.reported_round = round;
+        log.highest_reported_round = log.highest_reported_round.max(round);
+        Ok(())
+    }
+
+    /// Checks that `host`, which answers readers again, shows them no less than it ever has.
+    pub fn observe_serving(&self, host: HostIndex, round: Round) -> Result<(), Violation> {
+        if round < self.hosts[host].highest_reported_round {
+            let cause = "it showed a later round before its restart";
+            return Err(Violation::InvalidReport { host, round, cause });
+        }
         Ok(())
     }
 

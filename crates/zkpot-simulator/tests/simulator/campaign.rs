@@ -1,6 +1,11 @@
 //! The fixed subset of the random seeds.
 
+use std::sync::LazyLock;
+
 use zkpot_simulator::{CampaignReport, run_campaign, run_seed};
+
+static SMALL_COMMITTEES: LazyLock<CampaignReport> =
+    LazyLock::new(|| run_campaign(0..2_000, 4..=7, 1));
 
 fn assert_no_failure(report: &CampaignReport) {
     let failures: Vec<_> = report.failures.iter().map(ToString::to_string).collect();
@@ -8,10 +13,13 @@ fn assert_no_failure(report: &CampaignReport) {
 }
 
 #[test]
-fn small_committees_keep_every_promise_and_reach_every_counter() {
-    let report = run_campaign(0..2_000, 4..=7, 1);
-    assert_no_failure(&report);
-    assert_eq!(report.coverage.list_unreached(), []);
+fn small_committees_keep_every_promise() {
+    assert_no_failure(&SMALL_COMMITTEES);
+}
+
+#[test]
+fn the_seeds_reach_every_coverage_counter() {
+    assert_eq!(SMALL_COMMITTEES.coverage.list_unreached(), []);
 }
 
 #[test]

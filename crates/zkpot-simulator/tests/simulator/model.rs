@@ -5,8 +5,9 @@
 //! Any certificate can reach any validator at any time or never, any timeout can fire at any time,
 //! and every proposer may show any value to any validator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::iter;
+use std::sync::RwLock;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use zkpot_consensus::{Agreement, Ballot, Justification};
@@ -161,6 +162,8 @@ enum Memory {
 struct AgreementModel {
     view_count: View,
     memory: Memory,
+    /// The successors of a volatile validator, by its ballots and the available certificates.
+    successor_cache: RwLock<HashMap<(u64, u64), BTreeSet<Validator>>>,
 }
 
 impl AgreementModel {
@@ -187,6 +190,10 @@ impl AgreementModel {
             let steps = receipts.chain(self.list_signing_steps());
             return steps.filter_map(|step| take_step(validator, step)).collect();
         }
+        let key = (validator.signed, available);
+        if let Some(successors) = self.successor_cache.read().unwrap().get(&key) {
+            return successors.clone();
+        }
         let mut signed_sets = BTreeSet::new();
         for held in iter::successors(Some(available), |held| Some(held.checked_sub(1)? & available))
         {
@@ -195,7 +202,9 @@ impl AgreementModel {
                 self.list_signing_steps().filter_map(|step| take_step(&restarted, step));
             signed_sets.extend(successors.map(|successor| successor.signed));
         }
-        signed_sets.into_iter().map(|signed| Validator::restore(signed, 0)).collect()
+        let successors =
+            signed_sets.into_iter().map(|signed| Validator::restore(signed, 0)).collect();
+        self.successor_cache.write().unwrap().entry(key).or_insert(successors).clone()
     }
 }
 
@@ -258,7 +267,8 @@ impl Model for AgreementModel {
 }
 
 fn check_model(view_count: View, memory: Memory) {
-    let checker = AgreementModel { view_count, memory }.checker();
+    let checker =
+        AgreementModel { view_count, memory, successor_cache: RwLock::default() }.checker();
     let checker = checker.finish_when(HasDiscoveries::AnyFailures);
     let checker = checker.threads(rayon::current_num_threads()).spawn_bfs().join();
     println!("{view_count} views, {memory:?}: {} states", checker.unique_state_count());
