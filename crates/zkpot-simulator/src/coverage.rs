@@ -26,6 +26,7 @@ pub enum Counter {
     Pause,
     ClockJump,
     ProgressWithExactQuorum,
+    ProgressDuringFaults,
     // Attacks.
     TwinStarted,
     MessageWithheld,
@@ -44,6 +45,7 @@ pub enum Counter {
     FalseRecordSent,
     FalseTransactionSent,
     FalseRecoveryAnswerSent,
+    GarbageSent,
     // Paths of the replicas.
     Input,
     RoundFinalized,

@@ -48,6 +48,9 @@ impl Attack<'_> {
         let is_correct = self.attacker.correct.contains(sender);
         match message {
             RoundMessage::Attempt(attempt, transaction) if is_correct => {
+                if self.attacker.behaviors.contains(Behavior::SendGarbage) {
+                    self.decline_attempt(sender, attempt.attempt);
+                }
                 self.misuse_attempt(sender, *attempt, transaction);
             }
             RoundMessage::Vote(vote) => {

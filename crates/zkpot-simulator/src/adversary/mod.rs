@@ -6,6 +6,7 @@
 
 mod admission;
 mod agreement;
+mod garbage;
 mod pool;
 mod tampering;
 
@@ -56,6 +57,8 @@ pub enum Behavior {
     LieInCatchUp,
     /// They give false recovery answers, and answer in the name of others.
     LieInRecovery,
+    /// They decline every attempt, and send messages with meaningless or extreme contents.
+    SendGarbage,
 }
 
 impl Behavior {
@@ -248,6 +251,9 @@ impl Adversary {
                 }
                 attack.coverage.increment(Counter::EarlyClosedSent);
             });
+        }
+        if self.attacker.behaviors.contains(Behavior::SendGarbage) {
+            self.attack_round(round, monitor, |attack| (0..3).for_each(|_| attack.send_garbage()));
         }
         let next_round = monitor.get_ledger().get_round() + 1;
         self.rounds.retain(|round, _| *round + 2 >= next_round);

@@ -10,7 +10,12 @@ use crate::{
 
 impl Cluster {
     /// Ends every fault, except that the Byzantine validators stay so and `stopped` stay down.
+    /// If a quorum has been declared healthy, it must first make progress in spite of the faults.
     pub fn stop_faults(&mut self, stopped: HostSet) -> Result<(), Violation> {
+        if self.healthy.is_some() {
+            self.check_progress()?;
+            self.monitor.coverage.increment(Counter::ProgressDuringFaults);
+        }
         for index in 0..self.hosts.len() {
             let host = &mut self.hosts[index];
             host.armed_crash = None;
@@ -19,10 +24,9 @@ impl Cluster {
                 self.apply_action(Action::Crash(HostSet::of([index]), Crash::lasting(FOREVER_MS)))?;
             }
         }
-        if self.hosts.iter().any(|host| host.has_holdout_rows) {
-            self.apply_action(Action::ReleaseHoldout(HostSet::ALL))?;
-        }
+
         let live = self.setup.list_correct_validators() - stopped;
+
         let repairs = [
             Action::RepairLinks,
             Action::SetClocks(HostSet::ALL, 0),
@@ -34,9 +38,13 @@ impl Cluster {
         repairs.into_iter().try_for_each(|action| self.apply_action(action))
     }
 
-    /// After [`stop_faults`](Self::stop_faults), checks that the ledger becomes current, that a new
-    /// submission gets its receipt and is reported, and that no request or proof is left behind.
+    /// Checks that on the healthy hosts the ledger becomes current, a new transaction gets its receipt
+    /// and is reported, and no request or recorded transaction is left behind.
     pub fn check_progress(&mut self) -> Result<(), Violation> {
+        // A host fetches the rows from any peer that has them.
+        if self.hosts.iter().any(|host| host.has_holdout_rows) {
+            self.apply_action(Action::ReleaseHoldout(HostSet::ALL))?;
+        }
         let list_gateways = |cluster: &Self| {
             cluster.list_obliged_gateways(cluster.get_round_at(cluster.get_time_ms()))
         };
@@ -96,8 +104,13 @@ impl Cluster {
         Ok(())
     }
 
+    /// Returns the hosts that are declared healthy, or else all correct ones.
+    fn list_healthy_hosts(&self) -> HostSet {
+        self.healthy.map_or(self.setup.list_correct_validators(), |(hosts, _)| hosts)
+    }
+
     fn list_live_members(&self) -> HostSet {
-        let members = self.monitor.get_newest_round().members - self.setup.byzantine;
+        let members = self.monitor.get_newest_round().members & self.list_healthy_hosts();
         let is_running = |&host: &HostIndex| {
             self.hosts[host].process.as_ref().is_some_and(|p| p.backlog.is_none())
         };
@@ -122,7 +135,7 @@ impl Cluster {
     fn is_unanswered(&self, log: &RequestLog) -> bool {
         let host = &self.hosts[log.gateway];
         log.response.is_none()
-            && !host.is_byzantine
+            && self.list_healthy_hosts().contains(log.gateway)
             && host.process.is_some()
             && log.boot_count == Some(host.boot_count)
     }

@@ -7,8 +7,8 @@ use zkpot_ledger::Round;
 
 use super::{Generator, draw_one};
 use crate::{
-    Action, Behavior, Crash, CrashTrigger, DiskFault, HostSet, LinkFault, LinkRule, MessageKind,
-    Request, TransactionKind,
+    Action, Behavior, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet, LinkFault, LinkRule,
+    MessageKind, Request, TransactionKind,
 };
 
 /// The largest offset of a healthy clock.
@@ -156,7 +156,9 @@ impl Generator {
         let max_count = self.round_count * draw_one(&mut self.random, &[2, 5, 12]);
         for _ in 0..self.random.random_range(0..=max_count) {
             let Some(kind) = kinds.iter().choose(&mut self.random) else { return };
-            let (time_ms, duration_ms) = (self.draw_fault_time(), self.draw_duration());
+            let (time_ms, magnitude_ms) = (self.draw_fault_time(), self.draw_duration());
+            let is_lasting = self.random.random_bool(if targets == minority { 0.4 } else { 0.03 });
+            let duration_ms = if is_lasting { FOREVER_MS } else { magnitude_ms };
             let hosts = self.draw_targets(targets);
             let action = match kind {
                 FaultKind::Partition => Action::Isolate(hosts, duration_ms),
@@ -183,14 +185,14 @@ impl Generator {
                     self.draw_crash(targets, disk_fault)
                 }
                 FaultKind::Pause => Action::Pause(hosts, duration_ms),
-                FaultKind::SlowDisk => Action::SlowDisks(hosts, duration_ms / 8),
+                FaultKind::SlowDisk => Action::SlowDisks(hosts, magnitude_ms / 8),
                 FaultKind::ClockJump if self.random.random_bool(0.3) => Action::SetClocks(
                     hosts & minority,
                     draw_one(&mut self.random, &[-HOUR_MS, HOUR_MS]),
                 ),
                 FaultKind::ClockJump => Action::SetClocks(
                     hosts,
-                    duration_ms as i64 * draw_one(&mut self.random, &[-1, 1]),
+                    magnitude_ms as i64 * draw_one(&mut self.random, &[-1, 1]),
                 ),
             };
             self.add_action(time_ms, action);

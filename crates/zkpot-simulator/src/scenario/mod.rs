@@ -39,7 +39,7 @@ impl Scenario {
     pub fn generate(seed: u64, validator_count: usize) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let setup = draw_setup(validator_count, &mut random);
-        let round_count = random.random_range(1..=4);
+        let round_count = draw_one(&mut random, &[1, 1, 2, 2, 3, 3, 3, 4, 4, 9]);
         let end_time_ms = round_count * setup.round_duration_ms + random.random_range(0..6_000);
         let scenario = Self { setup, actions: Vec::new(), end_time_ms, stopped: HostSet::EMPTY };
         let fault_limit = get_fault_limit(validator_count);
@@ -84,7 +84,7 @@ fn draw_one<T: Clone>(random: &mut Random, choices: &[T]) -> T {
 impl Generator {
     /// Draws up to three changes of distinct validators, so that any subset of them is valid.
     fn draw_changes(&mut self) -> Vec<Vec<Membership>> {
-        if !self.random.random_bool(0.25) {
+        if !self.random.random_bool(0.1 * self.round_count as f64) {
             return Vec::new();
         }
         let setup = &mut self.scenario.setup;

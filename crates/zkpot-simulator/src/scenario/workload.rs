@@ -29,7 +29,7 @@ impl Generator {
             }
         }
         for edits in changes {
-            let round = self.random.random_range(1..=self.round_count.min(3));
+            let round = self.random.random_range(1..=self.round_count.min(6));
             let time_ms = self.draw_request_time(round);
             let kind = if self.random.random_bool(0.9) {
                 TransactionKind::Change(edits)

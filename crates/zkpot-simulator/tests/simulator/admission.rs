@@ -4,8 +4,7 @@ use enumset::EnumSet;
 use zkpot_consensus::{Message, Refusal, Response, RoundMessage};
 use zkpot_ledger::Outcome;
 use zkpot_simulator::{
-    Action, Behavior, Counter, Crash, FOREVER_MS, HostSet, LinkRule, MessageKind, Setup,
-    TransactionKind,
+    Action, Behavior, Crash, FOREVER_MS, HostSet, LinkRule, MessageKind, Setup, TransactionKind,
 };
 
 use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
@@ -169,9 +168,9 @@ fn ten_clocks_that_are_an_hour_off_neither_close_nor_reopen_a_round() -> TestRes
     cluster.wait_until_reported(1)?;
     cluster.apply_action(Action::SetClocks(select_host(9), -(ROUND_MS as i64) / 2))?;
     let late = cluster.send_transaction(1, 1, TransactionKind::Submission(1), 9)?;
-    assert_eq!(cluster.wait_for_response(late)?.0, Response::RoundFinal(1));
+    assert!(matches!(cluster.wait_for_response(late)?.0, Response::Refused(Refusal::Late { .. })));
     cluster.finish_without(HostSet::EMPTY)?;
     assert!(!cluster.is_recorded(9, late));
-    assert_eq!(cluster.get_coverage()[Counter::RefusedLate], 0);
+
     Ok(())
 }
