@@ -50,3 +50,15 @@ the order of rewards, the pool total and holdout registrations are therefore che
 
 `prefix_reads` is stricter than the promise to members, which allows stale reads: a validator may answer `recovering`, but may
 never show fewer rounds than it has shown before, even after losing its disk.
+
+## First runs
+
+They shared 32 cores with builds and with each other, at a load average of 40 to 460, so their times mean little.
+
+- `churn` passed at once, with no violation and none of 1,744 on-time submissions missing.
+- In `wipe-all`, gateways that had just recovered answered late submissions with `outcome_unknown` instead of `late`.
+- In `all-faults`, validators that were not in the genesis served plaintext on an `https` URL. The devnet now sets `api_access`.
+- `all-faults` then had no violation but missed 80 of 646 on-time submissions. The median read went from 7 ms to over 500 ms as soon
+  as the configuration change was final. Every request had a new client, which fetched the new configuration and validated all its
+  keys, inside the one load generator. A real bank does that once, so new clients now start with the known configurations.
+- `quorum-loss` and `byzantine` left late attempts unanswered for over 5 s, at a load average above 350.

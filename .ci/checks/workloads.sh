@@ -22,8 +22,8 @@ done
 $bench run "${cluster[@]}" >"$directory/summary" &
 cluster_process_id=$!
 
-$bench run workloads/all-faults.toml --require-receipts
 status=0
+$bench run workloads/all-faults.toml --require-receipts || status=$?
 wait $cluster_process_id || status=$?
 cat "$directory/summary"
 exit $status

@@ -100,6 +100,7 @@ async fn drive_clients(
     heal_sender: mpsc::Sender<()>,
 ) -> anyhow::Result<(Vec<Measurement>, Vec<f64>)> {
     let mut observers = JoinSet::new();
+    observers.spawn(observer::follow_configurations(Arc::clone(session)));
     for validator in 0..session.validators.len() {
         observers.spawn(observer::follow_rounds(Arc::clone(session), validator));
         observers.spawn(observer::poll_latest_round(Arc::clone(session), validator));

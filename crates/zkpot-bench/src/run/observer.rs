@@ -60,6 +60,17 @@ pub async fn poll_latest_round(session: Arc<Session>, validator: usize) {
     }
 }
 
+/// Has the auditor learn each new configuration as soon as its record is final.
+pub async fn follow_configurations(session: Arc<Session>) {
+    for change in &session.scenario.workload.changes {
+        while session.auditor.wait_for_round(change.round).await.is_err()
+            || session.auditor.synchronize().await.is_err()
+        {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
 /// Which of the final members must have shown a round.
 #[derive(Clone, Copy)]
 pub enum Coverage {

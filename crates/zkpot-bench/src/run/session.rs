@@ -87,8 +87,15 @@ impl Session {
     }
 
     /// Returns a client with no connection and no knowledge of any validator's state.
+    ///
+    /// It has the configurations that the auditor knows, as a bank has them in its state directory.
+    /// Otherwise this one process would validate every member's key again for every request.
     pub fn create_client(&self, key: &SecretKey) -> Client {
-        Client::new(Arc::clone(&self.genesis), Some(key))
+        let client = Client::new(Arc::clone(&self.genesis), Some(key));
+        for transition in self.auditor.get_transitions() {
+            client.add_transition(transition).expect("the auditor verified it");
+        }
+        client
     }
 
     /// Submits `transaction` through the real client, and records the call.
