@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 
 use crate::claims::{Ack, Finalize};
 use crate::record::compute_entries_root;
+use crate::schedule::ACTIVATION_DELAY;
 use crate::{
     Certificate, CertificateError, Committee, Configuration, FinalHeader, FinalRecord, Header,
     InclusionProof, RecordHeader, Round, Settings, SignatureScheme, Verified, merkle,
@@ -90,7 +91,8 @@ impl ConfigurationChain {
         self.check_finality(header, certificate)?;
         let is_successor = configuration.parent_hash == Some(self.get_newest().get_hash())
             && header.configuration_hash == self.get_newest().get_hash()
-            && header.scheduled_configuration_hash == Some(configuration.get_hash());
+            && header.scheduled_configuration_hash == Some(configuration.get_hash())
+            && header.round.checked_add(ACTIVATION_DELAY) == Some(configuration.activation_round);
         check_hash(is_successor, "scheduled configuration", header.round)?;
         self.configurations.push(Arc::clone(configuration));
         Ok(())
@@ -159,7 +161,10 @@ impl Committee {
         certificate: &Certificate<Finalize>,
     ) -> Result<(), ChainError> {
         self.verify_certificate(certificate.clone())?;
-        check_hash(certificate.claim.record_hash == header.compute_hash(), "record", header.round)
+        check_hash(certificate.claim.record_hash == header.compute_hash(), "record", header.round)?;
+        // Otherwise a retired committee could name a later configuration and schedule its successor.
+        let is_own_configuration = header.configuration_hash == self.get_configuration_hash();
+        check_hash(is_own_configuration, "configuration", header.round)
     }
 }
 

@@ -3,8 +3,8 @@
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::{derive_key, describe_validator};
 use zkpot_ledger::{
-    CertificateError, ChainError, ConfigurationChain, ConfigurationTransition, Digest, Ed25519,
-    Edit, FinalRecord, InclusionProof, Outcome, Receipt, TransactionId,
+    CertificateError, ChainError, Change, ConfigurationChain, ConfigurationTransition, Digest,
+    Ed25519, Edit, FinalRecord, InclusionProof, Outcome, Receipt, Round, TransactionId,
 };
 
 use crate::support::TestLedger;
@@ -132,6 +132,50 @@ fn follows_a_transition_and_then_refuses_the_retired_keys() {
     assert!(chain.verify_record(record.clone()).is_ok());
     let forged = ledger.consortium.finalize_record(&retired_committee, record.record);
     assert!(is_wrong_configuration(chain.verify_record(forged)));
+}
+
+/// Returns a successor of the newest configuration, scheduled by a record of `round` that names the
+/// newest configuration but is signed by the committee of `round`.
+fn sign_transition(
+    ledger: &TestLedger,
+    chain: &ConfigurationChain,
+    round: Round,
+    activation_round: Round,
+) -> ConfigurationTransition {
+    let parent_hash = chain.get_newest().get_hash();
+    let change = Change { parent_hash, edits: Vec::new() };
+    let configuration = change.apply_to(chain.get_newest(), activation_round).unwrap();
+    let (mut record, _) = ledger.state.build_record([]).unwrap();
+    record.header.round = round;
+    record.header.configuration_hash = parent_hash;
+    record.header.scheduled_configuration_hash = Some(configuration.get_hash());
+    let record = ledger.consortium.finalize_record(&chain.get_committee(round).unwrap(), record);
+    ConfigurationTransition {
+        final_header: record.to_final_header(),
+        configuration: configuration.into(),
+    }
+}
+
+#[test]
+fn retired_keys_cannot_schedule_a_successor_of_the_newest_configuration() {
+    let mut ledger = TestLedger::new(4, 1);
+    let mut chain = create_chain(&ledger);
+    chain.extend(&replace_validators(&mut ledger)).unwrap();
+    // Round 2 is the last one of the retired keys.
+    let forged = sign_transition(&ledger, &chain, 2, 4);
+    let expected = ChainError::HashMismatch { part: "configuration", round: 2 };
+    assert_eq!(chain.extend(&forged), Err(expected));
+    assert_eq!(chain.extend(&sign_transition(&ledger, &chain, 3, 5)), Ok(()));
+}
+
+#[test]
+fn a_transition_activates_exactly_two_rounds_after_its_record() {
+    let ledger = TestLedger::new(4, 1);
+    for activation_round in 1..=9 {
+        let mut chain = create_chain(&ledger);
+        let result = chain.extend(&sign_transition(&ledger, &chain, 5, activation_round));
+        assert_eq!(result.is_ok(), activation_round == 7, "activation round {activation_round}");
+    }
 }
 
 #[test]
