@@ -15,14 +15,16 @@ use zkpot_proof::{ProofContext, Prover, Statement, Verifier};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// The name, row count, feature count, hidden widths and values of each valid vector.
-const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 7] = [
+const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 9] = [
     ("one-row", 1, 1, &[], ValueDistribution::Zero),
     ("logistic", 600, 70, &[], ValueDistribution::Uniform),
+    ("many-rows", 4500, 9, &[], ValueDistribution::Extremes),
     ("one-layer", 256, 30, &[16], ValueDistribution::Uniform),
     ("padding-lanes", 100, 5, &[12], ValueDistribution::Uniform),
     ("two-rows-per-plane", 1025, 3, &[17], ValueDistribution::Uniform),
     ("two-layers", 257, 17, &[33, 5], ValueDistribution::Extremes),
     ("three-layers", 40, 4, &[3, 18, 2], ValueDistribution::Uniform),
+    ("largest-model", 3, 128, &[128, 128, 128], ValueDistribution::Uniform),
 ];
 
 /// The valid vector from which the invalid ones are derived.
