@@ -46,8 +46,11 @@ rounds in one instance would be faster, but needs a second kind of finality cert
 
 ## Smaller decisions
 
-- **Timeouts double every f + 1 views, not every view.** Ten proposers that send heartbeats and nothing else would otherwise cost
+- **Timeouts double every f + 1 views, not every view.** Ten proposers that withhold their proposals would otherwise cost
   the sum of ten doublings. Only f + 1 failures in a row are evidence that the timeout is too short.
+- **A proposer that has not sent `Closed` within the seal delay is skipped like a suspected one.** Ten proposers that sent only heartbeats cost
+  12.8 s on real processes: the seal delay and ten view timeouts. They now cost the seal delay alone, under 2.1 s (virtual). Proposers that take
+  part in everything but withhold their proposals still cost a timeout each.
 - **Timeouts follow the disk as well as the network.** They first adapted to the round trip alone. With 600 ms per write on all 31
   validators, every view then timed out until the first doubling, and a round took 16.8 s (virtual). Counting the validator's own write
   latency brought that to 3.0 s, the five writes of the path.

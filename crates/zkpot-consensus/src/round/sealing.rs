@@ -77,6 +77,15 @@ impl Sealing {
         messages.into_iter().flatten().collect()
     }
 
+    /// Returns whether `member` has let the seal delay pass without sending `Closed`.
+    pub fn is_straggler(&self, member: &PublicKey, context: &Context) -> bool {
+        let is_past_delay = |(_, certified_at): &(_, Duration)| {
+            context.clock.get_time() >= *certified_at + get_seal_delay(context)
+        };
+        !self.closed_members.contains(member)
+            && self.certificate.as_ref().is_some_and(is_past_delay)
+    }
+
     pub fn handle_drained(&mut self, peer: PublicKey) {
         self.drained_members.insert(peer);
     }
@@ -215,10 +224,10 @@ impl OpenRound {
         let is_awaited = |key: &PublicKey| {
             !self.sealing.closed_members.contains(key) && self.is_active(key, context)
         };
-        let seal_delay = context.parameters.seal_delay + 4 * context.get_step_latency();
+
         if is_overdue
             || !self.members.iter().any(is_awaited)
-            || context.clock.has_reached(certified_at + seal_delay)
+            || context.clock.has_reached(certified_at + get_seal_delay(context))
         {
             let ids = self.list_admitted_ids();
             let claim = Manifest { content_hash: ids.compute_hash() };
@@ -251,4 +260,8 @@ impl OpenRound {
         let message = self.wrap(RoundMessage::ClosedCertificate(certificate));
         context.outbox.send(self.list_other_members(context), message);
     }
+}
+
+fn get_seal_delay(context: &Context) -> Duration {
+    context.parameters.seal_delay + 4 * context.get_step_latency()
 }

@@ -61,12 +61,25 @@ fn a_closed_connection_is_suspected_at_once() {
 }
 
 #[test]
-fn a_proposer_that_only_sends_heartbeats_costs_the_seal_delay_and_one_view_timeout() {
-    let mut cluster = Cluster::start(4);
-    cluster.drop_messages(|from, _, message| from == 0 && matches!(message, Message::Round(..)));
-    let id = cluster.save(1, &cluster.sign_submission(0, 1));
+fn ten_proposers_that_only_send_heartbeats_cost_the_seal_delay() {
+    let mut cluster = Cluster::start(31);
+    let proposers = list_first_proposers(&cluster, 10);
+    cluster.drop_messages(move |from, _, message| {
+        proposers.contains(&from) && matches!(message, Message::Round(..))
+    });
+    let id = cluster.save(30, &cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
-    assert_eq!(cluster.wait_for_report(1, milliseconds(3_100)), [id]);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(2_100)), [id]);
+}
+
+#[test]
+fn a_proposer_that_withholds_its_proposal_costs_one_view_timeout() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|from, _, message| {
+        from == 0 && matches!(message, Message::Round(_, RoundMessage::Proposal(..)))
+    });
+    cluster.run_to(ROUND_DURATION);
+    cluster.wait_for_report(1, milliseconds(1_100));
 }
 
 #[test]
