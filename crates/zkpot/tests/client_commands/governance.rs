@@ -10,11 +10,11 @@ use crate::cluster::{
     AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
 };
 
-const OPERATOR: &str = "--config operator-1/operator.toml";
+const OPERATOR: &str = "--config operator-0/operator.toml";
 
 /// Proposes `edits`, lets each of `approval_count` operators sign a copy, and merges the copies
 /// into the file `name`.
-fn approve_change(cluster: &Cluster, name: &str, edits: &str, approval_count: usize) {
+pub fn approve_change(cluster: &Cluster, name: &str, edits: &str, approval_count: usize) {
     cluster.write_text(&format!("{name}.toml"), edits);
     cluster
         .run_command(format!("change propose {name}.toml {OPERATOR} --output {name}.draft"))

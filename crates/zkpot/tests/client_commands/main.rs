@@ -7,3 +7,4 @@ mod cheats;
 mod cluster;
 mod governance;
 mod holdout;
+mod stored_formats;
