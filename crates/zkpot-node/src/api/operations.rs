@@ -84,6 +84,8 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         round_trip_us: peer.round_trip.map(convert_to_microseconds),
         final_round: peer.final_round,
     });
+    let mut peers: Vec<_> = peers.collect();
+    peers.sort_by(|left, right| left.name.cmp(&right.name));
     let configuration = view.ledger.get_configuration();
     let time_ms = api.inbox.get_clock().get_timestamp().wall_ms;
     responder.build_response(&Status {
@@ -94,7 +96,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         deadline_ms: configuration.timing.get_deadline_ms(gateway.open_round),
         gateway,
         stall_reason: explain_stall(&status, time_ms),
-        peers: peers.collect(),
+        peers,
     })
 }
 
