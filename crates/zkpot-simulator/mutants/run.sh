@@ -32,8 +32,9 @@ for patch_file in "${patch_files[@]}"; do
     echo "$name: NOT DETECTED"
     exit_status=1
   else
-    echo "$name: detected"
-    sed -n 's/^test \(.*\) \.\.\. FAILED$/    \1/p; s/^\(seed [0-9]* failed: [A-Za-z]*\).*/    \1/p' "../$name.log"
+    failed_count=$(grep -c '^test .* FAILED$' "../$name.log")
+    violations=$(sed -n 's/^seed [0-9]* failed: \([A-Za-z]*\).*/\1/p' "../$name.log" | sort -u | xargs)
+    echo "$name: detected by $failed_count tests; violations in random seeds: ${violations:-none}"
   fi
   patch --silent --strip 1 --no-backup-if-mismatch --reverse --input "$patch_file"
 done

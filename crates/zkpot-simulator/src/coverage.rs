@@ -35,6 +35,7 @@ pub enum Counter {
     ForgedManifestSent,
     FakeIdListed,
     ForgedCertificateSent,
+    MixedViewCertificateSent,
     CertificateSentSelectively,
     AdmissionHidden,
     UncheckedAttemptForwarded,

@@ -150,11 +150,12 @@ impl Attack<'_> {
             && self.attacker.behaviors.contains(Behavior::ProposeUnjustified)
         {
             let signatures = pool.merge_signatures(is_same_record);
+            self.coverage.increment(Counter::MixedViewCertificateSent);
             self.send_forged_certificate(self.coalition.build_certificate(claim, signatures));
         }
     }
 
-    /// Sends two proposals for `view`, each to a part of the correct validators.
+    /// Proposes an empty record in `view`, or two records, each to some of the correct validators.
     fn attack_view(&mut self, view: View) {
         let behaviors = self.attacker.behaviors;
         let rightful_proposer = self.coalition.log.get_proposer(view);
@@ -166,6 +167,14 @@ impl Attack<'_> {
         };
         if !self.agreement.attacked_views.insert(view) {
             return;
+        }
+        if self.attacker.draw_behavior(Behavior::Censor, 0.3) {
+            let manifests = self.coalition.sign_claim(self.register_ids(IdSet::default()));
+            let mut manifests: Vec<_> =
+                manifests.into_iter().map(|(_, manifest)| manifest).collect();
+            manifests.sort_by_key(|manifest| manifest.signer);
+            let proposal = RoundMessage::Proposal(view, Proposal::Fresh(manifests));
+            return self.send_now(proposer, self.attacker.correct, proposal);
         }
         let first_part = self.attacker.draw_victims();
         for victims in [first_part, self.attacker.correct - first_part] {
@@ -210,9 +219,13 @@ impl Attack<'_> {
             let member = self.draw_member();
             self.send_selectively(member, RoundMessage::Inventory(ids.iter().copied().collect()));
         }
-        let ids = IdSet::from_iter(ids);
+        self.coalition.sign_claim(self.register_ids(IdSet::from_iter(ids)))
+    }
+
+    /// Keeps `ids` for the validators that will request them, and returns their manifest.
+    fn register_ids(&mut self, ids: IdSet) -> Manifest {
         let content_hash = ids.compute_hash();
         self.agreement.id_sets.insert(content_hash, ids);
-        self.coalition.sign_claim(Manifest { content_hash })
+        Manifest { content_hash }
     }
 }

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use zkpot_consensus::{Event, MemoryStorage};
 
-use super::Cluster;
+use super::{Cluster, Input};
 use crate::consortium::HOLDOUT_DIGEST;
 use crate::{
     Action, Counter, Crash, CrashTrigger, DiskFault, HostIndex, HostSet, LinkRule, Violation,
@@ -17,7 +17,9 @@ impl Cluster {
         let list_hosts = |hosts: HostSet| (hosts & all_hosts).iter();
         match action {
             Action::Submit(request) => self.submit_request(&request)?,
-            Action::ReleaseHoldout(hosts) => list_hosts(hosts).for_each(|i| self.store_holdout(i)),
+            Action::ReleaseHoldout(hosts) => {
+                list_hosts(hosts).try_for_each(|i| self.store_holdout(i))?
+            }
             Action::DisturbLinks(rule, duration_ms) => {
                 self.network.add_rule(rule, now_ms, duration_ms);
             }
@@ -127,10 +129,12 @@ impl Cluster {
         }
     }
 
-    fn store_holdout(&mut self, index: HostIndex) {
-        if !std::mem::replace(&mut self.hosts[index].has_holdout_rows, true) {
-            self.schedule_event(0, index, Event::BenchmarkAvailable(HOLDOUT_DIGEST));
+    fn store_holdout(&mut self, index: HostIndex) -> Result<(), Violation> {
+        if std::mem::replace(&mut self.hosts[index].has_holdout_rows, true) {
+            return Ok(());
         }
+        let input = Input::Event(Box::new(Event::BenchmarkAvailable(HOLDOUT_DIGEST)));
+        self.deliver(index, self.hosts[index].boot_count, input)
     }
 
     fn pause_process(&mut self, index: HostIndex) {

@@ -102,17 +102,38 @@ fn finalize_signatures_of_different_views_are_no_certificate() -> TestResult {
     // Validator 0 alone signs `Finalize` in view 0, and validator 1 alone in view 1.
     let (byzantine, behaviors) = (select_host(3), Behavior::ProposeUnjustified.into());
     let mut cluster = start_cluster(Setup { byzantine, behaviors, ..Setup::new(4) })?;
-    let notarizing = Notarize | Notarization;
-    let cut_for = |hosts, duration_ms| {
-        Action::DisturbLinks(LinkRule::cut(ALL, hosts).with_kinds(notarizing), duration_ms)
-    };
-    cluster.cut_links(ALL, select_host(2), notarizing)?;
-    cluster.cut_links(select_host(3), ALL, MessageKind::Finalize)?;
-    cluster.cut_links(ALL, select_host(3), Notarization)?;
-    cluster.schedule_action(ROUND_MS - 100, cut_for(select_host(1), 1_000));
-    cluster.schedule_action(ROUND_MS + 900, cut_for(select_host(0), FOREVER_MS));
-    cluster.run_until(ROUND_MS + 5_000)?;
+    cluster.cut_links(ALL, select_host(2), Notarize | Notarization)?;
+    let rule = LinkRule::cut(ALL, select_host(1)).with_kinds(Notarize | Notarization);
+    cluster.schedule_action(ROUND_MS - 100, Action::DisturbLinks(rule, 1_500));
+    cluster.run_until(ROUND_MS + 1_900)?;
+    assert_eq!(cluster.get_coverage()[Counter::MixedViewCertificateSent], 1);
+    assert!(cluster.read_record(0, 1).is_none());
     cluster.finish_without(HostSet::EMPTY)
+}
+
+#[test]
+fn a_nullified_later_view_does_not_end_an_earlier_one() -> TestResult {
+    // The Byzantine proposer of view 1 helps to nullify that view only, before 3 has sealed.
+    let byzantine = select_host(1);
+    let mut cluster = start_cluster(Setup { byzantine, ..Setup::new(4) })?;
+    cluster.apply_action(Action::Pause(byzantine, FOREVER_MS))?;
+    let committee = cluster.get_committee(1).expect("round 1 is open");
+    let ballot = SignedBallot::Nullify(sign_claim(committee, 1, Nullify { view: 1 }));
+    cluster.inject_message(1, ALL, Message::Round(1, RoundMessage::Ballot(ballot)));
+    cluster.cut_links(ALL, select_host(3), MessageKind::Closed | ClosedCertificate)?;
+    cluster.run_until(ROUND_MS + 2_000)?;
+    assert_eq!(cluster.get_coverage()[Counter::ViewNullified], 2);
+    cluster.finish_without(byzantine)
+}
+
+#[test]
+fn a_proposer_cannot_leave_out_a_saved_submission() -> TestResult {
+    let (byzantine, behaviors) = (select_host(0), Behavior::Censor.into());
+    (0..16).try_for_each(|seed| {
+        let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(4) })?;
+        cluster.save_submission(0, 1)?;
+        cluster.wait_until_reported(1)
+    })
 }
 
 #[test]

@@ -104,16 +104,18 @@ fn recovery_goes_through_a_relay_when_exactly_a_quorum_is_up_and_a_link_is_down(
 #[test]
 fn forged_and_replayed_answers_do_not_end_a_recovery() -> TestResult {
     let (byzantine, behaviors) = (select_host(6), Behavior::LieInRecovery.into());
-    let mut cluster = start_cluster(Setup { byzantine, behaviors, ..Setup::new(7) })?;
-    // The adversary collects the answers to a few boots.
-    for _ in 0..3 {
-        cluster.apply_action(Action::Crash(select_host(0), Crash::lasting(0)))?;
-        wait_for_recovery(&mut cluster, select_host(0))?;
-    }
-    cluster.save_submission(0, 0)?;
-    cluster.cut_links(ALL, HostSet::of(1..6), MessageKind::Recovery)?;
-    wipe_disks(&mut cluster, select_host(0))?;
-    cluster.run_for(3 * ROUND_MS)?;
-    assert!(cluster.is_recovering(0));
-    cluster.finish_without(HostSet::EMPTY)
+    (0..4).try_for_each(|seed| {
+        let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(7) })?;
+        // The adversary collects the answers to a few boots.
+        for _ in 0..3 {
+            cluster.apply_action(Action::Crash(select_host(0), Crash::lasting(0)))?;
+            wait_for_recovery(&mut cluster, select_host(0))?;
+        }
+        cluster.save_submission(0, 0)?;
+        cluster.cut_links(ALL, HostSet::of(1..6), MessageKind::Recovery)?;
+        wipe_disks(&mut cluster, select_host(0))?;
+        cluster.run_for(3 * ROUND_MS)?;
+        assert!(cluster.is_recovering(0));
+        cluster.finish_without(HostSet::EMPTY)
+    })
 }
