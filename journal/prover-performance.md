@@ -11,7 +11,7 @@ Two machines, both virtual. **Zen 5** has AVX-512 IFMA and was shared with other
 single-threaded runs took 386 to 627 ms, so its figures are the fastest of 2 to 19 runs of each phase,
 from temporary timers. **Zen 3** has AVX2 only; its figures are medians of 7 proofs, in alternating
 passes. `cargo run --release -p zkpot-proof --example measure -- 50000 16` gives the totals, and
-`ZKPOT_DISABLE_SIMD=1` selects the portable backend.
+`ZKPOT_DISABLE_SIMD=avx512` selects the AVX2 backend and `ZKPOT_DISABLE_SIMD=1` the portable one.
 
 ## Each change (Zen 5, one thread, ms)
 
@@ -45,6 +45,18 @@ Smaller changes:
   pool worker, and serial late rounds** shorten the serial part. None was resolved above the noise alone.
   With the dynamic division, the first three and the last made no measurable difference on Zen 3.
 
+## An AVX2 backend
+
+Four lanes, behind the same trait. Coordinates are multiplied exactly with two `f64` fused multiply-adds
+per limb product, which is 5 instructions against 8 for four 32-bit multiplications. The low part is signed,
+which radix 2^51 absorbs with a multiple of `p`. Scalars use 26-bit halves, because Montgomery reduction
+needs unsigned columns. On a heavily loaded Zen 5 (fastest of 2 runs, one thread, ms):
+
+| Backend | Commitments | Lane rounds | Sample rounds | Cross terms | Folding | Proof |
+| --- | --- | --- | --- | --- | --- | --- |
+| Portable | 342 | 471 | 349 | 878 | 847 | 3,112 |
+| AVX2 | 168 | 178 | 198 | 412 | 401 | 1,452 |
+
 ## Options
 
 **Row commitments.** The prototype shared a window table per column pair among all rows. By operation
@@ -76,7 +88,7 @@ A 512-bit multiplication issues every 0.17 ns and a vector addition every 0.10 n
 ## Wrong guesses
 
 - We tuned for IFMA and treated the other path as a fallback. The second machine has no AVX-512, and there
-  the portable backend took 3.3 s against Plonky3's 1.35 s.
+  the portable backend took 3.3 s against Plonky3's 1.35 s. The AVX2 backend came last.
 - We estimated 85 ns per bucket addition from the multiplications alone.
 - Eight threads gave 5.5 times (medians, loaded Zen 5) and 4.8 to 6.0 times (Zen 3). About 8 ms of an IFMA
   proof are serial, and binding the first sample variables is limited by memory bandwidth.

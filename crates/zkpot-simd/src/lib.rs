@@ -1,9 +1,9 @@
 //! Vector kernels for the prover: bulk operations on ristretto255 points and scalars.
 //!
 //! Every algorithm is written once, against a small trait of lane operations. [`Backend`] selects
-//! the implementation at run time: eight lanes of AVX-512 IFMA where the processor has it, and one
-//! 64-bit lane elsewhere. The AVX-512 implementation is the workspace's only `unsafe` code. All
-//! operands of a kernel must have the same backend.
+//! the implementation at run time: eight lanes of AVX-512 IFMA, four of AVX2, or one 64-bit lane.
+//! The two vector implementations are the workspace's only `unsafe` code. All operands of a kernel
+//! must have the same backend.
 //!
 //! The kernels run on the current rayon pool and are not constant-time. The verifier must not use
 //! them: an error here can then make an honest proof invalid, but never a false proof valid.

@@ -1,18 +1,11 @@
-//! The AVX-512 IFMA backend.
-//!
-//! # Safety
-//!
-//! The methods of [`IfmaWord`] execute AVX-512 instructions without checking for them. The type is
-//! private to the crate, and outside this module only `dispatch!` names it, in the arm for a
-//! [`Backend`](super::Backend) that exists only if [`is_supported`] returned true. The comments
-//! below call this the dispatch invariant.
+//! The AVX-512 IFMA backend. See [`super::intrinsics`] for the dispatch invariant.
 
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
 use std::mem::transmute;
-use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
+use super::intrinsics::{call_intrinsic, implement_operators, prefetch_line};
 use super::{
     GROUP_ORDER, LaneMask, Lanes, MONTGOMERY_FACTOR, Word, build_array, for_each_limb,
     propagate_carries,
@@ -35,61 +28,27 @@ fn run_with_features<R>(kernel: impl FnOnce() -> R) -> R {
 #[derive(Clone, Copy)]
 pub(crate) struct IfmaWord(__m512i);
 
-/// Calls an intrinsic whose arguments are all plain values, and wraps the result.
-macro_rules! call_intrinsic {
-    ($intrinsic:path, $($argument:expr),+) => {
-        // SAFETY: the intrinsic takes no pointer, and by the dispatch invariant the processor
-        // supports it.
-        IfmaWord(unsafe { $intrinsic($($argument),+) })
-    };
-}
-
-macro_rules! implement_operator {
-    ($name:ident, $method:ident, $intrinsic:path) => {
-        impl $name for IfmaWord {
-            type Output = Self;
-
-            #[inline(always)]
-            fn $method(self, other: Self) -> Self {
-                call_intrinsic!($intrinsic, self.0, other.0)
-            }
-        }
-    };
-}
-implement_operator!(Add, add, _mm512_add_epi64);
-implement_operator!(Sub, sub, _mm512_sub_epi64);
-implement_operator!(BitAnd, bitand, _mm512_and_si512);
-implement_operator!(BitOr, bitor, _mm512_or_si512);
-
-impl Shl<u32> for IfmaWord {
-    type Output = Self;
-
-    #[inline(always)]
-    fn shl(self, bit_count: u32) -> Self {
-        call_intrinsic!(_mm512_sllv_epi64, self.0, Self::splat(bit_count.into()).0)
-    }
-}
-
-impl Shr<u32> for IfmaWord {
-    type Output = Self;
-
-    #[inline(always)]
-    fn shr(self, bit_count: u32) -> Self {
-        call_intrinsic!(_mm512_srlv_epi64, self.0, Self::splat(bit_count.into()).0)
-    }
-}
+implement_operators!(
+    IfmaWord,
+    _mm512_add_epi64,
+    _mm512_sub_epi64,
+    _mm512_and_si512,
+    _mm512_or_si512,
+    _mm512_sllv_epi64,
+    _mm512_srlv_epi64
+);
 
 impl IfmaWord {
     /// Adds bits 0 to 51 of the product of the low 52 bits of `left` and `right`.
     #[inline(always)]
     fn add_low_product(self, left: Self, right: Self) -> Self {
-        call_intrinsic!(_mm512_madd52lo_epu64, self.0, left.0, right.0)
+        Self(call_intrinsic!(_mm512_madd52lo_epu64, self.0, left.0, right.0))
     }
 
     /// Adds bits 52 to 103 of the product of the low 52 bits of `left` and `right`.
     #[inline(always)]
     fn add_high_product(self, left: Self, right: Self) -> Self {
-        call_intrinsic!(_mm512_madd52hi_epu64, self.0, left.0, right.0)
+        Self(call_intrinsic!(_mm512_madd52hi_epu64, self.0, left.0, right.0))
     }
 
     /// Adds `left * right` to the radix-2^52 columns at `index` and `index + 1`.
@@ -104,7 +63,7 @@ impl IfmaWord {
     fn wrap_columns(columns: [Self; 10]) -> [Self; 5] {
         let nineteen = Self::splat(19);
         build_array!(5, |i| {
-            columns[i] + call_intrinsic!(_mm512_mullo_epi64, columns[i + 5].0, nineteen.0)
+            columns[i] + Self(call_intrinsic!(_mm512_mullo_epi64, columns[i + 5].0, nineteen.0))
         })
     }
 
@@ -112,8 +71,8 @@ impl IfmaWord {
     fn transpose(rows: [Self; 8]) -> [Self; 8] {
         let mut pairs = rows;
         for i in [0, 2, 4, 6] {
-            pairs[i] = call_intrinsic!(_mm512_unpacklo_epi64, rows[i].0, rows[i + 1].0);
-            pairs[i + 1] = call_intrinsic!(_mm512_unpackhi_epi64, rows[i].0, rows[i + 1].0);
+            pairs[i] = Self(call_intrinsic!(_mm512_unpacklo_epi64, rows[i].0, rows[i + 1].0));
+            pairs[i + 1] = Self(call_intrinsic!(_mm512_unpackhi_epi64, rows[i].0, rows[i + 1].0));
         }
         let mut quads = pairs;
         for i in [0, 1, 4, 5] {
@@ -130,8 +89,8 @@ impl IfmaWord {
     #[inline(always)]
     fn deinterleave_blocks(self, other: Self) -> (Self, Self) {
         (
-            call_intrinsic!(_mm512_shuffle_i64x2::<0b10_00_10_00>, self.0, other.0),
-            call_intrinsic!(_mm512_shuffle_i64x2::<0b11_01_11_01>, self.0, other.0),
+            Self(call_intrinsic!(_mm512_shuffle_i64x2::<0b10_00_10_00>, self.0, other.0)),
+            Self(call_intrinsic!(_mm512_shuffle_i64x2::<0b11_01_11_01>, self.0, other.0)),
         )
     }
 }
@@ -147,7 +106,7 @@ impl Word for IfmaWord {
 
     #[inline(always)]
     fn splat(value: u64) -> Self {
-        call_intrinsic!(_mm512_set1_epi64, value.cast_signed())
+        Self(call_intrinsic!(_mm512_set1_epi64, value.cast_signed()))
     }
 
     #[inline(always)]
@@ -164,12 +123,12 @@ impl Word for IfmaWord {
 
     #[inline(always)]
     fn broadcast_lane(&self, lane: usize) -> Self {
-        call_intrinsic!(_mm512_permutexvar_epi64, Self::splat(lane as u64).0, self.0)
+        Self(call_intrinsic!(_mm512_permutexvar_epi64, Self::splat(lane as u64).0, self.0))
     }
 
     #[inline(always)]
     fn blend(self, mask: LaneMask, other: Self) -> Self {
-        call_intrinsic!(_mm512_mask_blend_epi64, mask, self.0, other.0)
+        Self(call_intrinsic!(_mm512_mask_blend_epi64, mask, self.0, other.0))
     }
 
     #[inline(always)]
@@ -195,15 +154,14 @@ impl Word for IfmaWord {
         let even = Self::load(&Lanes([0, 2, 4, 6, 8, 10, 12, 14]));
         let odd = even + Self::splat(1);
         (
-            call_intrinsic!(_mm512_permutex2var_epi64, self.0, even.0, other.0),
-            call_intrinsic!(_mm512_permutex2var_epi64, self.0, odd.0, other.0),
+            Self(call_intrinsic!(_mm512_permutex2var_epi64, self.0, even.0, other.0)),
+            Self(call_intrinsic!(_mm512_permutex2var_epi64, self.0, odd.0, other.0)),
         )
     }
 
     #[inline(always)]
     fn prefetch(lanes: &Lanes) {
-        // SAFETY: every x86-64 processor has SSE, and the pointer comes from a reference.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(lanes).cast()) }
+        prefetch_line(lanes);
     }
 
     #[inline(always)]

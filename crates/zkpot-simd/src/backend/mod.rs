@@ -1,7 +1,11 @@
 //! The lane operations that the kernels are written against, and their run-time selection.
 
 #[cfg(target_arch = "x86_64")]
+pub(crate) mod avx2;
+#[cfg(target_arch = "x86_64")]
 pub(crate) mod ifma;
+#[cfg(target_arch = "x86_64")]
+mod intrinsics;
 mod portable;
 
 use std::any::Any;
@@ -10,6 +14,10 @@ use std::sync::LazyLock;
 
 /// The number of lanes of the widest [`Word`].
 pub(crate) const MAX_LANE_COUNT: usize = 8;
+
+/// `p = 2^255 - 19`, in radix 2^51.
+pub(crate) const COORDINATE_MODULUS: [u64; 5] =
+    [(1 << 51) - 19, (1 << 51) - 1, (1 << 51) - 1, (1 << 51) - 1, (1 << 51) - 1];
 
 /// The order of ristretto255, in radix 2^52.
 pub(crate) const GROUP_ORDER: [u64; 5] = [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x14def9, 0, 1 << 44];
@@ -64,7 +72,7 @@ pub(crate) trait Word:
     /// Takes the lanes that are set in `mask` from `other`.
     fn blend(self, mask: LaneMask, other: Self) -> Self;
 
-    /// Returns `self + left * right`. Both factors and their product must be below 2^52.
+    /// Returns `self + left * right`. Both factors must be below 2^26.
     fn add_small_product(self, left: Self, right: Self) -> Self;
 
     /// Returns the words whose lane `k` holds the eight entries of `get_record(k)`.
@@ -79,15 +87,15 @@ pub(crate) trait Word:
     /// Hints that `lanes` will be read soon.
     fn prefetch(lanes: &Lanes);
 
-    /// Multiplies modulo 2^255 - 19 in radix 2^51. Input limbs must be below 2^52, and output limbs
-    /// are below 267 * 2^52.
+    /// Multiplies modulo 2^255 - 19 in radix 2^51. Input limbs must be below 2^51 + 2^49, and
+    /// output limbs are below 267 * 2^52.
     fn multiply_coordinates(left: [Self; 5], right: [Self; 5]) -> [Self; 5];
 
     /// Equals `multiply_coordinates(value, value)`, with the same bounds.
     fn square_coordinate(value: [Self; 5]) -> [Self; 5];
 
     /// Adds the integer product of `left` and `right` to `columns`, all in radix 2^52. Input limbs
-    /// must be below 2^52, and each column grows by less than `2 N * 2^52`.
+    /// must be below 2^52, and each column grows by less than `(2 N + 2) * 2^52`.
     fn accumulate_product<const N: usize>(
         columns: &mut [Self; 10],
         left: [Self; 5],
@@ -98,7 +106,7 @@ pub(crate) trait Word:
     fn square_scalar(value: [Self; 5]) -> [Self; 10];
 
     /// Montgomery reduction: adds a multiple of the group order that is below `2^260` times it, and
-    /// divides by 2^260. The columns must be below 2^64 - 2^56. All output limbs but the last are
+    /// divides by 2^260. The columns must be below 2^64 - 2^57. All output limbs but the last are
     /// below 2^52.
     fn reduce_scalar(columns: [Self; 10]) -> [Self; 5];
 }
@@ -150,6 +158,11 @@ macro_rules! dispatch {
                 type $word = $crate::backend::ifma::IfmaWord;
                 $body
             }
+            #[cfg(target_arch = "x86_64")]
+            $crate::backend::InstructionSet::Avx2 => {
+                type $word = $crate::backend::avx2::Avx2Word;
+                $body
+            }
             $crate::backend::InstructionSet::Portable => {
                 type $word = u64;
                 $body
@@ -159,11 +172,13 @@ macro_rules! dispatch {
 }
 pub(crate) use dispatch;
 
+/// Only [`Backend::list_supported`] constructs the vector variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum InstructionSet {
-    /// Constructed only by `Backend::detect`.
     #[cfg(target_arch = "x86_64")]
     Ifma,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
     Portable,
 }
 
@@ -172,31 +187,34 @@ pub(crate) enum InstructionSet {
 pub struct Backend(pub(crate) InstructionSet);
 
 impl Backend {
-    /// Plain 64-bit arithmetic, for any processor.
-    pub const PORTABLE: Self = Self(InstructionSet::Portable);
-
-    /// Returns the fastest backend that this processor supports, or the portable one if the
-    /// environment variable `ZKPOT_DISABLE_SIMD` was set at the first call. The variable exists to
-    /// test and measure the portable backend; see `journal/prover-performance.md`.
+    /// Returns the fastest backend that this processor supports.
+    ///
+    /// To test or measure a slower one, set `ZKPOT_DISABLE_SIMD` before the first call: `avx512`
+    /// excludes that backend alone, and any other value selects the portable backend. See
+    /// `journal/prover-performance.md`.
     pub fn select() -> Self {
-        static IS_SIMD_DISABLED: LazyLock<bool> =
-            LazyLock::new(|| std::env::var_os("ZKPOT_DISABLE_SIMD").is_some());
-        if *IS_SIMD_DISABLED { Self::PORTABLE } else { Self::detect() }
-    }
-
-    fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if ifma::is_supported() {
-            return Self(InstructionSet::Ifma);
-        }
-        Self::PORTABLE
+        static SELECTED: LazyLock<Backend> = LazyLock::new(|| {
+            let supported = Backend::list_supported();
+            match std::env::var_os("ZKPOT_DISABLE_SIMD") {
+                None => supported[0],
+                // Every processor with AVX-512 has AVX2, which precedes the portable backend.
+                Some(value) if value == "avx512" => supported[supported.len().saturating_sub(2)],
+                Some(_) => Backend(InstructionSet::Portable),
+            }
+        });
+        *SELECTED
     }
 
     /// Returns every backend that this processor supports, the fastest first.
     pub fn list_supported() -> Vec<Self> {
-        let mut backends = vec![Self::detect(), Self::PORTABLE];
-        backends.dedup();
-        backends
+        let candidates = [
+            #[cfg(target_arch = "x86_64")]
+            ifma::is_supported().then_some(InstructionSet::Ifma),
+            #[cfg(target_arch = "x86_64")]
+            avx2::is_supported().then_some(InstructionSet::Avx2),
+            Some(InstructionSet::Portable),
+        ];
+        candidates.into_iter().flatten().map(Self).collect()
     }
 }
 

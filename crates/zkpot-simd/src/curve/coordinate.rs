@@ -1,22 +1,21 @@
 //! The curve's base field, modulo `p = 2^255 - 19`, in five limbs of radix 2^51.
 //!
-//! A multiplication reads 52 bits of each limb, so its operands must be [`Coordinate`]s. It returns
+//! A multiplication needs limbs of about 51 bits, so its operands must be [`Coordinate`]s. It returns
 //! an [`Unreduced`] value, which can be added and subtracted before one shared carry pass.
 
 use std::array;
 use std::ops::{Add, Mul, Neg, Sub};
 
 use super::constants::SQRT_M1;
-use crate::backend::{LaneMask, Lanes, Word, build_array};
+use crate::backend::{COORDINATE_MODULUS as MODULUS, LaneMask, Lanes, Word, build_array};
 
 const LIMB_BITS: u32 = 51;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
-const MODULUS: [u64; 5] = [LIMB_MASK - 18, LIMB_MASK, LIMB_MASK, LIMB_MASK, LIMB_MASK];
 
 /// The limbs of a [`Coordinate`], accessible by lane.
 type StoredCoordinate = [Lanes; 5];
 
-/// One field element per lane, whose limbs are below 2^52.
+/// One field element per lane, whose limbs are below 2^51 + 2^49.
 #[derive(Clone, Copy)]
 pub(super) struct Coordinate<W>([W; 5]);
 
@@ -289,7 +288,7 @@ mod tests {
 
     /// Mixes random limbs with those at which a carry or a bound changes.
     fn sample_limbs(rng: &mut ChaCha8Rng) -> StoredCoordinate {
-        const MAXIMUM: u64 = (1 << 52) - 1;
+        const MAXIMUM: u64 = (5 << 49) - 1;
         let kinds: [u8; MAX_LANE_COUNT] = array::from_fn(|_| rng.random_range(0..8));
         array::from_fn(|i| {
             Lanes(kinds.map(|kind| match kind {
@@ -303,7 +302,7 @@ mod tests {
     }
 
     fn assert_congruent<W: Word>(actual: Coordinate<W>, get_expected: impl Fn(usize) -> BigUint) {
-        assert!(actual.to_stored().iter().flat_map(|limb| limb.0).all(|limb| limb < 1 << 52));
+        assert!(actual.to_stored().iter().flat_map(|limb| limb.0).all(|limb| limb < 5 << 49));
         for (lane, bytes) in actual.to_encodings().enumerate() {
             assert_eq!(BigUint::from_bytes_le(&bytes), get_expected(lane) % get_modulus());
         }

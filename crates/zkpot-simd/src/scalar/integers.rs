@@ -6,8 +6,8 @@ use super::Field;
 use super::packed::{ProductSum, split_representation};
 use crate::backend::{Backend, Lanes, MAX_LANE_COUNT, Word, build_array, dispatch};
 
-/// The most terms between two reductions. Each adds less than 2^53 to a column.
-const BLOCK_LENGTH: usize = 1024;
+/// The most terms between two reductions. Each adds less than 2^54 to a column.
+const BLOCK_LENGTH: usize = 512;
 
 /// Returns `sum weight * row` over `terms`, on the calling thread. A row with fewer than
 /// `column_count` entries is padded with zeros, and a longer one is truncated.

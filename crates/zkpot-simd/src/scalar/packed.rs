@@ -139,7 +139,7 @@ impl<W: Word> Mul for PackedField<W> {
 #[derive(Clone, Copy)]
 pub(super) struct ProductSum<W>(pub [W; 10]);
 
-/// The most terms of a [`ProductSum`]. Its columns then stay below `2560 * 2^52`, and products of up
+/// The most terms of a [`ProductSum`]. Its columns then stay below `3072 * 2^52`, and products of up
 /// to `250 l^2` reduce to less than 2^260.
 pub(super) const MAX_TERM_COUNT: usize = 256;
 

@@ -1,0 +1,315 @@
+//! The AVX2 backend. See [`super::intrinsics`] for the dispatch invariant.
+//!
+//! AVX2 has no 52-bit multiplier. Coordinates are multiplied exactly with fused multiply-adds on
+//! `f64`, after Emmart, Zheng and Weems, and scalars are multiplied in halves of 26 bits.
+
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::intrinsics::{call_intrinsic, implement_operators, prefetch_line};
+use super::{
+    COORDINATE_MODULUS, GROUP_ORDER, LaneMask, Lanes, MONTGOMERY_FACTOR, Word, build_array,
+    for_each_limb, propagate_carries,
+};
+
+const HALF_LIMB_MASK: u64 = (1 << 26) - 1;
+
+/// Adding this to a product below 2^103 rounds it to a multiple of 2^51, and leaves the quotient in
+/// the mantissa.
+const HIGH_OFFSET: f64 = (1u128 << 103) as f64;
+
+/// Adding this to an integer of magnitude below 2^51 leaves the integer in the mantissa.
+const LOW_OFFSET: f64 = (3u64 << 51) as f64;
+
+/// Checks for every feature that [`run_with_features`] enables.
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+}
+
+#[target_feature(enable = "avx2,fma")]
+fn run_with_features<R>(kernel: impl FnOnce() -> R) -> R {
+    kernel()
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Avx2Word(__m256i);
+
+implement_operators!(
+    Avx2Word,
+    _mm256_add_epi64,
+    _mm256_sub_epi64,
+    _mm256_and_si256,
+    _mm256_or_si256,
+    _mm256_sllv_epi64,
+    _mm256_srlv_epi64
+);
+
+/// Ten radix-2^51 columns of signed integers, in two's complement.
+struct SignedColumns([Avx2Word; 10]);
+
+impl SignedColumns {
+    /// Adds `left * right`, which must be below 2^103, to the columns at `index` and `index + 1`.
+    /// The low part is the error of rounding to nearest, so its magnitude is at most 2^50.
+    #[inline(always)]
+    fn add_product(&mut self, index: usize, left: __m256d, right: __m256d) {
+        let high = call_intrinsic!(_mm256_fmadd_pd, left, right, splat_float(HIGH_OFFSET));
+        let addend = call_intrinsic!(_mm256_sub_pd, splat_float(HIGH_OFFSET + LOW_OFFSET), high);
+        let low = call_intrinsic!(_mm256_fmadd_pd, left, right, addend);
+        self.0[index] = self.0[index] + extract_integer(low, LOW_OFFSET);
+        self.0[index + 1] = self.0[index + 1] + extract_integer(high, HIGH_OFFSET);
+    }
+
+    /// Reduces to five columns with 2^255 = 19. They exceed `-77 * 2^50`, so adding `64 p` makes
+    /// them positive.
+    #[inline(always)]
+    fn wrap_columns(self) -> [Avx2Word; 5] {
+        build_array!(5, |i| {
+            let upper = self.0[i + 5];
+            let bias = Avx2Word::splat(COORDINATE_MODULUS[i] << 6);
+            self.0[i] + bias + upper + (upper << 1) + (upper << 4)
+        })
+    }
+}
+
+#[inline(always)]
+fn splat_float(value: f64) -> __m256d {
+    call_intrinsic!(_mm256_set1_pd, value)
+}
+
+/// Returns `value - offset` in units of the last place of `offset`. Both must have one exponent.
+#[inline(always)]
+fn extract_integer(value: __m256d, offset: f64) -> Avx2Word {
+    Avx2Word(call_intrinsic!(_mm256_castpd_si256, value)) - Avx2Word::splat(offset.to_bits())
+}
+
+impl Avx2Word {
+    /// Converts lanes that are below 2^52.
+    #[inline(always)]
+    fn to_floats(self) -> __m256d {
+        let offset = (1u64 << 52) as f64;
+        let shifted =
+            call_intrinsic!(_mm256_castsi256_pd, (self | Self::splat(offset.to_bits())).0);
+        call_intrinsic!(_mm256_sub_pd, shifted, splat_float(offset))
+    }
+
+    /// Multiplies the low 32 bits of each lane.
+    #[inline(always)]
+    fn multiply_halves(self, other: Self) -> Self {
+        Self(call_intrinsic!(_mm256_mul_epu32, self.0, other.0))
+    }
+
+    #[inline(always)]
+    fn split_halves(self) -> [Self; 2] {
+        [self & Self::splat(HALF_LIMB_MASK), self >> 26]
+    }
+
+    /// Adds the product of two split limbs to the radix-2^26 columns from `2 * index`.
+    #[inline(always)]
+    fn add_to_columns(columns: &mut [Self; 20], index: usize, left: [Self; 2], right: [Self; 2]) {
+        for (i, j) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            columns[2 * index + i + j] =
+                columns[2 * index + i + j] + left[i].multiply_halves(right[j]);
+        }
+    }
+
+    /// Converts radix-2^26 columns to radix 2^52. The last must be zero.
+    #[inline(always)]
+    fn join_columns(columns: [Self; 20]) -> [Self; 10] {
+        build_array!(10, |i| {
+            let sum = columns[2 * i] + (columns[2 * i + 1].split_halves()[0] << 26);
+            if i == 0 { sum } else { sum + (columns[2 * i - 1] >> 26) }
+        })
+    }
+
+    #[inline(always)]
+    fn load_half(lanes: &Lanes, half: usize) -> Self {
+        // SAFETY: both types are 64 bytes without padding, and every bit pattern is valid in both.
+        Self(unsafe { transmute::<Lanes, [__m256i; 2]>(*lanes) }[half])
+    }
+
+    #[inline(always)]
+    fn concatenate(self, other: Self) -> Lanes {
+        // SAFETY: both types are 64 bytes without padding, and every bit pattern is valid in both.
+        unsafe { transmute::<[__m256i; 2], Lanes>([self.0, other.0]) }
+    }
+
+    /// Returns the even and the odd lanes of both words, alternating between the words.
+    #[inline(always)]
+    fn unpack(self, other: Self) -> [__m256i; 2] {
+        [
+            call_intrinsic!(_mm256_unpacklo_epi64, self.0, other.0),
+            call_intrinsic!(_mm256_unpackhi_epi64, self.0, other.0),
+        ]
+    }
+
+    #[inline(always)]
+    fn transpose([a, b, c, d]: [Self; 4]) -> [Self; 4] {
+        let (upper, lower) = (a.unpack(b), c.unpack(d));
+        build_array!(4, |i| Self(if i < 2 {
+            call_intrinsic!(_mm256_permute2x128_si256::<0x20>, upper[i], lower[i])
+        } else {
+            call_intrinsic!(_mm256_permute2x128_si256::<0x31>, upper[i % 2], lower[i % 2])
+        }))
+    }
+}
+
+impl Word for Avx2Word {
+    const LANE_COUNT: usize = 4;
+
+    #[inline(always)]
+    fn run<R>(kernel: impl FnOnce() -> R) -> R {
+        // SAFETY: by the dispatch invariant the processor has the enabled features.
+        unsafe { run_with_features(kernel) }
+    }
+
+    #[inline(always)]
+    fn splat(value: u64) -> Self {
+        Self(call_intrinsic!(_mm256_set1_epi64x, value.cast_signed()))
+    }
+
+    #[inline(always)]
+    fn load(lanes: &Lanes) -> Self {
+        Self::load_half(lanes, 0)
+    }
+
+    #[inline(always)]
+    fn to_lanes(self) -> Lanes {
+        self.concatenate(Self::splat(0))
+    }
+
+    #[inline(always)]
+    fn broadcast_lane(&self, lane: usize) -> Self {
+        let halves = Self::splat((2 * lane as u64) | (2 * lane as u64 + 1) << 32);
+        Self(call_intrinsic!(_mm256_permutevar8x32_epi32, self.0, halves.0))
+    }
+
+    #[inline(always)]
+    fn blend(self, mask: LaneMask, other: Self) -> Self {
+        let bits = Self::load(&Lanes([1, 2, 4, 8, 0, 0, 0, 0]));
+        let selector =
+            call_intrinsic!(_mm256_cmpeq_epi64, (Self::splat(mask.into()) & bits).0, bits.0);
+        Self(call_intrinsic!(_mm256_blendv_epi8, self.0, other.0, selector))
+    }
+
+    #[inline(always)]
+    fn add_small_product(self, left: Self, right: Self) -> Self {
+        self + left.multiply_halves(right)
+    }
+
+    #[inline(always)]
+    fn gather<'a>(get_record: impl Fn(usize) -> &'a Lanes) -> [Self; 8] {
+        let records = build_array!(4, |lane| get_record(lane));
+        let halves = build_array!(2, |half| {
+            Self::transpose(build_array!(4, |lane| Self::load_half(records[lane], half)))
+        });
+        build_array!(8, |i| halves[i / 4][i % 4])
+    }
+
+    #[inline(always)]
+    fn scatter(words: [Self; 8], mut store_record: impl FnMut(usize, Lanes)) {
+        let [low, high] =
+            build_array!(2, |half| Self::transpose(build_array!(4, |i| words[4 * half + i])));
+        for lane in 0..4 {
+            store_record(lane, low[lane].concatenate(high[lane]));
+        }
+    }
+
+    #[inline(always)]
+    fn deinterleave(self, other: Self) -> (Self, Self) {
+        let lanes = self.unpack(other);
+        build_array!(2, |i| Self(call_intrinsic!(
+            _mm256_permute4x64_epi64::<0b11_01_10_00>,
+            lanes[i]
+        )))
+        .into()
+    }
+
+    #[inline(always)]
+    fn prefetch(lanes: &Lanes) {
+        prefetch_line(lanes);
+    }
+
+    #[inline(always)]
+    fn multiply_coordinates(left: [Self; 5], right: [Self; 5]) -> [Self; 5] {
+        let left = build_array!(5, |i| left[i].to_floats());
+        let right = build_array!(5, |i| right[i].to_floats());
+        let mut columns = SignedColumns([Self::splat(0); 10]);
+        for_each_limb!(|i| for_each_limb!(|j| columns.add_product(i + j, left[i], right[j])));
+        columns.wrap_columns()
+    }
+
+    #[inline(always)]
+    fn square_coordinate(value: [Self; 5]) -> [Self; 5] {
+        let value = build_array!(5, |i| value[i].to_floats());
+        let mut columns = SignedColumns([Self::splat(0); 10]);
+        for_each_limb!(|i| for_each_limb!(|j| if i < j {
+            columns.add_product(i + j, value[i], value[j]);
+        }));
+        columns.0 = build_array!(10, |i| columns.0[i] + columns.0[i]);
+        for_each_limb!(|i| columns.add_product(2 * i, value[i], value[i]));
+        columns.wrap_columns()
+    }
+
+    #[inline(always)]
+    fn accumulate_product<const N: usize>(
+        columns: &mut [Self; 10],
+        left: [Self; 5],
+        right: [Self; N],
+    ) {
+        let left = build_array!(5, |i| left[i].split_halves());
+        let mut product = [Self::splat(0); 20];
+        for_each_limb!(|j| if let Some(factor) = right.get(j) {
+            for_each_limb!(|i| Self::add_to_columns(
+                &mut product,
+                i + j,
+                left[i],
+                factor.split_halves()
+            ));
+        });
+        let product = Self::join_columns(product);
+        *columns = build_array!(10, |i| columns[i] + product[i]);
+    }
+
+    #[inline(always)]
+    fn square_scalar(value: [Self; 5]) -> [Self; 10] {
+        let value = build_array!(5, |i| value[i].split_halves());
+        let mut columns = [Self::splat(0); 20];
+        for_each_limb!(|i| for_each_limb!(|j| if i < j {
+            let [low, high] = value[j];
+            Self::add_to_columns(&mut columns, i + j, value[i], [low + low, high + high]);
+        }));
+        for_each_limb!(|i| Self::add_to_columns(&mut columns, 2 * i, value[i], value[i]));
+        Self::join_columns(columns)
+    }
+
+    #[inline(always)]
+    fn reduce_scalar(wide_columns: [Self; 10]) -> [Self; 5] {
+        let mut columns = [Self::splat(0); 20];
+        for_each_limb!(
+            |i| [columns[2 * i], columns[2 * i + 10]] = [wide_columns[i], wide_columns[i + 5]]
+        );
+        for_each_limb!(|limb| {
+            clear_column(&mut columns, 2 * limb);
+            clear_column(&mut columns, 2 * limb + 1);
+        });
+        let columns = Self::join_columns(columns);
+        propagate_carries(build_array!(5, |i| columns[i + 5]))
+    }
+}
+
+/// One step of Montgomery reduction in radix 2^26, which leaves zero at `index`.
+#[inline(always)]
+fn clear_column(columns: &mut [Avx2Word; 20], index: usize) {
+    let factor =
+        columns[index].multiply_halves(Avx2Word::splat(MONTGOMERY_FACTOR & HALF_LIMB_MASK));
+    let [factor, _] = factor.split_halves();
+    for_each_limb!(|j| for half in 0..2 {
+        let digit = GROUP_ORDER[j] >> (26 * half) & HALF_LIMB_MASK;
+        let column = &mut columns[index + 2 * j + half];
+        *column = column.add_small_product(factor, Avx2Word::splat(digit));
+    });
+    columns[index + 1] = columns[index + 1] + (columns[index] >> 26);
+    columns[index] = Avx2Word::splat(0);
+}
