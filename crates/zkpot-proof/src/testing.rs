@@ -7,6 +7,10 @@ use zkpot_model::{
     MAX_FEATURE_MAGNITUDE, PrivateModel,
 };
 
+use crate::field::encode_field;
+use crate::layout::Layout;
+use crate::prover::derive_model_blindings;
+
 /// How a value is chosen from its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ValueDistribution {
@@ -93,4 +97,10 @@ pub fn generate_model(
     });
     let model = IntegerModel::new(architecture, layers.collect()).expect("parameters are in range");
     PrivateModel { schema_digest: schema.get_digest(), model, blinding_seed: rng.random() }
+}
+
+/// Returns the encoded blinding factors of the model's rows, for tests that search for leaks.
+pub fn encode_model_blindings(model: &PrivateModel, bank_id: u32) -> Vec<[u8; 32]> {
+    let layout = Layout::new(model.model.get_architecture(), 1);
+    derive_model_blindings(&layout, model, bank_id).into_iter().map(encode_field).collect()
 }

@@ -49,6 +49,11 @@ impl ModelFile {
         Self { private_model, float_model }
     }
 
+    /// Returns the model that was quantized.
+    pub fn get_float_model(&self) -> &FloatModel {
+        &self.float_model
+    }
+
     /// Returns the prover's input.
     pub fn get_private_model(&self) -> &PrivateModel {
         &self.private_model

@@ -7,4 +7,5 @@ mod cheats;
 mod cluster;
 mod governance;
 mod holdout;
+mod privacy;
 mod stored_formats;
