@@ -11,7 +11,7 @@ use crate::layout::Layout;
 /// The ledger, round and bank for which a proof is valid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ProofContext {
-    /// The hash of the ledger's genesis.
+    /// The chain id in the ledger's configuration.
     #[serde(with = "hex")]
     pub chain_id: [u8; 32],
     /// The round of the submission.
