@@ -57,6 +57,12 @@ needs unsigned columns. On a heavily loaded Zen 5 (fastest of 2 runs, one thread
 | Portable | 342 | 471 | 349 | 878 | 847 | 3,112 |
 | AVX2 | 168 | 178 | 198 | 412 | 401 | 1,452 |
 
+A bucket addition is 2,500 instructions, of which about 800 are moves, because there are only 16
+registers. We tried computing the columns in order, with empty assembly statements to stop the compiler
+from rearranging the sums. It spilled as much and gained nothing (1,332 and 1,378 ms against 1,344 and
+1,415 ms), so it is not in the code. Untried: chaining the high parts in one `f64`, and coordinates that
+stay in radix 2^25.5.
+
 ## Options
 
 **Row commitments.** The prototype shared a window table per column pair among all rows. By operation
