@@ -57,6 +57,10 @@ simulator found the cost of that uniformity: after a restart, an offer that a re
 peer entry for its own key. That entry never got a heartbeat, so the replica suspected itself, miscounted quorums and could nullify views without end.
 Only links and configurations create peers now.
 
+**Backoff doubles only the constant.** Retry intervals are a constant plus a multiple of the measured latency. The first version doubled the
+whole interval and stored the resulting deadline. The simulator found a recovering validator that, after a few seconds of congestion, sent no
+request for 80 s on a healed network. Now only the constant doubles, and the deadline is computed afresh from the time of the last request.
+
 **A stalled disk stalls the validator.** At first a validator whose writes never completed kept applying its peers' finality certificates in
 memory, and its unwritten records grew without bound. The next record now waits for the last one's write, which has always finished by then
 on a working disk.

@@ -66,7 +66,7 @@ impl MissingTransactions {
 struct Request {
     round: Round,
     ids: Vec<TransactionId>,
-    timeout_at: Duration,
+    sent_at: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -134,7 +134,7 @@ impl Backfill {
     pub fn handle_scan(&mut self, result: Option<(Round, MissingIds)>, context: &Context) {
         self.is_scanning = false;
         let Some((round, ids)) = result else {
-            self.next_scan_at = context.clock.get_time() + 16 * context.get_request_timeout();
+            self.next_scan_at = context.clock.get_time() + 16 * context.parameters.request_timeout;
             return;
         };
         self.backfilled_round = round - 1;
@@ -175,8 +175,10 @@ impl Backfill {
             context.outbox.emit(Effect::Read(Read(query)));
         }
 
+        let timeout = context.get_request_timeout().get_duration();
         let has_failed = |(peer, request): &(&PublicKey, &Request)| {
-            !context.peers.is_reachable(peer) || context.clock.has_reached(request.timeout_at)
+            !context.peers.is_reachable(peer)
+                || context.clock.has_reached(request.sent_at + timeout)
         };
         let failed_peers: Vec<_> =
             self.requests.iter().filter(has_failed).map(|(k, _)| *k).collect();
@@ -210,10 +212,10 @@ impl Backfill {
         }
         let ids = std::iter::from_fn(|| missing.pop_due_id(context));
         let ids: Vec<_> = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
-        let timeout_at = context.clock.get_time() + context.get_request_timeout();
-        context.clock.wake_at(timeout_at);
+        let sent_at = context.clock.get_time();
+        context.clock.wake_at(sent_at + context.get_request_timeout().get_duration());
         context.outbox.send([peer], Message::TransactionRequest(round, ids.clone()));
-        self.requests.insert(peer, Request { round, ids, timeout_at });
+        self.requests.insert(peer, Request { round, ids, sent_at });
         self.last_peer = Some(peer);
         Some(())
     }

@@ -14,14 +14,15 @@ use crate::context::Context;
 /// How one peer has served requests. The least value is asked next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Source {
-    unanswered_count: u32,
-    retry_at: Duration,
+    unanswered_count: usize,
+    last_request_at: Duration,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct CatchUp {
     sources: BTreeMap<PublicKey, Source>,
-    next_request_at: Duration,
+    /// When the last request was sent, unless records have arrived since.
+    last_request_at: Option<Duration>,
     /// The own final round and the time, when a peer was first seen ahead of that round.
     behind_since: Option<(Round, Duration)>,
 }
@@ -29,13 +30,14 @@ pub(crate) struct CatchUp {
 impl CatchUp {
     /// Notes that the records of `peer` extended the ledger.
     pub fn record_progress(&mut self, peer: PublicKey, now: Duration) {
-        self.sources.insert(peer, Source { unanswered_count: 0, retry_at: now });
-        self.next_request_at = now;
+        self.sources.insert(peer, Source { unanswered_count: 0, last_request_at: now });
+        self.last_request_at = None;
     }
 
     /// `is_voting` says that the own agreement may decide the next round without a request.
     pub fn advance(&mut self, final_round: Round, is_voting: bool, context: &mut Context) {
-        let (now, retry_interval) = (context.clock.get_time(), context.get_retry_interval());
+        let (now, retry_interval) =
+            (context.clock.get_time(), context.get_retry_interval().get_duration());
         let request_timeout = context.get_request_timeout();
         let Context { peers, clock, outbox, .. } = context;
         let peers_ahead = peers
@@ -49,20 +51,27 @@ impl CatchUp {
         let (_, behind_at) = *self.behind_since.get_or_insert((final_round, now));
         let may_wait = is_voting && highest_round == final_round + 1;
         if (may_wait && !clock.has_reached(behind_at + retry_interval))
-            || !clock.has_reached(self.next_request_at)
+            || self
+                .last_request_at
+                .is_some_and(|sent_at| !clock.has_reached(sent_at + retry_interval))
         {
             return;
         }
         let selected = peers_ahead
             .map(|(key, _)| (self.sources.get(&key).copied().unwrap_or_default(), key))
-            .filter(|(source, _)| clock.has_reached(source.retry_at))
+            .filter(|(source, _)| {
+                source.unanswered_count.checked_sub(1).is_none_or(|failure_count| {
+                    clock.has_reached(
+                        source.last_request_at + request_timeout.back_off(failure_count),
+                    )
+                })
+            })
             .min();
         if let Some((Source { unanswered_count, .. }, key)) = selected {
-            let retry_at = now + request_timeout * (1 << unanswered_count);
-            let unanswered_count = (unanswered_count + 1).min(4);
-            self.sources.insert(key, Source { unanswered_count, retry_at });
-            self.next_request_at = now + retry_interval;
-            clock.wake_at(self.next_request_at);
+            let source = Source { unanswered_count: unanswered_count + 1, last_request_at: now };
+            self.sources.insert(key, source);
+            self.last_request_at = Some(now);
+            clock.wake_at(now + retry_interval);
             outbox.send([key], Message::RecordRequest(final_round + 1));
         }
     }

@@ -69,22 +69,44 @@ impl Clock {
     }
 }
 
-/// A periodic action whose interval doubles, up to 16 times the first.
+/// A timeout of a constant part and a part that follows the measured latency.
+///
+/// Users store when a wait began and evaluate its timeout afresh after each input. A wait that
+/// began during congestion therefore shortens when the congestion ends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timeout {
+    pub constant: Duration,
+    pub latency: Duration,
+}
+
+impl Timeout {
+    pub fn get_duration(self) -> Duration {
+        self.back_off(0)
+    }
+
+    /// Returns the duration after `failure_count` failures. Each of the first four doubles the
+    /// constant part.
+    pub fn back_off(self, failure_count: usize) -> Duration {
+        self.constant * (1 << failure_count.min(4)) + self.latency
+    }
+}
+
+/// A periodic action whose interval backs off.
 #[derive(Debug, Default)]
 pub(crate) struct Backoff {
-    due_at: Option<Duration>,
-    count: u32,
+    started_at: Option<Duration>,
+    count: usize,
 }
 
 impl Backoff {
     /// Returns whether the action is due. The first call starts the first `interval`.
-    pub fn poll_due(&mut self, clock: &mut Clock, interval: Duration) -> bool {
-        let is_due = clock.has_reached(*self.due_at.get_or_insert(clock.get_time() + interval));
+    pub fn poll_due(&mut self, clock: &mut Clock, interval: Timeout) -> bool {
+        let now = clock.get_time();
+        let started_at = *self.started_at.get_or_insert(now);
+        let is_due = clock.has_reached(started_at + interval.back_off(self.count));
         if is_due {
-            self.count = (self.count + 1).min(4);
-            let due_at = clock.get_time() + interval * (1 << self.count);
-            self.due_at = Some(due_at);
-            clock.wake_at(due_at);
+            *self = Self { started_at: Some(now), count: self.count + 1 };
+            clock.wake_at(now + interval.back_off(self.count));
         }
         is_due
     }

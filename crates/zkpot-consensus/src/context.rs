@@ -8,7 +8,7 @@ use zkpot_ledger::{
     SignatureScheme, Signed, Signer,
 };
 
-use crate::clock::Clock;
+use crate::clock::{Clock, Timeout};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::verification::Verifications;
@@ -92,13 +92,13 @@ impl Context {
     }
 
     /// Returns how long to wait for something that peers send unasked.
-    pub fn get_retry_interval(&self) -> Duration {
-        self.parameters.retry_interval + 4 * self.get_step_latency()
+    pub fn get_retry_interval(&self) -> Timeout {
+        Timeout { constant: self.parameters.retry_interval, latency: 4 * self.get_step_latency() }
     }
 
     /// Returns how long to wait for a reply that a peer reads from its disk.
-    pub fn get_request_timeout(&self) -> Duration {
-        self.parameters.request_timeout + 8 * self.get_step_latency()
+    pub fn get_request_timeout(&self) -> Timeout {
+        Timeout { constant: self.parameters.request_timeout, latency: 8 * self.get_step_latency() }
     }
 
     /// Returns whether `length` more bytes of proofs may await a verdict. The lower priorities get

@@ -41,9 +41,10 @@ struct Entry {
     is_pinned: bool,
     /// The source that was asked last, or is to be asked first.
     source: Option<PublicKey>,
-    /// The requests so far for what is missing next, and when to send another.
+    /// The requests so far for what is missing next.
     request_count: usize,
-    retry_at: Duration,
+    /// When the last of those was sent, and how often all sources had failed by then.
+    last_request: Option<(Duration, usize)>,
 }
 
 impl Entry {
@@ -63,7 +64,15 @@ impl Entry {
     }
 
     fn reset_retries(&mut self) {
-        (self.request_count, self.retry_at) = (0, Duration::ZERO);
+        (self.request_count, self.last_request) = (0, None);
+    }
+
+    fn is_request_due(&self, context: &mut Context) -> bool {
+        self.last_request.is_none_or(|(sent_at, failure_count)| {
+            context
+                .clock
+                .has_reached(sent_at + context.get_retry_interval().back_off(failure_count))
+        })
     }
 
     /// Keeps a source that delivers, and otherwise moves on to the next. The interval doubles only
@@ -73,16 +82,16 @@ impl Entry {
         sources: &BTreeSet<PublicKey>,
         context: &mut Context,
     ) -> Option<PublicKey> {
-        let doubling_count = self.request_count.checked_div(sources.len())?.min(4);
+        let failure_count = self.request_count.checked_div(sources.len())?;
         let is_next = |key: &&PublicKey| match self.request_count {
             0 => Some(**key) >= self.source,
             _ => Some(**key) > self.source,
         };
         self.source = sources.iter().find(is_next).or(sources.first()).copied();
         self.request_count += 1;
-        self.retry_at =
-            context.clock.get_time() + context.get_retry_interval() * (1 << doubling_count);
-        context.clock.wake_at(self.retry_at);
+        let now = context.clock.get_time();
+        self.last_request = Some((now, failure_count));
+        context.clock.wake_at(now + context.get_retry_interval().back_off(failure_count));
         self.source
     }
 }
@@ -192,7 +201,7 @@ impl Contents {
     /// Requests, for each incomplete set, what it lacks next. Retries rotate over its sources.
     pub fn send_requests(&mut self, round: Round, admissions: &Admissions, context: &mut Context) {
         let incomplete_entries = self.entries.iter().filter(|(_, e)| e.get_complete().is_none());
-        let due_entries = incomplete_entries.filter(|(_, e)| context.clock.has_reached(e.retry_at));
+        let due_entries = incomplete_entries.filter(|(_, e)| e.is_request_due(context));
         for hash in due_entries.map(|(hash, _)| *hash).collect::<Vec<_>>() {
             let sources = self.list_sources(&hash).filter(|key| context.peers.is_reachable(key));
             let sources = sources.collect();

@@ -133,7 +133,7 @@ impl OpenRound {
             // The notarized view is usually about to become final, and a new one would only compete
             // with it for the disk.
             Justification::Notarized(record_hash) => {
-                let due_at = entered_at + context.get_retry_interval();
+                let due_at = entered_at + context.get_retry_interval().get_duration();
                 context.clock.has_reached(due_at).then_some(Proposal::Notarized(record_hash))
             }
         };

@@ -87,7 +87,7 @@ impl OpenRounds {
         self.iter_mut().for_each(|round| round.advance_admission(context));
         self.0[0].advance_agreement(ledger, context);
         // The proof usually trails its certificate by no more than the time on the bulk connection.
-        let due_at = context.clock.get_time() + context.get_retry_interval();
+        let due_at = context.clock.get_time() + context.get_retry_interval().get_duration();
         for round in self.iter_mut() {
             round.contents.send_requests(round.rules.get_round(), &round.admissions, context);
             for id in mem::take(&mut round.new_missing_ids) {
