@@ -184,13 +184,12 @@ impl Cluster {
 
     /// Starts the validators that are not running, and waits until those of the genesis are ready.
     pub fn start_validators(&mut self) {
-        // On loopback the ledger is readable by anyone, unless this production default is set.
+        // A devnet serves the ledger to anyone. These tests use the production default instead.
         for index in 0..self.devnet.get_validators().len() {
             let path = self.devnet.get_layout().get_validator_config_path(index);
             let text = fs::read_to_string(&path).unwrap();
-            if !text.contains("api_access") {
-                fs::write(&path, format!("api_access = 'members'\n{text}")).unwrap();
-            }
+            let text = text.replace(r#"api_access = "public""#, r#"api_access = "members""#);
+            fs::write(&path, text).unwrap();
         }
         self.devnet.start_validators().unwrap();
         let indexes = 0..self.devnet.get_genesis().validators.len();
