@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use crate::DevnetError;
 
-/// Below the ephemeral ranges of Linux (from 32768) and macOS (from 49152), so that no outgoing
-/// connection takes the port of a stopped validator.
-const PORT_RANGE: Range<u16> = 20_000..32_000;
+/// Below the ephemeral ranges of Linux (from 32768), macOS (from 49152) and some virtual machine
+/// images (from 16384), so that no outgoing connection takes the port of a stopped validator.
+const PORT_RANGE: Range<u16> = 10_000..16_000;
 
 /// A TCP port that no other devnet on this machine selects until the lease is dropped.
 ///
