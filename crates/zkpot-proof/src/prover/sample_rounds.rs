@@ -61,8 +61,12 @@ pub(crate) fn run_sample_rounds(
     let mut message: Vec<Field> = gate_factors.iter().flat_map(|&[s, h, _]| [s, h]).collect();
     message.push(gate_factors.iter().map(|[s, h, w]| *s * h * w).sum());
     channel.send_hidden(&message);
-    // Unmapping the tables takes milliseconds, which another thread can spend.
-    rayon::spawn(move || drop(tables));
+    // Unmapping the tables takes milliseconds, which another thread can spend. A job in the pool
+    // would keep them for as long as the pool's threads go from one proof to the next.
+    if rayon::current_num_threads() > 1 {
+        // If the thread cannot start, the closure is dropped here, and the tables with it.
+        let _ = std::thread::Builder::new().spawn(move || drop(tables));
+    }
     BoundSamples { point, plane_values, gate_factors, beta, gamma: channel.draw_challenge() }
 }
 
