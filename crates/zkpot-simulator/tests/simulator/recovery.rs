@@ -2,7 +2,8 @@
 
 use enumset::EnumSet;
 use zkpot_simulator::{
-    Action, Behavior, Cluster, Counter, Crash, CrashTrigger, DiskFault, HostSet, MessageKind, Setup,
+    Action, Behavior, Cluster, Counter, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet,
+    LinkFault, LinkRule, MessageKind, Setup,
 };
 
 use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
@@ -118,4 +119,25 @@ fn forged_and_replayed_answers_do_not_end_a_recovery() -> TestResult {
         assert!(cluster.is_recovering(0));
         cluster.finish_without(HostSet::EMPTY)
     })
+}
+
+#[test]
+fn congestion_does_not_slow_down_later_retries() -> TestResult {
+    // While the round trip is over a second, validator 0 retries in vain to fetch an admission.
+    let mut cluster = start_cluster(Setup { round_duration_ms: 600_000, ..Setup::new(4) })?;
+    cluster.stop_hosts(select_host(0))?;
+    cluster.save_submission(0, 1)?;
+    cluster.cut_links(select_host(0), ALL, MessageKind::RoundData)?;
+    let rule = LinkRule::cut(ALL, ALL).with_fault(LinkFault::Delay(900));
+    cluster.apply_action(Action::DisturbLinks(rule, FOREVER_MS))?;
+    cluster.apply_action(Action::Restart(select_host(0)))?;
+    cluster.run_for(200_000)?;
+    assert!(cluster.is_recovering(0));
+
+    let start_ms = cluster.get_time_ms();
+    cluster.apply_action(Action::RepairLinks)?;
+    wait_for_recovery(&mut cluster, select_host(0))?;
+    let duration_ms = cluster.get_time_ms() - start_ms;
+    assert!(duration_ms < 12_000, "recovery took {duration_ms} ms");
+    Ok(())
 }
