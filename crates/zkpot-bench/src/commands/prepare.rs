@@ -1,14 +1,17 @@
 //! `zkpot-bench prepare`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use clap::Args;
 use serde::Serialize;
 use zkpot_output::Output;
 
 use super::options::{CacheOptions, WorkloadOptions};
-use crate::requests::prepare_requests;
+use crate::proof_cache::obtain_proofs;
+use crate::schedule::build_schedule;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -16,27 +19,41 @@ pub struct Arguments {
     workload: WorkloadOptions,
     #[command(flatten)]
     cache: CacheOptions,
+    /// Split the proofs among this many machines, whose caches can then be copied into one.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    shard_count: usize,
+    /// This machine's shard, from 0.
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    shard_index: usize,
 }
 
 #[derive(Serialize)]
 struct Report {
-    request_count: usize,
+    proof_count: usize,
     cache_directory: PathBuf,
 }
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<bool> {
+        let Self { shard_count, shard_index, .. } = self;
+        ensure!(
+            shard_index < shard_count,
+            "--shard-index is {shard_index}, expected 0..{shard_count}"
+        );
         let (scenario, cache_directory) =
             (self.workload.load_scenario()?, self.cache.get_directory()?);
-        let request_count = prepare_requests(&scenario, &cache_directory)?.len();
-        output.print_report(&Report { request_count, cache_directory })?;
+        let specs: BTreeSet<_> =
+            build_schedule(&scenario).iter().filter_map(|request| request.proof).collect();
+        let shard = specs.into_iter().skip(shard_index).step_by(shard_count).collect();
+        let proof_count = obtain_proofs(&scenario, shard, &cache_directory)?.len();
+        output.print_report(&Report { proof_count, cache_directory })?;
         Ok(true)
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (count, directory) = (self.request_count, self.cache_directory.display());
-        write!(formatter, "the proofs of {count} requests are in {directory}")
+        let (count, directory) = (self.proof_count, self.cache_directory.display());
+        write!(formatter, "{count} proofs are in {directory}")
     }
 }
