@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import urllib.error
+import urllib.parse
 import urllib.request
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -158,6 +159,13 @@ def test_refuses_another_host_name(network):
     request = urllib.request.Request(f"{network.url}api/status", headers={"Host": "other.invalid"})
     with pytest.raises(urllib.error.HTTPError, match="403"):
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+
+
+@pytest.mark.parametrize("path", ["/", "/api/status", f"/{'0' * 32}/api/status"])
+def test_refuses_a_request_without_the_token(network, path):
+    url = urllib.parse.urljoin(network.url, path)
+    with pytest.raises(urllib.error.HTTPError, match="404"):
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url)
 
 
 def test_shows_a_killed_validator(page, network):

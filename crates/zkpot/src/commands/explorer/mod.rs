@@ -9,6 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Args;
+use rand::RngExt;
 use serde::Serialize;
 use tokio::net::TcpListener;
 
@@ -32,8 +33,11 @@ impl Arguments {
             let listener = listener.with_context(|| {
                 format!("cannot listen on port {}; choose another with --port", self.port)
             })?;
-            output.print_report(&Report { url: format!("http://{}/", listener.local_addr()?) })?;
-            axum::serve(listener, routes::build_router(session)).await?;
+            // The ledger is for members, but every user of this machine can connect to the port.
+            let prefix = format!("/{:032x}", rand::rng().random::<u128>());
+            let url = format!("http://{}{prefix}/", listener.local_addr()?);
+            output.print_report(&Report { url })?;
+            axum::serve(listener, routes::build_router(session, &prefix)).await?;
             Ok(ExitCode::SUCCESS)
         })
     }

@@ -40,20 +40,24 @@ struct Explorer {
 
 type SharedExplorer = State<Arc<Explorer>>;
 
-pub fn build_router(session: Session) -> Router {
+/// Serves the page under the secret path `prefix`.
+pub fn build_router(session: Session, prefix: &str) -> Router {
     let router = ASSETS.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
         router.route(
-            path,
+            &format!("{prefix}{path}"),
             get(move || async move { ([(header::CONTENT_TYPE, media_type)], content) }),
         )
     });
+    let api = Router::new()
+        .route("/consortium", get(describe_consortium))
+        .route("/status", get(query_status))
+        .route("/rounds/{round}", get(fetch_round))
+        .route("/banks/{bank_id}", get(fetch_history))
+        .route("/rounds/{round}/entries/{id}", get(explain_entry))
+        .route("/receipts", post(explain_receipt));
     router
-        .route("/api/consortium", get(describe_consortium))
-        .route("/api/status", get(query_status))
-        .route("/api/rounds/{round}", get(fetch_round))
-        .route("/api/banks/{bank_id}", get(fetch_history))
-        .route("/api/rounds/{round}/entries/{id}", get(explain_entry))
-        .route("/api/receipts", post(explain_receipt))
+        .nest(&format!("{prefix}/api"), api)
+        .fallback((StatusCode::NOT_FOUND, "open the whole URL that `zkpot explorer` printed"))
         .layer(middleware::from_fn(restrict_to_loopback_names))
         .with_state(Arc::new(Explorer { session, history: HistoryCache::default() }))
 }
