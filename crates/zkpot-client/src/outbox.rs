@@ -16,7 +16,7 @@ use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_files::{Access, FileError, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{Body, Header, InclusionProof, Round, Signer, Transaction};
 
-use crate::session::describe_io;
+use crate::files::describe_io;
 use crate::{Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, verify_admission};
 
 const TRANSACTION_EXTENSION: &str = "transaction";

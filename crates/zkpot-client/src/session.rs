@@ -6,20 +6,19 @@
 //! submissions/ROUND/       see `Outbox`; likewise registrations/ and changes/
 //! ```
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{FileError, FileFormat, IfExists};
+use zkpot_files::{Access, FileError, FileFormat, IfExists};
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, ConfigurationTransition, Round, SecretKey, Signer,
     ValidatorIndex,
 };
 use zkpot_model::Benchmark;
 
+use crate::files::create_directory;
 use crate::{Client, ClientConfig, Outbox, QuorumRead, ReadError, SubmitError};
 
 /// Why an operation of a [`Session`] failed.
@@ -97,7 +96,7 @@ impl Session {
 
     /// Writes `value` durably to `path`, a result of [`Session::get_state_path`].
     pub fn store_file(&self, path: &Path, value: &impl FileFormat) -> Result<(), FileError> {
-        create_directory(path.parent().unwrap_or(path))?;
+        create_directory(path.parent().unwrap_or(path), Access::OwnerOnly)?;
         value.write_file(path, IfExists::Replace)
     }
 
@@ -175,21 +174,4 @@ impl Session {
     fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
         self.get_state_path(format!("benchmarks/{digest}.zkb"))
     }
-}
-
-/// Creates the directory `path` and its missing ancestors with mode 0700, durably.
-pub(crate) fn create_directory(path: &Path) -> Result<(), FileError> {
-    let create = || {
-        let absolute_path = std::path::absolute(path)?;
-        let missing_count = absolute_path.ancestors().take_while(|path| !path.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        let mut parents = absolute_path.ancestors().skip(1).take(missing_count);
-        parents.try_for_each(|parent| File::open(parent)?.sync_all())
-    };
-    create().map_err(describe_io(path))
-}
-
-/// Returns a function that attaches `path` to an I/O error.
-pub(crate) fn describe_io(path: &Path) -> impl Fn(std::io::Error) -> FileError {
-    move |error| FileError { path: path.to_owned(), kind: error.into() }
 }

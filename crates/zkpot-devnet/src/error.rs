@@ -14,7 +14,7 @@ use zkpot_ledger::ConfigurationError;
 pub enum DevnetError {
     #[error(transparent)]
     File(#[from] FileError),
-    #[error("invalid genesis: {0}")]
+    #[error("invalid genesis")]
     InvalidGenesis(#[from] ConfigurationError),
     #[error("cannot {action} {}: {error}", path.display())]
     Io { action: &'static str, path: PathBuf, error: io::Error },

@@ -11,13 +11,13 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
-use zkpot_files::{FileError, FileFormat, IfExists};
+use zkpot_files::{Access, FileError, FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 
 use super::{AuditError, AuditErrorKind, RoundData, Source, load_rounds};
 use crate::Client;
+use crate::files::create_directory;
 use crate::outbox::list_directory;
-use crate::session::create_directory;
 
 const MANIFEST_FILE: &str = "manifest.zkm";
 
@@ -97,7 +97,7 @@ pub async fn export_rounds(
     if !list_directory(directory)?.is_empty() {
         return Err(ExportError::NotEmpty(directory.to_owned()));
     }
-    create_directory(directory)?;
+    create_directory(directory, Access::OwnerOnly)?;
     let manifest = Manifest { first_round: *rounds.start(), last_round: *rounds.end() };
     let export = Export { directory: directory.to_owned(), manifest };
     let source = Source::Network(client.clone());

@@ -107,7 +107,13 @@ pub async fn audit_rounds(
             && verifier.as_ref().is_none_or(|v| v.get_benchmark().get_digest() != digest.0)
         {
             let benchmark = source.load_benchmark(digest).await.map_err(attach_round)?;
-            verifier = Some(Arc::new(Verifier::new(Arc::new(benchmark))));
+            let warm_up = spawn_blocking(|| {
+                let verifier = Verifier::new(Arc::new(benchmark));
+                // Otherwise one thread builds the verifier's table while the others wait for it.
+                verifier.warm_up();
+                Arc::new(verifier)
+            });
+            verifier = Some(warm_up.await.expect("the warm-up does not panic"));
         }
         summary.add_round(&data);
         let verifier = verifier.clone();

@@ -6,7 +6,8 @@ use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
+use zkpot_client::prepare_output_path;
+use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_train::csv::{read_dataset, read_quantized_dataset};
 use zkpot_train::generate_secret;
@@ -63,7 +64,7 @@ struct CreateArguments {
 
 impl CreateArguments {
     fn create_benchmark(self) -> anyhow::Result<CreateReport> {
-        check_absent(&self.output)?;
+        prepare_output_path(&self.output)?;
         let options = self.csv_arguments.into_options(MAX_ROW_COUNT);
         let (schema, rows, summary) = if let Some(path) = &self.schema_from {
             let schema = Benchmark::read_file(path)?.get_schema().clone();

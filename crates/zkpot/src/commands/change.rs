@@ -8,8 +8,8 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use zkpot_client::Session;
 use zkpot_client::governance::create_change;
+use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit,
@@ -110,6 +110,7 @@ impl Arguments {
             }
         };
         if let Some(path) = path {
+            prepare_output_path(&path)?;
             signed_change.write_file(&path, IfExists::Fail)?;
         }
         output.print_report(&Report::new(signed_change, session.as_ref()))?;

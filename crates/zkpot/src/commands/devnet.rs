@@ -161,7 +161,12 @@ impl Arguments {
 async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Result<ExitCode> {
     devnet.start_validators()?;
     devnet.wait_until_ready(0..devnet.get_genesis().validators.len(), READINESS_TIMEOUT).await?;
-    output.print_report(&Report::new(devnet))?;
+    let report = Report::new(devnet);
+    output.print_report(&report)?;
+    if output.is_json() {
+        // Standard output stays JSON, and there is still a line that starts with `ready`.
+        eprint!("{report}");
+    }
     loop {
         tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
         while let Err(error) = devnet.supervisor.check_processes() {

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use zkpot_client::governance::create_genesis;
+use zkpot_client::prepare_output_path;
 use zkpot_client::treasury::format_time;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
@@ -44,6 +45,7 @@ impl Arguments {
         let configuration = match self.command {
             Command::Create { description, output } => {
                 let genesis = create_genesis(&description)?;
+                prepare_output_path(&output)?;
                 genesis.write_file(&output, IfExists::Fail)?;
                 genesis
             }

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use clap::{Args, value_parser};
 use serde::Serialize;
-use zkpot_client::ReleaseReport;
-use zkpot_files::{FileFormat, IfExists, check_absent};
+use zkpot_client::{ReleaseReport, prepare_output_path};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 use zkpot_model::Benchmark;
 
@@ -79,7 +79,7 @@ pub struct FetchArguments {
 
 impl FetchArguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        check_absent(&self.output)?;
+        prepare_output_path(&self.output)?;
         let report = block_on(async {
             let session = self.config.connect_session().await?;
             let round = self.round.unwrap_or_else(|| get_next_round(&session));

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
 use serde::Serialize;
+use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{PublicKey, SecretKey, Signer};
 
@@ -45,6 +46,7 @@ impl Arguments {
         let key = match self.command {
             Command::Generate { output } => {
                 let key = SecretKey::generate();
+                prepare_output_path(&output)?;
                 key.write_file(&output, IfExists::Fail)?;
                 key
             }
@@ -52,6 +54,7 @@ impl Arguments {
             Command::ExportPem { key, output } => {
                 let key = SecretKey::read_file(&key)?;
                 let pem = zkpot_tls::encode_identity_pem(key.expose_seed());
+                prepare_output_path(&output)?;
                 write_atomically(&output, pem.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
                 key
             }

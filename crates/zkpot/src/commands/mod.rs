@@ -17,6 +17,7 @@ mod model;
 mod prove;
 mod receipt;
 mod register;
+mod round_choice;
 mod send;
 mod status;
 mod submit;

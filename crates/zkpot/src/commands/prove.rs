@@ -6,12 +6,12 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
-use zkpot_client::{Session, prove_submission};
-use zkpot_files::{FileFormat, IfExists, check_absent};
+use zkpot_client::{Session, SessionError, prepare_output_path, prove_submission};
+use zkpot_files::{FileErrorKind, FileFormat, IfExists};
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Configuration, Round, Signer, Transaction, TransactionId,
 };
@@ -20,7 +20,11 @@ use zkpot_proof::{Prover, compute_commitment};
 use zkpot_train::ModelFile;
 
 use super::client_arguments::{ConfigArgument, block_on};
+use super::round_choice::prove_before_deadline;
 use crate::output::Output;
+
+/// The time that the default round leaves for a following `submit --submission`.
+const SUBMIT_MARGIN_MS: u64 = 1_000;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -29,7 +33,8 @@ pub struct Arguments {
     /// A file from `model train` or `model import`.
     #[arg(long, value_name = "FILE")]
     model: PathBuf,
-    /// The only round that can admit the submission [default: the open round].
+    /// The only round that can admit the submission [default: the open round, or the next one if
+    /// less than a second would remain].
     #[arg(long, value_parser = value_parser!(Round).range(1..))]
     round: Option<Round>,
     /// The submission file to create. It holds no weights.
@@ -39,12 +44,18 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        check_absent(&self.output)?;
+        prepare_output_path(&self.output)?;
         let model = read_model(&self.model)?;
         let (session, transaction) = block_on(async {
             let session = self.config.connect_session().await?;
-            let round = self.round.unwrap_or_else(|| get_next_round(&session));
-            let transaction = prove_model(&session, round, &model).await?;
+            let prove = async |round| prove_model(&session, round, &model).await;
+            let transaction = match self.round {
+                Some(round) => prove(round).await?,
+                None => {
+                    let timing = session.get_client().get_chain().get_newest().timing;
+                    prove_before_deadline(timing, SUBMIT_MARGIN_MS, prove).await?
+                }
+            };
             Ok((session, transaction))
         })?;
         transaction.write_file(&self.output, IfExists::Fail)?;
@@ -54,7 +65,16 @@ impl Arguments {
 }
 
 pub fn read_model(path: &Path) -> anyhow::Result<PrivateModel> {
-    Ok(ModelFile::read_file(path)?.into_private_model())
+    Ok(read_model_file(path)?.into_private_model())
+}
+
+pub fn read_model_file(path: &Path) -> anyhow::Result<ModelFile> {
+    ModelFile::read_file(path).map_err(|error| match error.kind {
+        FileErrorKind::WrongFormat { .. } | FileErrorKind::TooLarge { .. } => {
+            anyhow!("{error}; expected the output of `zkpot model train` or `zkpot model import`")
+        }
+        _ => error.into(),
+    })
 }
 
 /// Returns the round with the next deadline.
@@ -88,7 +108,14 @@ pub async fn prove_model(
     model: &PrivateModel,
 ) -> anyhow::Result<Transaction> {
     let (key, configuration) = (session.get_key()?, session.get_client().get_configuration(round));
-    let benchmark = session.load_benchmark(get_benchmark_digest(&configuration, round)?).await?;
+    let benchmark = session.load_benchmark(get_benchmark_digest(&configuration, round)?).await;
+    let benchmark = benchmark.map_err(|error| match error {
+        SessionError::Read(_) => anyhow!(
+            "{error}; list the file under `benchmarks` in the configuration, or have it uploaded \
+             with `zkpot benchmark release`"
+        ),
+        _ => error.into(),
+    })?;
     eprintln!("Proving the score on {} rows for round {round}", benchmark.get_row_count());
     let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
     let transaction = prove_submission(&prover, key, &configuration, round, model)?;

@@ -1,13 +1,13 @@
 //! The options and the report of every command that sends a transaction.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_api::{AdmissionProof, ErrorCode};
+use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_client::{FailoverPolicy, Session, SubmitOptions, SubmitOutcome};
 use zkpot_ledger::{Body, Header, Round, Transaction, TransactionId, ValidatorIndex};
 
@@ -57,7 +57,7 @@ impl SendArguments {
             |round| Transaction::sign(key, chain_id, round, body.clone(), Default::default());
         let round = get_next_round(session);
         let report = self.send_transaction(session, &sign_body(round)).await?;
-        if report.error_code == Some(FailureCode::Refusal(ErrorCode::Late)) {
+        if report.is_late() {
             return self.send_transaction(session, &sign_body(round + 1)).await;
         }
         Ok(report)
@@ -159,6 +159,17 @@ impl SendReport {
             message,
             header,
         }
+    }
+
+    /// Returns the report of a file at `path` that the client refused without sending it.
+    pub fn refuse_file(session: &Session, header: &Header, path: &Path, refusal: ApiError) -> Self {
+        let report = Self::new(session, header.clone(), SubmitOutcome::Refused(refusal));
+        Self { submission_file: path.to_owned(), ..report }
+    }
+
+    /// Returns whether the round had closed, and no attempt is unanswered.
+    pub fn is_late(&self) -> bool {
+        self.error_code == Some(FailureCode::Refusal(ErrorCode::Late))
     }
 
     /// Prints the report, and returns success only if the transaction is saved.

@@ -160,18 +160,18 @@ impl fmt::Display for Report {
             let peers = Some(&row.unreachable_peers).filter(|peers| !peers.is_empty())?;
             Some(format!("Unreachable peers: {}", peers.join(", ")))
         })?;
-        if let Some(round) = self.stalled_round {
+        if self.stalled_round.is_some() {
             self.write_statements(formatter, |row| {
-                Some(format!("Round {round} is stalled: {}", row.stall_reason.as_ref()?))
+                Some(format!("Stalled in {}", row.stall_reason.as_ref()?))
             })?;
         }
         match self.stalled_round {
             _ if self.is_healthy => writeln!(formatter, "Healthy"),
             Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
-            None if ready_count < self.quorum_size => {
-                writeln!(formatter, "Unhealthy: fewer than a quorum are ready")
+            None if self.final_round.is_none() => {
+                writeln!(formatter, "Unhealthy: no validator served the ledger to this client")
             }
-            None => writeln!(formatter, "Unhealthy: no validator served the ledger to this key"),
+            None => writeln!(formatter, "Unhealthy: fewer than a quorum are ready"),
         }
     }
 }

@@ -1,18 +1,23 @@
 //! `zkpot submit`: sends a submission until it has a receipt.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Args;
-use zkpot_client::{Session, TransactionKind};
+use zkpot_api::{ApiError, ErrorCode};
+use zkpot_client::{Session, SessionError, TransactionKind};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Round, Signer, Transaction};
 use zkpot_model::PrivateModel;
 
 use super::client_arguments::{ConfigArgument, block_on};
-use super::prove::{find_commitment, get_next_round, prove_model, read_model};
-use super::send::SendArguments;
+use super::prove::{find_commitment, prove_model, read_model};
+use super::round_choice::prove_before_deadline;
+use super::send::{SendArguments, SendReport};
 use crate::output::Output;
+
+/// `submit --model` fails after this many `late` refusals.
+const MAX_LATE_COUNT: usize = 3;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -30,25 +35,46 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        block_on(async {
-            let (session, transaction) = self.prepare_transaction().await?;
-            self.send.send_transaction(&session, &transaction).await?.print(output)
+        let report = match (&self.model, &self.submission) {
+            (Some(path), _) => block_on(self.submit_model(path)),
+            (_, Some(path)) => block_on(self.submit_file(path)),
+            (None, None) => unreachable!("clap requires --model or --submission"),
+        };
+        report?.print(output)
+    }
+
+    async fn submit_file(&self, path: &Path) -> anyhow::Result<SendReport> {
+        let (session, transaction) = (self.config.open_session()?, Transaction::read_file(path)?);
+        let result = self.send.send_transaction(&session, &transaction).await;
+        result.or_else(|error| match error.downcast_ref() {
+            Some(SessionError::WrongSender { .. }) => {
+                let refusal = ApiError::new(ErrorCode::InvalidSignature, error.to_string());
+                Ok(SendReport::refuse_file(&session, transaction.get_header(), path, refusal))
+            }
+            _ => Err(error),
         })
     }
 
-    async fn prepare_transaction(&self) -> anyhow::Result<(Session, Transaction)> {
-        if let Some(path) = &self.submission {
-            return Ok((self.config.open_session()?, Transaction::read_file(path)?));
+    /// Submits in the open round, or in the next one if the open round closes first.
+    async fn submit_model(&self, path: &Path) -> anyhow::Result<SendReport> {
+        let (model, session) = (read_model(path)?, self.config.connect_session().await?);
+        let timing = session.get_client().get_chain().get_newest().timing;
+        let mut first_round = 1;
+        let mut remaining_count = MAX_LATE_COUNT;
+        loop {
+            // A round can close at the validators before it does by the local clock.
+            let prove = async |round: Round| {
+                load_submission(&session, round.max(first_round), &model).await
+            };
+            let transaction = prove_before_deadline(timing, 0, prove).await?;
+            let report = self.send.send_transaction(&session, &transaction).await?;
+            remaining_count -= 1;
+            if !report.is_late() || remaining_count == 0 {
+                return Ok(report);
+            }
+            eprintln!("Round {} closed before the submission arrived", report.header.round);
+            first_round = report.header.round + 1;
         }
-        let model = read_model(self.model.as_ref().expect("clap requires one of the two"))?;
-        let session = self.config.connect_session().await?;
-        let round = get_next_round(&session);
-        let mut transaction = load_submission(&session, round, &model).await?;
-        if get_next_round(&session) != round {
-            eprintln!("Round {round} closed in the meantime");
-            transaction = load_submission(&session, get_next_round(&session), &model).await?;
-        }
-        Ok((session, transaction))
     }
 }
 

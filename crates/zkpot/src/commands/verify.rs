@@ -46,6 +46,11 @@ impl Arguments {
         let actual = BenchmarkDigest(benchmark.get_digest());
         ensure!(actual == expected, "the benchmark is {actual}, but round {round} uses {expected}");
         let verifier = Verifier::new(Arc::new(benchmark));
+        // The warm-up uses all cores, but builds more of the table than a linear model needs.
+        let body = transaction.get_header().get_submission();
+        if body.is_some_and(|body| body.architecture.get_hidden_unit_count() > 0) {
+            verifier.warm_up();
+        }
         verify_submission(&verifier, committee.get_configuration(), &transaction)?;
         output.print_report(&Report { submission })?;
         Ok(ExitCode::SUCCESS)

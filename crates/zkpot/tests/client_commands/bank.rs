@@ -97,6 +97,11 @@ fn validators_refuse_late_early_and_non_member_submissions() {
         "round_not_open"
     );
 
+    assert_eq!(
+        cluster.get_failure(format!("submit {} --submission for-1000", select_bank(1))),
+        "invalid_signature"
+    );
+
     cluster.generate_key("outsider.key");
     cluster.write_text(
         "outsider.toml",

@@ -7,7 +7,7 @@ mod scenario;
 
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
@@ -20,7 +20,7 @@ const MIN_BANK_COUNT: u32 = 4;
 
 #[derive(Args, Clone, Copy)]
 pub struct Arguments {
-    /// The number of validator processes. As many as may fail are killed during the burst.
+    /// The number of validator processes. The largest tolerated number, f, is killed in the burst.
     #[arg(long, value_name = "N", default_value_t = 31)]
     #[arg(value_parser = value_parser!(u16).range(1..=MAX_VALIDATOR_COUNT as i64))]
     validators: u16,
@@ -42,6 +42,10 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
+        ensure!(
+            !self.holdout || self.rows >= 2,
+            "--holdout needs --rows 2 or more, because a cheating bank trains on both classes"
+        );
         let directory = tempfile::Builder::new().prefix("zkpot-demo-").tempdir()?;
         let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(async {

@@ -7,8 +7,9 @@ use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
 use zkpot_client::audit::export_rounds;
+use zkpot_client::prepare_output_path;
 use zkpot_client::treasury::{ReportKind, Totals, write_report};
-use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
+use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::Round;
 
 use crate::commands::client_arguments::{
@@ -33,7 +34,7 @@ pub struct CsvArguments {
 
 impl CsvArguments {
     pub async fn run(self, kind: ReportKind, output: Output) -> anyhow::Result<()> {
-        check_absent(&self.output)?;
+        prepare_output_path(&self.output)?;
         let session = self.config.connect_session().await?;
         let rounds = self.range.resolve_range(&session).await?;
         let (client, (first_round, last_round)) =
@@ -93,6 +94,7 @@ impl CheckpointArguments {
         let client = session.get_client();
         let configuration =
             client.get_configuration(accept_read(client.fetch_final_round().await?));
+        prepare_output_path(&self.output)?;
         configuration.write_file(&self.output, IfExists::Fail)?;
         output.print_report(&ConfigurationReport::new(&configuration))
     }

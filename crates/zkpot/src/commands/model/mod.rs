@@ -8,7 +8,8 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use zkpot_files::{Access, FileFormat, IfExists, check_absent, write_atomically};
+use zkpot_client::prepare_output_path;
+use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_model::{Architecture, Benchmark};
 use zkpot_train::csv::read_quantized_dataset;
 use zkpot_train::onnx::{ImportOptions, import_model};
@@ -68,7 +69,7 @@ struct CreateArguments {
 impl CreateArguments {
     /// Refuses an existing output before any long work.
     fn read_benchmark(&self) -> anyhow::Result<Benchmark> {
-        check_absent(&self.output)?;
+        prepare_output_path(&self.output)?;
         Ok(Benchmark::read_file(&self.benchmark)?)
     }
 
@@ -174,13 +175,14 @@ struct EvaluateArguments {
 
 impl EvaluateArguments {
     fn evaluate_model(self) -> anyhow::Result<ModelReport> {
-        let model_file = ModelFile::read_file(&self.model)?;
+        let model_file = super::prove::read_model_file(&self.model)?;
         let evaluation = model_file.evaluate_on(&Benchmark::read_file(&self.benchmark)?)?;
         if let Some(path) = &self.predictions {
             let mut text = String::from("prediction\n");
             text.extend(
                 evaluation.predictions.iter().map(|&label| if label { "1\n" } else { "0\n" }),
             );
+            prepare_output_path(path)?;
             write_atomically(path, text.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
         }
         Ok(ModelReport::new(&model_file, &evaluation))

@@ -1,0 +1,74 @@
+//! Chooses the round of a submission, which its proof must name before the proving time is known.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use zkpot_client::get_time_ms;
+use zkpot_ledger::{Round, Timing};
+
+const MAX_PROOF_COUNT: usize = 4;
+
+/// Runs `prove` for the round that is open `margin_ms` from now. If less than `margin_ms` of that
+/// round remains afterwards, it proves again for a round that allows for the measured duration,
+/// which can exceed that of a round. It then returns at most `margin_ms` before the round opens.
+pub async fn prove_before_deadline<T>(
+    timing: Timing,
+    margin_ms: u64,
+    mut prove: impl AsyncFnMut(Round) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut expected_duration_ms = 0;
+    for _ in 0..MAX_PROOF_COUNT {
+        let start_time_ms = get_time_ms();
+        let expected_end_ms = start_time_ms + expected_duration_ms;
+        let round = timing.get_round_at(expected_end_ms + margin_ms).max(1);
+        let result = prove(round).await?;
+        let end_time_ms = get_time_ms();
+        if timing.get_round_at(end_time_ms + margin_ms) <= round {
+            // The first bound keeps it from waiting for a genesis that starts in the future.
+            let opening_ms = timing.get_deadline_ms(round - 1);
+            let ready_time_ms = expected_end_ms.min(opening_ms.saturating_sub(margin_ms));
+            let delay = Duration::from_millis(ready_time_ms.saturating_sub(end_time_ms));
+            tokio::time::sleep(delay).await;
+            return Ok(result);
+        }
+        eprintln!("The proof is too late for round {round}");
+        expected_duration_ms = end_time_ms.saturating_sub(start_time_ms) * 3 / 2;
+    }
+    bail!("{MAX_PROOF_COUNT} proofs in a row were too late for their rounds")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the chosen round, with proofs that take `duration_ms`.
+    async fn choose_round(timing: Timing, margin_ms: u64, duration_ms: u64) -> Round {
+        let prove = async |round| {
+            tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+            Ok(round)
+        };
+        prove_before_deadline(timing, margin_ms, prove).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn proof_longer_than_two_rounds_is_ready_for_an_open_round() {
+        let timing = Timing { start_time_ms: get_time_ms(), round_duration_ms: 500 };
+        let round = choose_round(timing, 0, 1_100).await;
+        assert!(round >= 5, "round {round} closed before the second proof was ready");
+        assert!(timing.get_round_at(get_time_ms()) >= round, "round {round} has not opened");
+    }
+
+    #[tokio::test]
+    async fn skips_a_round_only_if_less_than_the_margin_remains() {
+        let timing = Timing { start_time_ms: get_time_ms(), round_duration_ms: 600_000 };
+        assert_eq!(choose_round(timing, 0, 0).await, 1);
+        assert_eq!(choose_round(timing, 600_000, 0).await, 2);
+    }
+
+    #[tokio::test]
+    async fn does_not_wait_for_a_future_genesis() {
+        let timing = Timing { start_time_ms: get_time_ms() + 600_000, round_duration_ms: 1_000 };
+        assert_eq!(choose_round(timing, 0, 0).await, 1);
+        assert_eq!(timing.get_round_at(get_time_ms()), 0);
+    }
+}
