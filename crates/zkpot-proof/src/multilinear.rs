@@ -72,6 +72,12 @@ mod tests {
     }
 
     #[test]
+    fn product_table_takes_the_first_factors_for_the_lowest_bit() {
+        let table = build_product_table([[2, 3], [5, 7]].map(|pair| pair.map(Field::from)));
+        assert_eq!(table, [10, 15, 14, 21].map(Field::from));
+    }
+
+    #[test]
     fn prefix_sum_matches_the_table_for_every_length() {
         let table = build_eq_table(&build_point());
         for length in 0..=16 {

@@ -79,6 +79,17 @@ fn the_cutoff_is_known_while_the_previous_round_is_open() {
 }
 
 #[test]
+fn the_state_drops_a_cutoff_with_the_last_round_of_its_benchmark() {
+    let mut ledger = create_ledger();
+    let [_, second, third, fourth, fifth] = [1, 2, 3, 4, 5].map(|round| {
+        ledger.settle_round(&[sign_registration(&ledger, round, 11)]);
+        borsh::object_length(&ledger.state).unwrap()
+    });
+    assert_eq!((second, fourth), (third, fifth));
+    assert!(fourth < third, "{fourth} bytes after round 4, {third} after round 3");
+}
+
+#[test]
 fn the_highest_sequence_number_counts_then_the_lowest_id() {
     let mut ledger = create_ledger();
     let mut tied = [1, 2].map(|model| sign_registration(&ledger, 5, model));

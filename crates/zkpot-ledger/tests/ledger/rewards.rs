@@ -108,6 +108,18 @@ fn always_positive_is_the_constant_classifier_when_positives_dominate() {
         false_negatives: 5,
     };
     assert!(!Metric::Accuracy.beats_constant_classifier(&score));
+    let better = ConfusionMatrix { true_negatives: 6, false_positives: 4, ..score };
+    assert!(Metric::Accuracy.beats_constant_classifier(&better));
+}
+
+#[test]
+fn no_model_beats_the_constant_classifier_on_rows_of_one_class() {
+    let positives = ConfusionMatrix { true_positives: 10, ..ConfusionMatrix::default() };
+    let negatives = ConfusionMatrix { true_negatives: 10, ..ConfusionMatrix::default() };
+    for metric in [Metric::Accuracy, Metric::BalancedAccuracy] {
+        assert!(!metric.beats_constant_classifier(&positives));
+        assert!(!metric.beats_constant_classifier(&negatives));
+    }
 }
 
 #[test]

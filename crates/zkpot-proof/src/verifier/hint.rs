@@ -59,3 +59,16 @@ impl HintKey {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_the_projections_of_the_given_columns_only() {
+        let key = HintKey::generate();
+        key.build_in_parallel(3 * HINT_LENGTH);
+        let is_built = |&index: &usize| key.projections[index].get().is_some();
+        assert_eq!((0..key.projections.len()).filter(is_built).collect::<Vec<_>>(), [0, 1, 2]);
+    }
+}
