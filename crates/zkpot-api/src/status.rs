@@ -31,6 +31,8 @@ pub struct GatewayStatus {
     pub boot_id: BootId,
     /// Whether it admits transactions.
     pub availability: Availability,
+    /// Whether the heartbeats of a quorum are overdue, as in the first moments of a partition.
+    pub is_quorum_overdue: bool,
     /// The round that is open by its clock, or 0 before the first one.
     pub open_round: Round,
     /// The last round that it reports, or 0.

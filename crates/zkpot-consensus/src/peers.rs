@@ -13,6 +13,8 @@ use crate::{Heartbeat, Message, Parameters, PeerStatus};
 
 /// Above this many peers, the heartbeat interval grows in proportion.
 const FULL_RATE_PEER_COUNT: u32 = 50;
+/// A heartbeat is overdue once it is late by the interval divided by this.
+const OVERDUE_MARGIN_DIVISOR: u32 = 8;
 /// A peer may make one costly request per this interval, and this burst of them.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const REQUEST_BURST: u32 = 64;
@@ -115,6 +117,18 @@ impl Peers {
 
     pub fn is_suspected(&self, key: &PublicKey) -> bool {
         self.get_suspicion_start(key).is_some()
+    }
+
+    /// Returns the time after which the next heartbeat of `key` is overdue (rule F4).
+    pub fn get_overdue_time(&self, key: &PublicKey) -> Duration {
+        let interval = self.get_heartbeat_interval();
+        match self.get(key) {
+            Some(Peer { heartbeat: Some((_, arrived_at)), suspected_since: None, .. }) => {
+                *arrived_at + interval + interval / OVERDUE_MARGIN_DIVISOR
+            }
+            None if *key == self.own_key => Duration::MAX,
+            _ => Duration::ZERO,
+        }
     }
 
     pub fn is_reachable(&self, key: &PublicKey) -> bool {

@@ -148,6 +148,8 @@ impl Replica {
             is_recovering: !checkpointer.is_serving(),
             has_quorum: checkpointer.is_serving()
                 && current_round.is_some_and(|r| r.has_quorum(context)),
+            quorum_overdue_at: current_round
+                .map_or(Duration::ZERO, |round| round.compute_quorum_overdue_time(context)),
             quorum_round_trip: context.peers.get_quorum_round_trip(),
             final_round: checkpointer.stored_round,
             reported_round: checkpointer.stored.reported_round,

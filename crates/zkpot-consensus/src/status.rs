@@ -15,6 +15,9 @@ pub struct Status {
     /// Whether this validator has recovered, is a member of the round that its clock says is
     /// open, and suspects few enough validators to obtain a receipt in it.
     pub has_quorum: bool,
+    /// The monotonic time after which too many heartbeats are overdue for a quorum, unless more
+    /// arrive. It precedes the loss of `has_quorum`, and is only a hint for clients (rule F4).
+    pub quorum_overdue_at: Duration,
     /// The round trip within which a quorum answers.
     pub quorum_round_trip: Duration,
     /// The last round whose record is stored durably.

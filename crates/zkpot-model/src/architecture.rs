@@ -39,7 +39,7 @@ pub enum ArchitectureError {
     BorshSerialize,
     Serialize,
     Deserialize,
-    utoipa::ToSchema,
+    utoipa::ToSchema
 )]
 #[serde(try_from = "UncheckedArchitecture")]
 pub struct Architecture {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
     BorshDeserialize,
     Serialize,
     Deserialize,
-    utoipa::ToSchema,
+    utoipa::ToSchema
 )]
 pub struct ConfusionMatrix {
     /// Positive rows predicted positive.

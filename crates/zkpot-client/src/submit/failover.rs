@@ -7,7 +7,8 @@
 //!    delays that follow the reported latency and shrink as the deadline nears.
 //! 3. A failed attempt is replaced at once. Its gateway is probed again in a later wave, unless its
 //!    refusal is permanent.
-//! 4. A gateway that is not ready gets one attempt if no other can, so that the refusal is explicit.
+//! 4. A gateway whose peers' heartbeats are overdue may be cut off, so the rest of the wave goes first.
+//! 5. A gateway that is not ready gets one attempt if no other can, so that the refusal is explicit.
 
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ enum Activity {
 struct Gateway {
     activity: Activity,
     probe_time: Option<Duration>,
+    /// Until when others are preferred, if its last probe showed an overdue quorum.
+    fallback_time: Duration,
     has_attempt: bool,
     /// The answer to its last attempt, if that was a refusal.
     refusal: Option<ErrorCode>,
@@ -58,7 +61,14 @@ struct Gateway {
 
 impl Gateway {
     fn is_ready(&self) -> bool {
-        matches!(self.activity, Activity::Answered(s) if s.availability == Availability::Ready)
+        self.get_admitting_status().is_some_and(|status| !status.is_quorum_overdue)
+    }
+
+    fn get_admitting_status(&self) -> Option<GatewayStatus> {
+        match self.activity {
+            Activity::Answered(s) if s.availability == Availability::Ready => Some(s),
+            _ => None,
+        }
     }
 
     fn has_refused_permanently(&self) -> bool {
@@ -139,8 +149,11 @@ impl Failover {
     ) {
         let gateway = &mut self.gateways[gateway];
         gateway.activity = status.map_or(Activity::Idle, Activity::Answered);
-        if let Some(status) = status.filter(|_| gateway.is_ready()) {
+        if let Some(status) = gateway.get_admitting_status() {
             let round_trip = now - gateway.probe_time.unwrap_or(now);
+            // By then the whole wave has been probed, and has had the time to answer.
+            let stagger = self.policy.probe_interval * INITIAL_PROBE_LIMITS.len() as u32;
+            gateway.fallback_time = now + stagger + 2 * round_trip;
             // Admission takes two round trips to a quorum, even at a gateway that has been idle.
             let admission_us =
                 status.admission_time_us.max(status.quorum_round_trip_us.saturating_mul(2));
@@ -218,6 +231,13 @@ impl Failover {
         let is_probing = self
             .find_gateway(|g| matches!(g.activity, Activity::Selected | Activity::Probing))
             .is_some();
+        if let Some(gateway) = self.find_gateway(|g| g.get_admitting_status().is_some()) {
+            let fallback_time = self.gateways[gateway].fallback_time;
+            if is_probing && now < fallback_time {
+                return Action::Wait(Some(fallback_time));
+            }
+            return self.start_attempt(gateway, now);
+        }
         let has_unprobed = self.count_gateways(|g| g.probe_time.is_none()) > 0;
         let is_wave_due = now >= self.next_wave_time || (has_unprobed && !is_probing);
         if is_wave_due && self.start_wave(now) {

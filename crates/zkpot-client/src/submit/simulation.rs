@@ -27,6 +27,10 @@ enum Behaviour {
     Paused,
     /// It claims to be ready with this admission time, and never answers an attempt.
     Swallowing(Duration),
+    /// It reports an overdue quorum, and admits attempts only if `is_live`.
+    Overdue {
+        is_live: bool,
+    },
     /// It claims to be ready, and refuses attempts.
     Refusing(ErrorCode),
     /// It reports `no_quorum` and refuses with it until this time.
@@ -93,6 +97,7 @@ impl Scenario {
             public_key: PublicKey([0; 32]),
             boot_id: BootId([0; 16]),
             availability,
+            is_quorum_overdue: matches!(self.gateways[gateway], Overdue { .. }),
             open_round: 1,
             reported_round: 0,
             newest_configuration_hash: ConfigurationHash([0; 32]),
@@ -106,7 +111,9 @@ impl Scenario {
         let refuse = |code| (self.round_trip, Event::Failure(Some(code)));
         match self.gateways[gateway] {
             Killed | Paused => panic!("gateway {gateway} got an attempt without answering a probe"),
-            Swallowing(_) => (self.policy.attempt_timeout, Event::Failure(None)),
+            Swallowing(_) | Overdue { is_live: false } => {
+                (self.policy.attempt_timeout, Event::Failure(None))
+            }
             Refusing(code) => refuse(code),
             IsolatedUntil(end_time) if now < end_time => refuse(ErrorCode::NoQuorum),
             _ if now >= self.schedule.deadline => refuse(ErrorCode::Late),
@@ -166,12 +173,19 @@ fn sends_one_attempt_to_the_live_first_choice() {
 
 #[test]
 fn ten_dead_gateways_cost_no_timeout() {
-    for behaviour in [Killed, Paused, IsolatedUntil(Duration::MAX)] {
+    for behaviour in [Killed, Paused, IsolatedUntil(Duration::MAX), Overdue { is_live: false }] {
         let trace = Scenario::new(10, behaviour).run();
         assert_eq!((trace.saving_gateway, trace.attempts.len()), (Some(10), 1), "{behaviour:?}");
         // Two probe intervals, one and a half round trips, and the attempt.
         assert!(trace.end_time < from_ms(23), "{behaviour:?}: {trace:?}");
     }
+}
+
+#[test]
+fn uses_an_overdue_gateway_if_no_other_answers() {
+    let mut scenario = Scenario::new(31, Overdue { is_live: true });
+    scenario.gateways[1..=10].fill(Paused);
+    assert_eq!(scenario.run().attempts, [(0, from_ms(13))]);
 }
 
 #[test]
@@ -234,7 +248,8 @@ fn terminates_and_is_saved_under_any_ten_faults() {
     let codes = [ErrorCode::Late, ErrorCode::Overloaded, ErrorCode::StaleBootId].map(Refusing);
     let others =
         [Killed, Paused, PARTITIONED, Swallowing(from_ms(60_000)), IsolatedUntil(Duration::MAX)];
-    let faults = [&codes[..], &others].concat();
+    let overdue = [false, true].map(|is_live| Overdue { is_live });
+    let faults = [&codes[..], &others, &overdue].concat();
     for seed in 0..3000 {
         let mut rng = StdRng::seed_from_u64(seed);
         let (faulty_count, deadline) =

@@ -117,6 +117,7 @@ impl Ledger {
                     .get_newest_configuration()
                     .get_hash(),
                 quorum_round_trip_us: 0,
+                is_quorum_overdue: false,
                 admission_time_us: 0,
             }),
             ["configurations"] => {

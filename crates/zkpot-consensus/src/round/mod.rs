@@ -106,6 +106,13 @@ impl OpenRound {
         self.is_member && self.is_quorum(|key| !context.peers.is_suspected(key))
     }
 
+    /// Returns the time after which the members whose heartbeats are not overdue are no quorum.
+    pub fn compute_quorum_overdue_time(&self, context: &Context) -> Duration {
+        let mut times: Vec<_> =
+            self.members.iter().map(|key| context.peers.get_overdue_time(key)).collect();
+        *times.select_nth_unstable(self.get_committee().get_fault_limit()).1
+    }
+
     /// Returns whether this validator can expect to compute the round's record by itself.
     pub fn is_voting(&self, context: &Context) -> bool {
         self.can_sign(context) && self.voting.get_decision().is_none()

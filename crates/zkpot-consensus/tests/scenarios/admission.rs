@@ -115,6 +115,20 @@ fn a_bank_that_exhausts_its_limit_at_other_validators_does_not_delay_the_round()
 }
 
 #[test]
+fn only_the_minority_side_has_an_overdue_quorum_before_any_suspicion() {
+    let mut cluster = Cluster::start(7);
+    let is_overdue =
+        |cluster: &Cluster, index| cluster.now > cluster.get_status(index).quorum_overdue_at;
+    assert!(!is_overdue(&cluster, 0));
+    cluster.partition([0, 1]);
+    for _ in 0..30 {
+        cluster.run_for(milliseconds(10));
+        assert!(!is_overdue(&cluster, 2));
+    }
+    assert!(is_overdue(&cluster, 0) && cluster.get_status(0).has_quorum);
+}
+
+#[test]
 fn the_minority_side_refuses_and_nothing_of_it_is_recorded() {
     let mut cluster = Cluster::start(7);
     cluster.partition([0, 1]);

@@ -17,7 +17,8 @@ impl Api {
     fn build_gateway_status(&self, status: &zkpot_consensus::Status) -> GatewayStatus {
         let view = self.view.get_ledger_view();
         let newest = view.ledger.get_newest_configuration();
-        let open_round = newest.timing.get_round_at(self.inbox.get_clock().get_timestamp().wall_ms);
+        let now = self.inbox.get_clock().get_timestamp();
+        let open_round = newest.timing.get_round_at(now.wall_ms);
         let round_status = status.open_rounds.iter().find(|round| round.round == open_round.max(1));
         let availability = match round_status {
             _ if status.is_recovering => Availability::Recovering,
@@ -29,6 +30,7 @@ impl Api {
             public_key: self.public_key,
             boot_id: status.boot_id,
             availability,
+            is_quorum_overdue: now.monotonic > status.quorum_overdue_at,
             open_round,
             reported_round: view.reported_round.unwrap_or(0),
             newest_configuration_hash: newest.get_hash(),
