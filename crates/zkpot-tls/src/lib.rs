@@ -20,7 +20,7 @@ use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, CommonState, ServerConfig};
+use rustls::{ClientConfig, CommonState, NamedGroup, ServerConfig};
 use zeroize::Zeroizing;
 
 pub use rustls;
@@ -94,7 +94,10 @@ pub fn create_client_config(
     identity: Option<&Identity>,
     server_key: PublicKeyBytes,
 ) -> ClientConfig {
-    let provider = create_provider();
+    let mut provider = create_provider();
+    // A rustls server selects P-384 whenever it is offered, which adds milliseconds to a handshake.
+    // X25519 has the same security level as the Ed25519 keys.
+    Arc::make_mut(&mut provider).kx_groups.retain(|group| group.name() == NamedGroup::X25519);
     let verifier = ServerKeyVerifier::new(server_key, &provider);
     let builder = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])

@@ -45,6 +45,8 @@ fn run_handshake(
         transfer_records(&mut server, &mut client)?;
     }
     assert!(!client.is_handshaking() && !server.is_handshaking());
+    let group = client.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), NamedGroup::X25519);
     Ok(get_peer_key(&server))
 }
 
