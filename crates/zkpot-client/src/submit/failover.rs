@@ -196,7 +196,7 @@ impl Failover {
             _ if self.wave_count > 1 => Duration::ZERO,
             Some(_) if attempt_count < self.get_attempt_limit() => Duration::ZERO,
             // The answers are needed only if it comes to a hedge.
-            Some(start_time) => start_time + self.policy.min_hedge_delay / 2,
+            Some(start_time) => start_time + self.policy.min_hedge_delay,
             None if self.find_gateway(Gateway::is_ready).is_some() => return None,
             None => {
                 let probe_count = self.count_gateways(|g| g.activity == Activity::Probing);
