@@ -3,88 +3,115 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::supervisor::Supervisor;
 
 type Job = Box<dyn FnOnce() + Send>;
 
+/// How many threads a [`ThreadPool`] runs, and at which priority.
+#[derive(Clone, Copy)]
+pub(crate) struct PoolSettings {
+    pub max_thread_count: usize,
+    /// One thread runs for each this many unfinished jobs.
+    pub jobs_per_thread: usize,
+    /// What the threads add to the nice value of the process.
+    pub niceness: i32,
+}
+
 /// Runs jobs in ascending order of priority `P`, then in order of arrival. The callers bound the
 /// number of jobs. Dropping the pool discards those that have not started.
 pub(crate) struct ThreadPool<P> {
     name: &'static str,
-    max_thread_count: usize,
-    niceness: i32,
     supervisor: Supervisor,
-    shared: Arc<(Mutex<Queue<P>>, Condvar)>,
+    queue: Arc<Mutex<Queue<P>>>,
 }
 
 struct Queue<P> {
+    settings: PoolSettings,
     jobs: BTreeMap<(P, u64), Job>,
     next_sequence_number: u64,
-    thread_count: usize,
-    running_count: usize,
+    /// The jobs that are queued or running.
+    unfinished_count: usize,
+    /// The threads that are not idle.
+    active_count: usize,
+    /// A stack, so that the thread with the warmest caches wakes first.
+    idle_threads: Vec<Arc<Condvar>>,
     is_closed: bool,
 }
 
+impl<P> Queue<P> {
+    fn get_needed_thread_count(&self) -> usize {
+        let PoolSettings { max_thread_count, jobs_per_thread, .. } = self.settings;
+        self.unfinished_count.div_ceil(jobs_per_thread).min(max_thread_count)
+    }
+}
+
 impl<P: Ord + Send + 'static> ThreadPool<P> {
-    /// Creates a pool whose threads add `niceness` to the nice value of the process.
-    pub fn new(
-        name: &'static str,
-        max_thread_count: usize,
-        niceness: i32,
-        supervisor: &Supervisor,
-    ) -> Self {
+    pub fn new(name: &'static str, settings: PoolSettings, supervisor: &Supervisor) -> Self {
         let queue = Queue {
+            settings,
             jobs: BTreeMap::new(),
             next_sequence_number: 0,
-            thread_count: 0,
-            running_count: 0,
+            unfinished_count: 0,
+            active_count: 0,
+            idle_threads: Vec::new(),
             is_closed: false,
         };
-        let shared = Arc::new((Mutex::new(queue), Condvar::new()));
-        Self { name, max_thread_count, niceness, supervisor: supervisor.clone(), shared }
+        Self { name, supervisor: supervisor.clone(), queue: Arc::new(Mutex::new(queue)) }
     }
 
     pub fn spawn_job(&self, priority: P, job: impl FnOnce() + Send + 'static) {
-        let mut queue = self.shared.0.lock();
+        let mut queue = self.queue.lock();
         let sequence_number = queue.next_sequence_number;
         queue.next_sequence_number += 1;
         queue.jobs.insert((priority, sequence_number), Box::new(job));
-        let needed_count = (queue.running_count + queue.jobs.len()).min(self.max_thread_count);
-        let needs_thread = queue.thread_count < needed_count;
-        queue.thread_count += usize::from(needs_thread);
-        drop(queue);
-        self.shared.1.notify_one();
-        if needs_thread {
-            let (shared, niceness) = (Arc::clone(&self.shared), self.niceness);
-            let result = self.supervisor.spawn_thread(self.name, move || {
-                lower_thread_priority(niceness);
-                run_jobs(&shared.0, &shared.1);
-                Ok(())
-            });
-            result.unwrap_or_else(|error| self.supervisor.report_failure(error));
+        queue.unfinished_count += 1;
+        if queue.active_count >= queue.get_needed_thread_count() {
+            return;
         }
+        queue.active_count += 1;
+        let (idle_thread, niceness) = (queue.idle_threads.pop(), queue.settings.niceness);
+        drop(queue);
+        if let Some(wakeup) = idle_thread {
+            wakeup.notify_one();
+            return;
+        }
+        let queue = Arc::clone(&self.queue);
+        let result = self.supervisor.spawn_thread(self.name, move || {
+            lower_thread_priority(niceness);
+            run_jobs(&queue);
+            Ok(())
+        });
+        result.unwrap_or_else(|error| self.supervisor.report_failure(error));
     }
 }
 
 impl<P> Drop for ThreadPool<P> {
     fn drop(&mut self) {
-        self.shared.0.lock().is_closed = true;
-        self.shared.1.notify_all();
+        let mut queue = self.queue.lock();
+        queue.is_closed = true;
+        for wakeup in &queue.idle_threads {
+            wakeup.notify_one();
+        }
     }
 }
 
-fn run_jobs<P: Ord>(queue: &Mutex<Queue<P>>, job_available: &Condvar) {
+fn run_jobs<P: Ord>(queue: &Mutex<Queue<P>>) {
+    let wakeup = Arc::new(Condvar::new());
     let mut queue = queue.lock();
     while !queue.is_closed {
-        let Some((_, job)) = queue.jobs.pop_first() else {
-            job_available.wait(&mut queue);
-            continue;
-        };
-        queue.running_count += 1;
-        parking_lot::MutexGuard::unlocked(&mut queue, job);
-        queue.running_count -= 1;
+        if queue.active_count <= queue.get_needed_thread_count()
+            && let Some((_, job)) = queue.jobs.pop_first()
+        {
+            MutexGuard::unlocked(&mut queue, job);
+            queue.unfinished_count -= 1;
+        } else {
+            queue.active_count -= 1;
+            queue.idle_threads.push(Arc::clone(&wakeup));
+            // A `parking_lot` condition variable has no spurious wakeups.
+            wakeup.wait(&mut queue);
+        }
     }
 }
 
@@ -104,9 +131,17 @@ mod tests {
 
     use super::*;
 
+    fn create_pool<P: Ord + Send + 'static>(
+        max_thread_count: usize,
+        jobs_per_thread: usize,
+    ) -> ThreadPool<P> {
+        let settings = PoolSettings { max_thread_count, jobs_per_thread, niceness: 0 };
+        ThreadPool::new("test", settings, &Supervisor::default())
+    }
+
     #[test]
     fn runs_jobs_by_priority_and_then_by_arrival() {
-        let pool = ThreadPool::new("test", 1, 0, &Supervisor::default());
+        let pool = create_pool(1, 1);
         let (sender, receiver) = mpsc::channel();
         let all_queued = Arc::new(Barrier::new(2));
         let barrier = Arc::clone(&all_queued);
@@ -121,7 +156,7 @@ mod tests {
 
     #[test]
     fn starts_a_thread_for_each_concurrent_job_up_to_the_limit() {
-        let pool = ThreadPool::new("test", 3, 0, &Supervisor::default());
+        let pool = create_pool(3, 1);
         let all_running = Arc::new(Barrier::new(4));
         for _ in 0..3 {
             let barrier = Arc::clone(&all_running);
@@ -129,6 +164,32 @@ mod tests {
         }
         pool.spawn_job((), || {});
         all_running.wait();
-        assert_eq!(pool.shared.0.lock().thread_count, 3);
+        let queue = pool.queue.lock();
+        assert_eq!(queue.active_count + queue.idle_threads.len(), 3);
+    }
+
+    #[test]
+    fn adds_a_thread_only_beyond_jobs_per_thread() {
+        let pool = create_pool(8, 3);
+        let gate = Arc::new(Mutex::new(()));
+        let _closed_gate = gate.lock();
+        let active_counts = [(); 7].map(|()| {
+            let gate = Arc::clone(&gate);
+            pool.spawn_job((), move || drop(gate.lock()));
+            pool.queue.lock().active_count
+        });
+        assert_eq!(active_counts, [1, 1, 1, 2, 2, 2, 3]);
+    }
+
+    #[test]
+    fn runs_every_job_while_threads_go_idle_and_wake() {
+        let pool = create_pool(4, 2);
+        for job_count in (0..2000).map(|index| index % 13) {
+            let (sender, receiver) = mpsc::channel();
+            for sender in vec![sender; job_count] {
+                pool.spawn_job((), move || sender.send(()).unwrap());
+            }
+            assert_eq!(receiver.iter().count(), job_count);
+        }
     }
 }

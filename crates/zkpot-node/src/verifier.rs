@@ -14,10 +14,13 @@ use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::ThreadPool;
+use crate::thread_pool::{PoolSettings, ThreadPool};
 
 /// A model with more hidden units is verified on the threads for large models.
 const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
+/// Where validators share cores, a short queue finishes sooner in order than in parallel. Elsewhere
+/// it costs at most three verifications of a small model. See `journal/receipt-latency.md`.
+const SMALL_JOBS_PER_THREAD: usize = 4;
 /// A third of the CPU share of an ordinary thread: behind receipts, but never starved.
 const BACKGROUND_NICENESS: i32 = 5;
 
@@ -42,16 +45,18 @@ impl VerifierPool {
         metrics: Arc<Metrics>,
         supervisor: &Supervisor,
     ) -> Self {
-        let background_count = thread_count.div_ceil(4);
+        let large =
+            PoolSettings { max_thread_count: thread_count, jobs_per_thread: 1, niceness: 0 };
+        let small = PoolSettings { jobs_per_thread: SMALL_JOBS_PER_THREAD, ..large };
+        let background = PoolSettings {
+            max_thread_count: thread_count.div_ceil(4),
+            niceness: BACKGROUND_NICENESS,
+            ..large
+        };
         Self {
-            small_models: ThreadPool::new("verify-small", thread_count, 0, supervisor),
-            large_models: ThreadPool::new("verify-large", thread_count, 0, supervisor),
-            background: ThreadPool::new(
-                "verify-background",
-                background_count,
-                BACKGROUND_NICENESS,
-                supervisor,
-            ),
+            small_models: ThreadPool::new("verify-small", small, supervisor),
+            large_models: ThreadPool::new("verify-large", large, supervisor),
+            background: ThreadPool::new("verify-background", background, supervisor),
             worker: Arc::new(Worker { benchmarks, inbox, metrics }),
         }
     }

@@ -12,12 +12,12 @@ use crate::NodeError;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::ThreadPool;
+use crate::thread_pool::{PoolSettings, ThreadPool};
 
 /// How long after a record the index is updated, so that it does not share the disk with the
 /// commits that finality and the next receipts wait for on all validators at once.
 const INDEX_DELAY: Duration = Duration::from_secs(2);
-const READER_COUNT: usize = 2;
+const READERS: PoolSettings = PoolSettings { max_thread_count: 2, jobs_per_thread: 1, niceness: 0 };
 
 /// The driver's handle of the storage threads, which end when it is dropped.
 pub(crate) struct StorageService {
@@ -45,7 +45,7 @@ impl StorageService {
         })?;
         supervisor
             .spawn_thread("storage-index", move || Ok(run_indexer(&store, &index_receiver)?))?;
-        let readers = ThreadPool::new("storage-reader", READER_COUNT, 0, supervisor);
+        let readers = ThreadPool::new("storage-reader", READERS, supervisor);
         Ok(Self { batches, readers, history, inbox })
     }
 
