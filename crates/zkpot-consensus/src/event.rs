@@ -87,6 +87,8 @@ pub struct VerificationJob {
 pub enum Priority {
     /// A client waits for a receipt.
     Receipt,
+    /// A client waits, but a quorum of other validators verifies this proof first (rule A12).
+    Redundant,
     /// A client waits, but its bank has sent an invalid proof or several proofs in this round.
     Demoted,
     /// The proof is already admitted, and is needed before its round is reported or for history.

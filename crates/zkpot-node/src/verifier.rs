@@ -25,8 +25,8 @@ const SMALL_JOBS_PER_THREAD: usize = 4;
 const BACKGROUND_NICENESS: i32 = 5;
 
 pub(crate) struct VerifierPool {
-    small_models: ThreadPool<()>,
-    large_models: ThreadPool<()>,
+    small_models: ThreadPool<Priority>,
+    large_models: ThreadPool<Priority>,
     background: ThreadPool<Priority>,
     worker: Arc<Worker>,
 }
@@ -67,19 +67,19 @@ impl VerifierPool {
         let hidden_unit_count = job.statement.architecture.get_hidden_unit_count();
         let (worker, queue_time) = (Arc::clone(&self.worker), Instant::now());
         let run = move || worker.run_job(&job, queue_time);
-        match priority {
-            Priority::Receipt if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => {
-                self.small_models.spawn_job((), run);
-            }
-            Priority::Receipt => self.large_models.spawn_job((), run),
-            Priority::Demoted | Priority::Backfill => self.background.spawn_job(priority, run),
-        }
+        let pool = match priority {
+            Priority::Demoted | Priority::Backfill => &self.background,
+            _ if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => &self.small_models,
+            _ => &self.large_models,
+        };
+        pool.spawn_job(priority, run);
     }
 
     /// Loads a stored benchmark ahead of its first proof.
     pub fn start_preload(&self, digest: BenchmarkDigest) {
         let worker = Arc::clone(&self.worker);
-        self.large_models.spawn_job((), move || drop(worker.benchmarks.load_verifier(digest)));
+        let load = move || drop(worker.benchmarks.load_verifier(digest));
+        self.large_models.spawn_job(Priority::Receipt, load);
     }
 }
 

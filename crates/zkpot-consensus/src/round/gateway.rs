@@ -316,7 +316,7 @@ impl OpenRound {
             return Err(Refusal::RoundNotOpen { round });
         }
         self.check_quorum(context)?;
-        let validity = self.examine_transaction(id, &transaction, context);
+        let validity = self.examine_transaction(id, &transaction, false, context);
         let is_verified_first = match validity.map_err(|reason| self.build_refusal(reason))? {
             Validity::Invalid => return Err(Refusal::InvalidProof),
             _ if context.verifications.is_awaiting_benchmark(&id) => {

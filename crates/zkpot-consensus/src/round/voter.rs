@@ -1,5 +1,5 @@
 //! The first phase of admission at every validator: examine a transaction once, and vote for each
-//! on-time attempt of it (rules A4 to A6 and A11).
+//! on-time attempt of it (rules A4 to A6, A11 and A12).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -87,7 +87,7 @@ impl OpenRound {
         let is_on_time = arrival.wall_ms < self.get_deadline_ms().saturating_add(skew_ms)
             || examined.is_some_and(|entry| entry.attempts.contains(&(peer, attempt_id)));
         let result = if is_on_time && self.sealing.get_sealed_ids().is_none() {
-            self.examine_transaction(id, &transaction, context)
+            self.examine_transaction(id, &transaction, self.is_redundant(&id, context), context)
         } else {
             Err(DeclineReason::Late)
         };
@@ -101,11 +101,20 @@ impl OpenRound {
         Ok(())
     }
 
+    /// Returns whether `id` selects q + 1 other unsuspected members to verify it first (rule A12).
+    fn is_redundant(&self, id: &TransactionId, context: &Context) -> bool {
+        let unsuspected = self.members.iter().filter(|key| !context.peers.is_suspected(key));
+        let own_index = unsuspected.clone().take_while(|key| **key != context.own_key).count();
+        let offset = usize::from(u16::from_le_bytes([id.0[0], id.0[1]]));
+        (own_index + offset) % unsuspected.count() > self.get_committee().get_quorum_size()
+    }
+
     /// Charges the sender for a new transaction and starts to verify its proof (rule A11).
     pub(super) fn examine_transaction(
         &mut self,
         id: TransactionId,
         transaction: &Verified<Transaction>,
+        is_redundant: bool,
         context: &mut Context,
     ) -> Result<Validity, DeclineReason> {
         if let Some(examined) = self.voter.transactions.get(&id) {
@@ -128,7 +137,9 @@ impl OpenRound {
         let validity = if self.stored_transactions.contains(&id) {
             Validity::Valid
         } else {
-            verifications.start_job(Transaction::clone(transaction), bank_id, priority, outbox);
+            let job_priority =
+                if is_redundant { priority.max(Priority::Redundant) } else { priority };
+            verifications.start_job(Transaction::clone(transaction), bank_id, job_priority, outbox);
             Validity::Pending(priority)
         };
         let examined =
