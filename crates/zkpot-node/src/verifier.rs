@@ -21,8 +21,10 @@ const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
 /// Where validators share cores, a short queue finishes sooner in order than in parallel. Elsewhere
 /// it costs at most three verifications of a small model. See `journal/receipt-latency.md`.
 const SMALL_JOBS_PER_THREAD: usize = 4;
-/// A third of the CPU share of an ordinary thread: behind receipts, but never starved.
-const BACKGROUND_NICENESS: i32 = 5;
+/// A third of the CPU share of the threads that pass messages, whose work is short.
+const RECEIPT_NICENESS: i32 = 5;
+/// A third of that again: behind receipts, but never starved.
+pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) struct VerifierPool {
     small_models: ThreadPool<Priority>,
@@ -45,11 +47,14 @@ impl VerifierPool {
         metrics: Arc<Metrics>,
         supervisor: &Supervisor,
     ) -> Self {
-        let large =
-            PoolSettings { max_thread_count: thread_count, jobs_per_thread: 1, niceness: 0 };
+        let large = PoolSettings {
+            max_thread_count: thread_count,
+            jobs_per_thread: 1,
+            niceness: RECEIPT_NICENESS,
+        };
         let small = PoolSettings { jobs_per_thread: SMALL_JOBS_PER_THREAD, ..large };
         let background = PoolSettings {
-            max_thread_count: thread_count.div_ceil(4),
+            max_thread_count: thread_count.div_ceil(8),
             niceness: BACKGROUND_NICENESS,
             ..large
         };

@@ -18,6 +18,8 @@ use zkpot_proof::Verifier;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
+use crate::thread_pool::lower_thread_priority;
+use crate::verifier::BACKGROUND_NICENESS;
 use crate::{NodeError, StorageError};
 
 /// Two open rounds, the last final one and one that is being backfilled.
@@ -191,7 +193,8 @@ impl BenchmarkStore {
     fn cache_verifier(&self, benchmark: Benchmark) -> Verifier {
         let verifier = Verifier::new(Arc::new(benchmark));
         // A temporary pool, because the global one would keep a thread per core.
-        match rayon::ThreadPoolBuilder::new().num_threads(WARM_UP_THREAD_COUNT).build() {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(WARM_UP_THREAD_COUNT);
+        match builder.start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS)).build() {
             Ok(pool) => pool.install(|| verifier.warm_up()),
             Err(error) => tracing::warn!(%error, "cannot build the verifier's tables in advance"),
         }
