@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use zkpot_consensus::{Event, History, Message, Refusal, Response, RoundMessage};
+use zkpot_consensus::{Event, History, Message, Priority, Refusal, Response, RoundMessage};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Body, Commitment, HeaderError, Registration, Transaction};
 
@@ -112,6 +112,22 @@ fn a_bank_that_exhausts_its_limit_at_other_validators_does_not_delay_the_round()
     let response = cluster.submit(0, &cluster.sign_submission(0, 1));
     assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), []);
+}
+
+#[test]
+fn more_than_a_quorum_verifies_first_unless_only_a_quorum_is_up() {
+    let mut cluster = Cluster::start(13);
+    let count_jobs = |cluster: &mut Cluster, bank_index| {
+        cluster.save(0, &cluster.sign_submission(bank_index, 1));
+        let priorities = std::mem::take(&mut cluster.job_priorities);
+        [Priority::Receipt, Priority::Redundant]
+            .map(|expected| priorities.iter().filter(|priority| **priority == expected).count())
+    };
+    let counts = count_jobs(&mut cluster, 0);
+    assert!(counts == [10, 3] || counts == [11, 2], "{counts:?}");
+    (9..13).for_each(|index| cluster.stop(index));
+    cluster.run_for(seconds(1));
+    assert_eq!(count_jobs(&mut cluster, 1), [9, 0]);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_consensus::{
-    Effect, Event, History, Identity, MemoryStorage, Message, Parameters, Replica, RequestId,
-    Response, Status, Timestamp, Verdict, Write,
+    Effect, Event, History, Identity, MemoryStorage, Message, Parameters, Priority, Replica,
+    RequestId, Response, Status, Timestamp, Verdict, Write,
 };
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
@@ -59,6 +59,8 @@ pub struct Cluster {
     /// The parameters of validators that start from now on.
     pub parameters: Parameters,
     pub now: Duration,
+    /// The priority of every verification so far.
+    pub job_priorities: Vec<Priority>,
     loss_filter: LossFilter,
     /// Each input's recipient and that one's boot count, by time and then in order of creation.
     queue: BTreeMap<(Duration, u64), (usize, u8, Input)>,
@@ -84,6 +86,7 @@ impl Cluster {
             queue: BTreeMap::new(),
             counter: 0,
             responses: BTreeMap::new(),
+            job_priorities: Vec::new(),
             consortium,
         };
         for key in cluster.consortium.validator_keys.clone() {
@@ -297,6 +300,7 @@ impl Cluster {
                     self.schedule(index, milliseconds(1), Input::Event(event));
                 }
                 Effect::Verify(job) => {
+                    self.job_priorities.push(job.priority);
                     let verdict = match (node.has_benchmark, job.proof == VALID_PROOF) {
                         (false, _) => Verdict::BenchmarkUnavailable,
                         (true, true) => Verdict::Valid,
