@@ -3,6 +3,7 @@
 mod clock;
 mod commands;
 mod faults;
+mod population;
 mod proof_cache;
 mod requests;
 mod run;

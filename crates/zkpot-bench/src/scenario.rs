@@ -12,8 +12,8 @@ use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
 use zkpot_ledger::{Round, SecretKey, Signer, ValidatorIndex};
 use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_proof::ProofContext;
-use zkpot_train::SyntheticPopulation;
 
+use crate::population::Population;
 use crate::workload::Workload;
 
 /// Returns the generator for one `purpose`, so that a new table in a workload leaves the draws of
@@ -65,15 +65,14 @@ pub struct Scenario {
     pub gateways: Vec<ValidatorIndex>,
     /// Each bank's index in `workload.models`.
     pub model_indexes: Vec<usize>,
-    population: SyntheticPopulation,
+    population: Population,
 }
 
 impl Scenario {
     pub fn new(workload: Workload) -> anyhow::Result<Self> {
-        let Workload { seed, validator_count, bank_count, benchmark_rows, .. } = workload;
-        let population = SyntheticPopulation::new(seed, workload.feature_count)?;
-        let public_benchmark =
-            Arc::new(population.generate_benchmark(0, benchmark_rows, Benchmark::PUBLIC_SALT)?);
+        let Workload { seed, validator_count, bank_count, .. } = workload;
+        let population = Population::new(&workload)?;
+        let public_benchmark = Arc::new(population.create_benchmark(None)?);
         let mut consortium = Consortium::generate(
             KeySource::Seed(seed),
             validator_count,
@@ -87,7 +86,7 @@ impl Scenario {
         let mut holdout_benchmark = None;
         if let Some(holdout) = workload.holdout {
             let salt = create_rng(seed, "salt", 0).random();
-            let benchmark = population.generate_benchmark(1, benchmark_rows, salt)?;
+            let benchmark = population.create_benchmark(Some(salt))?;
             consortium.schedule_holdout(
                 &benchmark,
                 holdout.first_round,
@@ -150,7 +149,7 @@ impl Scenario {
     pub fn train_model(&self, bank: usize, variant: u64) -> anyhow::Result<PrivateModel> {
         let model_index = self.model_indexes[bank % self.model_indexes.len()];
         let hidden_widths = &self.workload.models[model_index].hidden;
-        let file = self.population.train_bank_model(bank as u32, hidden_widths, variant)?;
+        let file = self.population.train_model(bank as u32, hidden_widths, variant)?;
         let mut model = file.into_private_model();
         let mut rng = create_rng(self.workload.seed, &format!("blinding/{variant}"), bank as u64);
         model.blinding_seed = rng.random();

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::ops::RangeBounds;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ pub struct Workload {
     pub round_seconds: f64,
     pub benchmark_rows: usize,
     pub feature_count: usize,
+    pub data: Option<DataFiles>,
     #[serde(default)]
     pub gateway_zipf: f64,
     #[serde(default)]
@@ -45,6 +46,15 @@ pub struct Workload {
     pub holdout: Option<Holdout>,
     #[serde(default)]
     pub changes: Vec<ChangeSpec>,
+}
+
+/// CSV files that replace the generated rows.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DataFiles {
+    pub benchmark: PathBuf,
+    pub training: PathBuf,
+    pub label_column: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -179,7 +189,11 @@ pub struct ChangeSpec {
 impl Workload {
     /// Reads and validates the file at `path`.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let workload: Self = zkpot_files::read_toml(path)?;
+        let mut workload: Self = zkpot_files::read_toml(path)?;
+        if let (Some(data), Some(directory)) = (&mut workload.data, path.parent()) {
+            data.benchmark = directory.join(&data.benchmark);
+            data.training = directory.join(&data.training);
+        }
         workload.validate().with_context(|| path.display().to_string())?;
         Ok(workload)
     }

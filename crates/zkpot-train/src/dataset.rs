@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use ndarray::{Array1, Array2, ArrayView2, Zip};
+use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use zkpot_model::{
     Benchmark, BenchmarkError, FeatureColumn, FeatureSchema, MAX_FEATURE_MAGNITUDE, SchemaError,
@@ -80,6 +81,17 @@ impl QuantizedDataset {
     /// Returns the number of values that are at or beyond the ends of their column's range.
     pub fn count_clamped_values(&self) -> usize {
         self.features.iter().filter(|value| value.abs() == MAX_FEATURE_MAGNITUDE).count()
+    }
+
+    /// Draws one in `divisor` rows of each class, rounded up, so that a rare class stays present.
+    pub fn sample_rows(&self, divisor: usize, rng: &mut impl rand::Rng) -> Self {
+        let mut indexes = Vec::new();
+        for label in [false, true] {
+            let class = Vec::from_iter((0..self.labels.len()).filter(|&i| self.labels[i] == label));
+            indexes.extend(class.sample(rng, class.len().div_ceil(divisor)));
+        }
+        let labels = indexes.iter().map(|&index| self.labels[index]).collect();
+        Self { features: self.features.select(ndarray::Axis(0), &indexes), labels }
     }
 
     /// Returns a benchmark of these rows, which were quantized by `schema`.

@@ -1,0 +1,120 @@
+//! The rows of a scenario: generated from its seed, or read from the workload's CSV files.
+
+use anyhow::ensure;
+use rand::RngExt;
+use zkpot_model::Benchmark;
+use zkpot_train::csv::{CsvOptions, read_dataset, read_quantized_dataset};
+use zkpot_train::{
+    ClassWeight, ModelFile, QuantizedDataset, SyntheticPopulation, TrainingOptions, train_model,
+};
+
+use crate::scenario::create_rng;
+use crate::workload::{DataFiles, Workload};
+
+/// A bank trains on one in this many rows of each class of the training file.
+const SAMPLING_DIVISOR: usize = 10;
+
+/// The source of the benchmarks and of the banks' private rows.
+pub enum Population {
+    Synthetic { population: SyntheticPopulation, row_count: usize },
+    Files { benchmark: Benchmark, training_rows: QuantizedDataset, seed: u64 },
+}
+
+impl Population {
+    pub fn new(workload: &Workload) -> anyhow::Result<Self> {
+        let &Workload { seed, benchmark_rows: row_count, feature_count, .. } = workload;
+        let Some(DataFiles { benchmark: path, training, label_column }) = &workload.data else {
+            let population = SyntheticPopulation::new(seed, feature_count)?;
+            return Ok(Self::Synthetic { population, row_count });
+        };
+        let options = CsvOptions::default();
+        let (rows, _) = read_dataset(path, label_column, &options)?;
+        let (actual, expected) = (rows.features.dim(), (row_count, feature_count));
+        ensure!(
+            actual == expected,
+            "{} has {actual:?} rows and features, but benchmark_rows and feature_count are \
+             {expected:?}",
+            path.display()
+        );
+        let schema = rows.fit_schema()?;
+        let (training_rows, _) = read_quantized_dataset(training, &schema, label_column, &options)?;
+        let benchmark =
+            rows.quantize_rows(&schema).into_benchmark(schema, Benchmark::PUBLIC_SALT)?;
+        Ok(Self::Files { benchmark, training_rows, seed })
+    }
+
+    /// Returns the public benchmark, or with `holdout_salt` one of other rows.
+    pub fn create_benchmark(&self, holdout_salt: Option<[u8; 32]>) -> anyhow::Result<Benchmark> {
+        match self {
+            Self::Synthetic { population, row_count } => {
+                let salt = holdout_salt.unwrap_or(Benchmark::PUBLIC_SALT);
+                Ok(population.generate_benchmark(
+                    holdout_salt.is_some().into(),
+                    *row_count,
+                    salt,
+                )?)
+            }
+            Self::Files { benchmark, .. } => {
+                ensure!(holdout_salt.is_none(), "[holdout] needs generated rows; remove [data]");
+                Ok(benchmark.clone())
+            }
+        }
+    }
+
+    /// Trains a model on the private rows of `bank`. Each `variant` has other weights.
+    pub fn train_model(
+        &self,
+        bank: u32,
+        hidden_widths: &[usize],
+        variant: u64,
+    ) -> anyhow::Result<ModelFile> {
+        match self {
+            Self::Synthetic { population, .. } => {
+                Ok(population.train_bank_model(bank, hidden_widths, variant)?)
+            }
+            Self::Files { benchmark, training_rows, seed } => {
+                let mut rng = create_rng(*seed, "training rows", bank.into());
+                let rows = training_rows.sample_rows(SAMPLING_DIVISOR, &mut rng);
+                let options = TrainingOptions {
+                    hidden_widths: hidden_widths.to_vec(),
+                    class_weight: ClassWeight::Ratio(1.0),
+                    epoch_count: None,
+                    seed: rng.random::<u64>() ^ variant,
+                };
+                Ok(ModelFile::create(train_model(&rows, &options)?, benchmark.get_schema()))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use super::*;
+    use crate::workload::tests::parse_workload;
+
+    #[test]
+    fn reads_the_rows_of_files_and_trains_each_bank_on_its_own_sample() {
+        let directory = tempfile::tempdir().unwrap();
+        let source = SyntheticPopulation::new(1, 4).unwrap();
+        let (benchmark, training) = (directory.path().join("b"), directory.path().join("t"));
+        let rows = source.generate_benchmark_rows(0, 64);
+        rows.write_csv(File::create(&benchmark).unwrap()).unwrap();
+        source.generate_bank_rows(0).write_csv(File::create(&training).unwrap()).unwrap();
+        let mut workload = parse_workload("").unwrap();
+        workload.data = Some(DataFiles { benchmark, training, label_column: rows.label_name });
+
+        let population = Population::new(&workload).unwrap();
+        assert_eq!(population.create_benchmark(None).unwrap().get_labels(), rows.labels);
+        let train = |bank| {
+            population.train_model(bank, &[4], 0).unwrap().into_private_model().model.clone()
+        };
+        assert_eq!(train(0), train(0));
+        assert_ne!(train(0), train(1));
+
+        workload.benchmark_rows = 65;
+        let message = Population::new(&workload).err().unwrap().to_string();
+        assert!(message.contains("has (64, 4) rows and features"), "{message}");
+    }
+}
