@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zkpot_api::{AdmissionProof, ErrorCode};
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, Digest, Entry, FinalHeader, Header, PublicKey, Round,
+    Balances, BenchmarkDigest, Configuration, Digest, Entry, FinalHeader, Header, PublicKey, Round,
     TransactionId,
 };
 
@@ -129,6 +129,17 @@ pub struct StoredProofEvent {
     pub contains_secret: bool,
 }
 
+/// One read of all banks' balances.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BalancesEvent {
+    /// The validator.
+    pub validator: usize,
+    /// The last round that the balances include.
+    pub round: Round,
+    /// The unverified answer.
+    pub balances: Balances,
+}
+
 /// One upload of holdout rows that a validator accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseEvent {
@@ -186,6 +197,8 @@ pub struct History {
     pub entry_lists: Vec<Vec<Entry>>,
     /// The reads of proofs.
     pub stored_proofs: Vec<StoredProofEvent>,
+    /// The reads of balances.
+    pub balance_reads: Vec<BalancesEvent>,
     /// The accepted holdout releases.
     pub releases: Vec<ReleaseEvent>,
     /// The injected faults.
@@ -208,6 +221,7 @@ impl History {
             final_headers: Vec::new(),
             entry_lists: Vec::new(),
             stored_proofs: Vec::new(),
+            balance_reads: Vec::new(),
             releases: Vec::new(),
             faults: Vec::new(),
             failures: Vec::new(),
@@ -237,6 +251,16 @@ impl History {
     /// Returns the deadline of `round`.
     pub fn get_deadline_us(&self, round: Round) -> u64 {
         self.genesis.timing.get_deadline_ms(round).saturating_mul(1000)
+    }
+
+    /// Returns when `validator` first showed `round` or a later one, at or after `min_time_us`.
+    pub fn find_report_us(&self, validator: usize, round: Round, min_time_us: u64) -> Option<u64> {
+        let reads = self.reads.iter().filter(|read| {
+            read.validator == validator
+                && read.time.end_us >= min_time_us
+                && self.get_header(read).is_some_and(|entry| entry.header.round >= round)
+        });
+        reads.map(|read| read.time.end_us).min()
     }
 
     /// Iterates over the effects of the faults that targeted `validator` during `time`.

@@ -11,7 +11,7 @@ mod promise;
 pub use checks::check_history;
 pub use file::HistoryFileError;
 pub use history::{
-    AttemptAnswer, AttemptEvent, Fault, FaultEffect, History, ReadAnswer, ReadEvent, ReleaseEvent,
-    StoredProofEvent, SubmissionEvent, SubmissionOutcome, TimeRange,
+    AttemptAnswer, AttemptEvent, BalancesEvent, Fault, FaultEffect, History, ReadAnswer, ReadEvent,
+    ReleaseEvent, StoredProofEvent, SubmissionEvent, SubmissionOutcome, TimeRange,
 };
 pub use promise::{Promise, Violation};

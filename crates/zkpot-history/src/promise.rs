@@ -16,8 +16,9 @@ pub enum Promise {
     OrderedRounds,
     /// All validators report the same record for a round, and never change it.
     IdenticalRecords,
-    /// A record holds only transactions that members sent, with valid proofs. A valid proof is
-    /// never refused as invalid.
+    /// While a quorum has no fault, its validators report a round before the next one closes.
+    TimelyFinality,
+    /// A record holds only transactions that members sent, once each and with valid proofs.
     ValidProofs,
     /// Ranks, rewards and balances follow from the scores.
     CorrectRewards,
@@ -29,6 +30,9 @@ pub enum Promise {
     MinorityIsRefused,
     /// A transaction of which correct gateways refused every attempt is not recorded.
     RefusedIsAbsent,
+    /// A correct gateway does not call a valid proof invalid, a member unknown or an open round
+    /// closed.
+    TruthfulRefusals,
     /// The ledger serves the proof that a bank sent, and none of its weights.
     PublicDataOnly,
     /// Holdout rows are accepted only after the cut-off round, and only commitments that were

@@ -8,8 +8,8 @@ use zkpot_history::*;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    BenchmarkDigest, Body, Committee, Digest, Ed25519, Evaluation, Header, LedgerState, Outcome,
-    Receipt, Record, Registration, Round, ScheduledBenchmark, Signer, Transaction,
+    Balances, BenchmarkDigest, Body, Committee, Digest, Ed25519, Evaluation, Header, LedgerState,
+    Outcome, Receipt, Record, Registration, Round, ScheduledBenchmark, Signer, Transaction,
 };
 
 const SECOND_US: u64 = 1_000_000;
@@ -229,7 +229,73 @@ fn detects_an_entry_that_no_client_sent() {
 fn detects_a_valid_proof_refused_as_invalid() {
     let mut fixture = Fixture::new().finalize_rounds();
     fixture.submit(2, 1, 40, AttemptAnswer::Error(ErrorCode::InvalidProof));
-    fixture.assert_broken(&[Promise::ValidProofs]);
+    fixture.assert_broken(&[Promise::TruthfulRefusals]);
+}
+
+#[test]
+fn detects_a_member_refused_as_unknown_or_an_open_round_as_closed() {
+    for code in [ErrorCode::UnknownBank, ErrorCode::Late] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.submit(2, 1, 40, AttemptAnswer::Error(code));
+        fixture.assert_broken(&[Promise::TruthfulRefusals]);
+    }
+}
+
+#[test]
+fn detects_a_repeated_entry() {
+    let mut fixture = Fixture::new();
+    let mut records = fixture.build_records();
+    let entries = &mut records[2].entries;
+    entries.push(entries[0].clone());
+    fixture.serve_records(&records);
+    fixture.assert_broken(&[Promise::ValidProofs, Promise::CorrectRewards]);
+}
+
+#[test]
+fn detects_a_round_that_stalls_although_a_quorum_has_no_fault() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.reads[0].time = create_time(121, 121);
+    fixture.add_fault(FaultEffect::Stopped, &[1]);
+    fixture.assert_broken(&[Promise::TimelyFinality]);
+    fixture.add_fault(FaultEffect::Stopped, &[2]);
+    fixture.assert_broken(&[]);
+}
+
+#[test]
+fn detects_a_wrong_reward_without_the_validators_code() {
+    let mut fixture = Fixture::new();
+    let mut records = fixture.build_records();
+    if let Outcome::Scored { reward, .. } = &mut records[2].entries[0].outcome {
+        *reward += 1;
+    }
+    records[2].header.unallocated -= 1;
+    fixture.serve_records(&records);
+    let violations = check_history(&fixture.history);
+    assert!(violations.iter().any(|v| v.message.contains("bank 0 is paid")), "{violations:?}");
+}
+
+#[test]
+fn detects_a_balance_that_is_not_the_sum_of_the_rewards() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    let mut balances = Balances(vec![0; 4]);
+    for entry in &fixture.build_records()[0].entries {
+        if let Outcome::Scored { bank, reward, .. } = entry.outcome {
+            balances.0[bank as usize] += u128::from(reward);
+        }
+    }
+    fixture.history.balance_reads.push(BalancesEvent { validator: 0, round: 2, balances });
+    fixture.assert_broken(&[]);
+    fixture.history.balance_reads[0].balances.0[3] += 1;
+    fixture.assert_broken(&[Promise::CorrectRewards]);
+}
+
+#[test]
+fn detects_an_attempt_that_the_minority_holds_until_the_partition_ends() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultEffect::Partitioned, &[0]);
+    fixture.history.faults[0].time = create_time(40, 50);
+    fixture.submit(2, 1, 41, AttemptAnswer::Saved).attempts[0].time = create_time(41, 51);
+    fixture.finalize_rounds().assert_broken(&[Promise::MinorityIsRefused]);
 }
 
 #[test]

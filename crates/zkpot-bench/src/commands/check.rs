@@ -1,11 +1,12 @@
 //! `zkpot-bench check`.
 
-use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
+use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
-use zkpot_history::{History, Violation, check_history};
+use zkpot_history::{Fault, History, Violation, check_history};
 use zkpot_output::Output;
 
 use crate::run::write_violations;
@@ -14,6 +15,9 @@ use crate::run::write_violations;
 pub struct Arguments {
     /// A file that `zkpot-bench run --history` wrote.
     history: PathBuf,
+    /// A JSON list of the faults that came from outside the workload, such as a power loss.
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -25,7 +29,10 @@ struct Report {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<bool> {
-        let history = History::read_file(&self.history)?;
+        let mut history = History::read_file(&self.history)?;
+        if let Some(path) = &self.faults {
+            history.faults.extend(read_faults(path).with_context(|| path.display().to_string())?);
+        }
         let report = Report {
             submission_count: history.submissions.len(),
             read_count: history.reads.len(),
@@ -34,6 +41,10 @@ impl Arguments {
         output.print_report(&report)?;
         Ok(report.violations.is_empty())
     }
+}
+
+fn read_faults(path: &Path) -> anyhow::Result<Vec<Fault>> {
+    Ok(serde_json::from_slice(&fs::read(path)?)?)
 }
 
 impl fmt::Display for Report {

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 use zkpot_client::RequestError;
 use zkpot_client::audit::{Source, audit_rounds};
-use zkpot_history::StoredProofEvent;
+use zkpot_history::{BalancesEvent, StoredProofEvent};
 use zkpot_ledger::{Domain, Entry, Outcome, compute_hash};
 use zkpot_model::PrivateModel;
 
@@ -93,10 +93,11 @@ pub async fn wait_for_last_round(session: &Session, coverage: Coverage) {
     wait.await.expect("the session holds the sender");
 }
 
-/// Reads every record and a sample of the proofs from every member, then audits the ledger.
+/// Reads every record, the balances and a sample of the proofs from every member, then audits the ledger.
 pub async fn read_whole_ledger(session: &Session) -> anyhow::Result<()> {
     let members = get_final_members(session);
     join_all(members.iter().map(|&validator| read_records(session, validator))).await;
+    join_all(members.iter().map(|&validator| read_balances(session, validator))).await;
     let entries: Vec<_> = {
         let (history, mut ids) = (session.lock_history(), BTreeSet::new());
         let entries = history.entry_lists.iter().flatten();
@@ -134,6 +135,22 @@ async fn read_records(session: &Session, validator: usize) {
         if let Err(error) = retry_read(end_time, read).await {
             let failure = format!("validator {validator} did not serve round {round}: {error}");
             return session.lock_history().failures.push(failure);
+        }
+    }
+}
+
+async fn read_balances(session: &Session, validator: usize) {
+    let endpoint = session.auditor.get_endpoint(&session.validators[validator]);
+    let result =
+        retry_read(Instant::now() + FINAL_READ_TIMEOUT, || endpoint.fetch_balances()).await;
+    let mut history = session.lock_history();
+    match result {
+        Ok(response) => {
+            let (round, balances) = (response.final_header.header.round, response.balances);
+            history.balance_reads.push(BalancesEvent { validator, round, balances });
+        }
+        Err(error) => {
+            history.failures.push(format!("validator {validator} served no balances: {error}"));
         }
     }
 }

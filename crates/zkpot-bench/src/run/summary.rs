@@ -198,21 +198,6 @@ fn compute_group_figures(
     groups
 }
 
-/// Returns when `validator` first showed `round` or a later one, at or after `min_time_us`.
-fn find_report_us(
-    history: &History,
-    validator: usize,
-    round: Round,
-    min_time_us: u64,
-) -> Option<u64> {
-    let reads = history.reads.iter().filter(|read| {
-        read.validator == validator
-            && read.time.end_us >= min_time_us
-            && history.get_header(read).is_some_and(|entry| entry.header.round >= round)
-    });
-    reads.map(|read| read.time.end_us).min()
-}
-
 /// Returns the latest of `times`, or `None` if there is none or one is missing.
 fn find_latest_time(times: impl Iterator<Item = Option<u64>>) -> Option<u64> {
     times.collect::<Option<Vec<_>>>()?.into_iter().max()
@@ -222,7 +207,7 @@ fn find_latest_time(times: impl Iterator<Item = Option<u64>>) -> Option<u64> {
 fn compute_finality_ms(history: &History, round: Round, members: &[usize]) -> Option<f64> {
     let deadline_us = history.get_deadline_us(round);
     let report_times = members.iter().filter_map(|&member| {
-        let report_us = find_report_us(history, member, round, 0);
+        let report_us = history.find_report_us(member, round, 0);
         let start_us = deadline_us - FAULT_FREE_MARGIN_US;
         let time = TimeRange { start_us, end_us: report_us.unwrap_or(u64::MAX) };
         history.iterate_effects(member, time).next().is_none().then_some(report_us)
@@ -236,7 +221,7 @@ fn summarize_fault(history: &History, injected: &InjectedFault) -> FaultSummary 
     let due_round = history.genesis.timing.get_round_at(end_us / 1000).saturating_sub(1);
     let targets = fault.validators.iter();
     let report_us = find_latest_time(
-        targets.map(|&target| find_report_us(history, target, due_round, start_us)),
+        targets.map(|&target| history.find_report_us(target, due_round, start_us)),
     );
     let catch_up_ms = report_us
         .filter(|_| due_round > 0 && history.get_deadline_us(due_round) >= start_us - SECOND_US)

@@ -41,10 +41,14 @@ pub(super) fn check_admission(
         if is_saved && !evidence.is_recorded && ledger.records.contains_key(&header.round) {
             evidence.report(violations, Promise::SavedIsRecorded, "is saved but not recorded");
         }
-        evidence.check_refusals(calls[0].is_authentic, violations);
+        evidence.check_refusals(calls[0], violations);
         evidence.check_lateness(violations);
         evidence.check_minority(violations);
     }
+}
+
+fn can_move_deadline(effect: FaultEffect) -> bool {
+    matches!(effect, FaultEffect::Byzantine | FaultEffect::ClockSkew)
 }
 
 /// All that the history holds about one transaction.
@@ -91,17 +95,46 @@ impl Evidence<'_> {
         })
     }
 
-    fn check_refusals(&self, is_authentic: bool, violations: &mut Violations) {
+    fn check_refusals(&self, call: &SubmissionEvent, violations: &mut Violations) {
         let is_correct = |attempt| !self.has_fault(attempt, FaultEffect::Byzantine);
         if self.is_recorded && self.attempts.iter().all(|a| a.answer.is_refusal() && is_correct(a))
         {
             self.report(violations, Promise::RefusedIsAbsent, "was refused but is recorded");
         }
-        let invalid_proof = AttemptAnswer::Error(ErrorCode::InvalidProof);
-        if is_authentic && self.attempts.iter().any(|a| a.answer == invalid_proof && is_correct(a))
-        {
-            self.report(violations, Promise::ValidProofs, "is valid but got invalid_proof");
+        for attempt in self.attempts.iter().filter(|attempt| is_correct(attempt)) {
+            let AttemptAnswer::Error(code) = attempt.answer else { continue };
+            let configuration = self.committee.get_configuration();
+            let is_false = match code {
+                ErrorCode::InvalidProof => call.is_authentic,
+                ErrorCode::UnknownBank => configuration.find_bank_id(&call.header.sender).is_some(),
+                ErrorCode::Late => self.is_answered_in_open_round(attempt),
+                _ => false,
+            };
+            if is_false {
+                let finding = format!("wrongly got {code:?} from validator {}", attempt.gateway);
+                self.report(violations, Promise::TruthfulRefusals, &finding);
+            }
         }
+    }
+
+    /// Returns whether the answer came before the deadline, and no clock can excuse the gateway.
+    fn is_answered_in_open_round(&self, attempt: &AttemptEvent) -> bool {
+        let deadline_us = self.history.get_deadline_us(self.committee.get_round());
+        // A clock that has passed the deadline closes the round, even if it is then corrected.
+        let time = TimeRange { start_us: 0, ..attempt.time };
+        let has_wrong_clock = self
+            .history
+            .iterate_effects(attempt.gateway, time)
+            .any(|e| e == FaultEffect::ClockSkew);
+        attempt.time.end_us + self.history.clock_tolerance_us < deadline_us
+            && !has_wrong_clock
+            && !self.has_too_many_faulty_clocks(attempt.time)
+    }
+
+    fn has_too_many_faulty_clocks(&self, time: TimeRange) -> bool {
+        let faulty_validators = (0..self.history.validator_keys.len())
+            .filter(|&index| self.history.iterate_effects(index, time).any(can_move_deadline));
+        faulty_validators.count() > self.committee.get_fault_limit()
     }
 
     fn check_lateness(&self, violations: &mut Violations) {
@@ -110,15 +143,12 @@ impl Evidence<'_> {
         };
         let mut cutoff_us = self.history.get_deadline_us(self.committee.get_round())
             + self.history.clock_tolerance_us;
-        let is_faulty = |effect| matches!(effect, FaultEffect::Byzantine | FaultEffect::ClockSkew);
         let has_faulty_gateway = self.attempts.iter().any(|attempt| {
-            self.history.iterate_effects(attempt.gateway, attempt.time).any(is_faulty)
+            self.history.iterate_effects(attempt.gateway, attempt.time).any(can_move_deadline)
         });
         if has_faulty_gateway {
             let time = TimeRange { start_us: cutoff_us, end_us: first_send_us.max(cutoff_us) };
-            let faulty_validators = (0..self.history.validator_keys.len())
-                .filter(|&index| self.history.iterate_effects(index, time).any(is_faulty));
-            if faulty_validators.count() > self.committee.get_fault_limit() {
+            if self.has_too_many_faulty_clocks(time) {
                 return;
             }
             cutoff_us += FAULTY_GATEWAY_GRACE_US;
@@ -148,9 +178,11 @@ impl Evidence<'_> {
         }
     }
 
-    /// Returns whether one partition kept the gateway from a quorum throughout the attempt.
+    /// Returns whether one partition kept the gateway from a quorum until it answered, or until it
+    /// should have. Otherwise a gateway could hold an attempt until the partition ends.
     fn is_on_minority_side(&self, attempt: &AttemptEvent) -> bool {
         let History { faults, validator_keys, clock_tolerance_us, .. } = self.history;
+        let end_us = attempt.time.end_us.min(attempt.time.start_us + REFUSAL_TIMEOUT_US);
         faults.iter().any(|fault| {
             let is_targeted = |index| fault.validators.contains(&index);
             let same_side = validator_keys.iter().enumerate().filter(|(index, key)| {
@@ -160,7 +192,7 @@ impl Evidence<'_> {
             fault.effect == FaultEffect::Partitioned
                 && fault.time.start_us + PARTITION_ONSET_US + clock_tolerance_us
                     <= attempt.time.start_us
-                && attempt.time.end_us + clock_tolerance_us <= fault.time.end_us
+                && end_us + clock_tolerance_us <= fault.time.end_us
                 && same_side.count() < self.committee.get_quorum_size()
         })
     }

@@ -1,11 +1,11 @@
-//! What a record contains, and what it pays.
+//! What a record contains.
 //!
 //! The replay in `records` shares its code with the validators. The rules here are written again
 //! from the specification, so that a bug in that code does not hide itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use zkpot_ledger::{BankId, Body, Commitment, Entry, Metric, Outcome, Record, Round, Submission};
+use zkpot_ledger::{BankId, Body, Commitment, Entry, Outcome, Record, Round};
 
 use super::{Ledger, Transactions, Violations};
 use crate::{History, Promise};
@@ -18,7 +18,6 @@ pub(super) fn check_entries(
 ) {
     for record in ledger.records.values() {
         check_provenance(ledger, record, transactions, violations);
-        check_rewards(record, violations);
         check_registrations(ledger, record, violations);
     }
     check_releases(history, ledger, violations);
@@ -33,12 +32,15 @@ fn check_provenance(
 ) {
     let round = record.header.round;
     let committee = ledger.get_committee(round);
+    let mut ids = BTreeSet::new();
     for Entry { header, outcome } in &record.entries {
         let id = header.compute_id();
+        let is_repeated = !ids.insert(id);
         let sender_id = committee.get_configuration().find_bank_id(&header.sender);
         let cause = match (transactions.get(&id), outcome) {
             (None, _) => "no client sent it",
             (Some(calls), _) if !calls[0].is_authentic => "it is forged",
+            _ if is_repeated => "it is already in the record",
             _ if header.round != round => "it is signed for another round",
             (_, Outcome::Scored { bank, .. } | Outcome::Registered { bank, .. })
                 if sender_id != Some(*bank) =>
@@ -50,63 +52,6 @@ fn check_provenance(
         violations
             .add(Promise::ValidProofs, format!("round {round} records {id:.16}, but {cause}"));
     }
-}
-
-/// Returns a value that orders the scores of one benchmark as `metric` does.
-fn compute_merit(metric: Metric, submission: &Submission) -> u128 {
-    let score = submission.score;
-    let (positives, negatives) =
-        (u128::from(score.true_positives), u128::from(score.true_negatives));
-    match metric {
-        Metric::Accuracy => positives + negatives,
-        Metric::BalancedAccuracy => {
-            positives * u128::from(score.get_negative_count())
-                + negatives * u128::from(score.get_positive_count())
-        }
-    }
-}
-
-fn check_rewards(record: &Record, violations: &mut Violations) {
-    let round = record.header.round;
-    let mut report = |message: String| {
-        violations.add(Promise::CorrectRewards, format!("in round {round}, {message}"));
-    };
-    let mut best_merits = BTreeMap::<BankId, u128>::new();
-    let mut ranking = Vec::new();
-    let mut total = u128::from(record.header.unallocated);
-    for Entry { header, outcome } in &record.entries {
-        if let (Body::Submission(submission), &Outcome::Scored { bank, rank, reward }) =
-            (&header.body, outcome)
-        {
-            let merit = compute_merit(record.header.metric, submission);
-            best_merits.entry(bank).and_modify(|best| *best = merit.max(*best)).or_insert(merit);
-            total += u128::from(reward);
-            match rank {
-                Some(rank) => ranking.push((merit, bank, rank, reward)),
-                None if reward > 0 => report(format!("bank {bank} is paid for an unranked score")),
-                None => {}
-            }
-        }
-    }
-    if total != u128::from(record.header.reward_pool) {
-        report(format!("{total} is accounted for, expected {}", record.header.reward_pool));
-    }
-    ranking.sort_unstable_by(|left, right| right.cmp(left));
-    let mut previous: Option<(u128, u64)> = None;
-    for &(merit, bank, rank, reward) in &ranking {
-        let expected_rank = 1 + ranking.partition_point(|other| other.0 > merit);
-        if best_merits.remove(&bank) != Some(merit) {
-            report(format!("bank {bank} is ranked twice, or not by its best score"));
-        } else if rank as usize != expected_rank {
-            report(format!("bank {bank} has rank {rank}, expected {expected_rank}"));
-        } else if previous.is_some_and(|(previous_merit, previous_reward)| {
-            reward > previous_reward || (merit == previous_merit && reward != previous_reward)
-        }) {
-            report(format!("the reward {reward} of bank {bank} is out of order with its score"));
-        }
-        previous = Some((merit, reward));
-    }
-    best_merits.keys().for_each(|bank| report(format!("bank {bank} has a score but no rank")));
 }
 
 fn collect_registrations(ledger: &Ledger, cutoff_round: Round) -> BTreeMap<BankId, Commitment> {

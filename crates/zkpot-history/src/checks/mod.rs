@@ -4,6 +4,7 @@ mod admission;
 mod entries;
 mod reads;
 mod records;
+mod rewards;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     }
     reads::check_reads(history, &ledger, &mut violations);
     entries::check_entries(history, &ledger, &transactions, &mut violations);
+    rewards::check_rewards(history, &ledger, &mut violations);
     admission::check_admission(history, &ledger, &transactions, &mut violations);
     for failure in &history.failures {
         violations.add(Promise::Recovery, failure.clone());

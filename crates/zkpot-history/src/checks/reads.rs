@@ -4,7 +4,11 @@ use zkpot_api::ErrorCode;
 use zkpot_ledger::Round;
 
 use super::{Ledger, Violations};
-use crate::{FaultEffect, History, Promise, ReadAnswer, ReadEvent};
+use crate::{FaultEffect, History, Promise, ReadAnswer, ReadEvent, TimeRange};
+
+/// Replaces a shorter round as the time allowed for finality, because f Byzantine validators can
+/// use up the drain timeout and a view timeout each.
+const MIN_FINALITY_TIMEOUT_US: u64 = 30_000_000;
 
 pub(super) fn check_reads(history: &History, ledger: &Ledger, violations: &mut Violations) {
     let final_committee = ledger.get_committee(history.last_round + 1);
@@ -21,6 +25,36 @@ pub(super) fn check_reads(history: &History, ledger: &Ledger, violations: &mut V
         }
     }
     history.reads.iter().for_each(|read| check_round(history, read, violations));
+    ledger.records.keys().for_each(|&round| check_finality(history, ledger, round, violations));
+}
+
+/// Checks that the members without a fault, if they are a quorum, show `round` in time.
+fn check_finality(history: &History, ledger: &Ledger, round: Round, violations: &mut Violations) {
+    let (committee, start_us) = (ledger.get_committee(round), history.get_deadline_us(round));
+    let end_us = history.get_deadline_us(round + 1).max(start_us + MIN_FINALITY_TIMEOUT_US);
+    let keys = history.validator_keys.iter().enumerate();
+    let healthy_members: Vec<_> = keys
+        .filter(|(_, key)| committee.find_index(key).is_some())
+        .map(|(validator, _)| validator)
+        .filter(|&index| {
+            history.iterate_effects(index, TimeRange { start_us, end_us }).count() == 0
+        })
+        .collect();
+    if healthy_members.len() < committee.get_quorum_size() {
+        return;
+    }
+    for validator in healthy_members {
+        // A validator that never shows the round breaks `Promise::Recovery`.
+        if let Some(report_us) = history.find_report_us(validator, round, 0)
+            && report_us > end_us
+        {
+            let delay_ms = (report_us - start_us) / 1000;
+            let message = format!(
+                "validator {validator} showed round {round} {delay_ms} ms after its deadline"
+            );
+            violations.add(Promise::TimelyFinality, message);
+        }
+    }
 }
 
 /// Checks that no read shows less than one that ended before it started. Returns the highest round.
