@@ -14,8 +14,8 @@ type RunningSeeds = BTreeMap<u64, (usize, Instant)>;
 pub(crate) struct Watchdog(Arc<Mutex<RunningSeeds>>);
 
 impl Watchdog {
-    /// Starts a thread that ends the process if a seed exceeds its limit. The thread ends soon after
-    /// the watchdog is dropped.
+    /// Starts a thread that ends the process if a seed exceeds its limit. The thread ends soon
+    /// after the watchdog is dropped.
     pub fn start() -> Self {
         let seeds = Arc::default();
         let weak_seeds = Arc::downgrade(&seeds);

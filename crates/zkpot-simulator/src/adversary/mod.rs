@@ -51,7 +51,7 @@ pub enum Behavior {
     Replay,
     /// They send `Closed` long before the deadline.
     CloseEarly,
-    /// They send heartbeats and nothing else.
+    /// Their replicas send heartbeats and nothing else.
     Idle,
     /// They announce false rounds, and serve altered records and proofs.
     LieInCatchUp,

@@ -53,7 +53,7 @@ impl Cluster {
                 let event = if is_connected {
                     self.links.connections[host].insert(peer).then_some(Event::PeerConnected(key))
                 } else {
-                    // A killed process closes its connections, but a machine without power does not.
+                    // A killed process closes its connections; a power loss does not.
                     let is_noticed =
                         self.links.connections[host].remove(peer) && self.random.random_bool(0.5);
                     is_noticed.then_some(Event::PeerDisconnected(key))

@@ -38,7 +38,7 @@ impl Cluster {
         repairs.into_iter().try_for_each(|action| self.apply_action(action))
     }
 
-    /// Checks that on the healthy hosts the ledger becomes current, a new transaction gets its receipt
+    /// Checks that on the healthy hosts the ledger becomes current, a new transaction is saved
     /// and is reported, and no request or recorded transaction is left behind.
     pub fn check_progress(&mut self) -> Result<(), Violation> {
         // A host fetches the rows from any peer that has them.
@@ -145,7 +145,7 @@ impl Cluster {
             let Some(status) = self.get_status(host) else { return format!("  {host}: down") };
             let phases: Vec<_> = status.open_rounds.iter().map(|round| round.phase).collect();
             format!(
-                "  {host}: recovering {}, final {}, reported {}, backfilled {}, lost disk in {}, {}",
+                "  {host}: recovering {}, final {}, reported {}, backfilled {}, lost {}, {}",
                 status.is_recovering,
                 status.final_round,
                 status.reported_round,
