@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileFormat, IfExists};
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, ConfigurationTransition, Round, SecretKey, Signer,
+    BenchmarkDigest, Configuration, ConfigurationTransition, PublicKey, Round, SecretKey, Signer,
     ValidatorIndex,
 };
 use zkpot_model::Benchmark;
@@ -30,7 +30,7 @@ pub enum SessionError {
     #[error("the configured gateway {0:?} is not the name of a validator")]
     UnknownGateway(String),
     #[error("the transaction is signed by key {actual}, but the configured key is {expected}")]
-    WrongSender { expected: zkpot_ledger::PublicKey, actual: zkpot_ledger::PublicKey },
+    WrongSender { expected: PublicKey, actual: PublicKey },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -92,6 +92,11 @@ impl Session {
     /// Returns the path of `name` in the state directory.
     pub fn get_state_path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.config.state_directory.join(name)
+    }
+
+    /// Returns the round with the next deadline: the open round, or round 1 before it opens.
+    pub fn get_next_round(&self) -> Round {
+        self.client.get_open_round().max(1)
     }
 
     /// Writes `value` durably to `path`, a result of [`Session::get_state_path`].

@@ -66,4 +66,9 @@ impl ConfusionMatrix {
     pub fn get_row_count(&self) -> u64 {
         self.get_positive_count() + self.get_negative_count()
     }
+
+    /// Returns the fraction of correct predictions, for display. Ranks use the exact counts.
+    pub fn compute_accuracy(&self) -> f64 {
+        self.get_correct_count() as f64 / self.get_row_count() as f64
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::process::ExitCode;
 
 use serde::Serialize;
 
@@ -37,4 +38,9 @@ impl Output {
             let _ = writeln!(io::stdout(), "{}", serde_json::json!({ "error": message }));
         }
     }
+}
+
+/// Returns the exit code of a command that has printed its report.
+pub fn get_exit_code(is_success: bool) -> ExitCode {
+    if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

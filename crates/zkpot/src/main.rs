@@ -1,14 +1,21 @@
 //! The `zkpot` command line.
 
+mod arguments;
+mod bank;
 mod commands;
+mod configuration_report;
+mod format;
+mod health;
+mod runtime;
+mod send;
+mod terminal;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-use zkpot_output as output;
+use zkpot_output::Output;
 
 use crate::commands::Command;
-use crate::output::Output;
 
 /// A Zero-Knowledge Proof of Training ledger.
 #[derive(Parser)]

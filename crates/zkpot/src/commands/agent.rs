@@ -15,15 +15,18 @@ use serde::Serialize;
 use zkpot_client::{Session, TransactionKind, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Commitment, Round};
+use zkpot_output::Output;
 use zkpot_train::ModelFile;
 
-use super::client_arguments::{ConfigArgument, block_on};
-use super::prove::{find_commitment, get_next_round, read_model};
-use super::receipt::{Explanation, Status, explain_transaction};
-use super::register::{find_registration, get_model_path, register_model};
-use super::send::{OutcomeName, SendArguments, SendReport};
-use super::submit::load_submission;
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::bank::explanation::{Explanation, Status, explain_transaction};
+use crate::bank::model::{find_commitment, read_model};
+use crate::bank::proving::load_submission;
+use crate::bank::registration::{
+    find_next_holdout, find_registration, get_model_path, register_model,
+};
+use crate::runtime::block_on;
+use crate::send::{OutcomeName, SendArguments, SendReport};
 
 /// How often the model file is read, and failed steps are repeated.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,7 +48,7 @@ impl Arguments {
         let model_file = ModelFile::read_file(&self.model)?;
         block_on(async {
             let session = self.config.open_session()?;
-            session.find_preferred_gateway(get_next_round(&session))?;
+            session.find_preferred_gateway(session.get_next_round())?;
             // The last rounds of an earlier run may not have been checked.
             let mut stored_rounds =
                 session.get_outbox().list_rounds(TransactionKind::Submission)?;
@@ -94,7 +97,7 @@ struct Agent {
 impl Agent {
     async fn run_rounds(mut self, last_round: Round) -> anyhow::Result<ExitCode> {
         loop {
-            let round = get_next_round(&self.session);
+            let round = self.session.get_next_round();
             self.concluded.retain(|(other, ..)| *other == round);
             let steps = [Step::ReadModel, Step::Synchronize, Step::Register, Step::Submit];
             for step in steps.into_iter().filter(|_| round <= last_round) {
@@ -143,9 +146,7 @@ impl Agent {
     }
 
     async fn register_model(&mut self, round: Round) -> anyhow::Result<()> {
-        let chain = self.session.get_client().get_chain();
-        let mut schedule = chain.get_newest().schedule.iter();
-        if !schedule.any(|entry| entry.get_cutoff_round().is_some_and(|cutoff| cutoff >= round)) {
+        if find_next_holdout(&self.session, round).is_none() {
             return Ok(());
         }
         let commitment = self.get_current_commitment(round)?;

@@ -10,11 +10,11 @@ use clap::Args;
 use serde::Serialize;
 use zkpot_client::audit::{AuditError, AuditErrorKind, AuditSummary, Export, Source, audit_rounds};
 use zkpot_ledger::Round;
+use zkpot_output::{Output, get_exit_code};
 
-use super::client_arguments::{
-    ConfigArgument, RangeArguments, block_on, create_progress_bar, get_exit_code,
-};
-use crate::output::Output;
+use crate::arguments::{ConfigArgument, RangeArguments};
+use crate::runtime::block_on;
+use crate::terminal::create_progress_bar;
 
 #[derive(Args)]
 pub struct Arguments {

@@ -16,12 +16,12 @@ use zkpot_ledger::{
     Outcome, PublicKey, Round, SecretKey, SignatureScheme, SignedChange, Validator,
     get_quorum_size,
 };
+use zkpot_output::{Output, get_exit_code};
 
-use super::client_arguments::{ConfigArgument, block_on, get_exit_code};
-use super::genesis::{format_benchmark, format_reward_rule};
-use super::prove::get_next_round;
-use super::send::{OutcomeName, SendArguments, SendReport};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::format::{format_benchmark, format_reward_rule};
+use crate::runtime::block_on;
+use crate::send::{OutcomeName, SendArguments, SendReport};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -86,7 +86,7 @@ impl Arguments {
         let (signed_change, path, session) = match self.command {
             Command::Propose { edits, config, output } => {
                 let session = block_on(config.connect_session())?;
-                let (chain, round) = (session.get_client().get_chain(), get_next_round(&session));
+                let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
                 let parent = chain.get_newest();
                 let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
                 let change = create_change(&edits, parent, activation_round)?;
@@ -214,7 +214,7 @@ impl Report {
         let approved_keys: Vec<_> =
             signed_change.approvals.iter().map(|a| a.operator_key).collect();
         let readiness = session.map(|session| {
-            let (chain, round) = (session.get_client().get_chain(), get_next_round(session));
+            let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
             let parent = chain.get_newest();
             let check = (signed_change.change.apply_to(parent, round + ACTIVATION_DELAY))
                 .and_then(|_| signed_change.verify_approvals(parent, &Ed25519));

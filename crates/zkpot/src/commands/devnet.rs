@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
 use zkpot_client::get_time_ms;
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
@@ -18,8 +17,9 @@ use zkpot_ledger::{
     ACTIVATION_DELAY, ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round,
 };
 use zkpot_model::Benchmark;
+use zkpot_output::Output;
 
-use crate::output::Output;
+use crate::runtime::run_until_signal;
 
 const DEFAULT_VALIDATOR_COUNT: u16 = 31;
 const DEFAULT_BANK_COUNT: u32 = 600;
@@ -75,15 +75,10 @@ impl FromStr for Holdout {
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let mut devnet = self.open_devnet()?;
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let mut terminate = signal(SignalKind::terminate())?;
-            tokio::select! {
-                result = supervise_validators(&mut devnet, output) => result,
-                _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
-                _ = terminate.recv() => Ok(ExitCode::SUCCESS),
-            }
-        })
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result =
+            runtime.block_on(run_until_signal(supervise_validators(&mut devnet, output)))?;
+        result.unwrap_or(Ok(ExitCode::SUCCESS))
     }
 
     fn open_devnet(&self) -> anyhow::Result<Devnet> {

@@ -9,8 +9,7 @@ use serde::Serialize;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{PublicKey, SecretKey, Signer};
-
-use crate::output::Output;
+use zkpot_output::Output;
 
 #[derive(Args)]
 pub struct Arguments {

@@ -4,21 +4,15 @@ mod agent;
 mod audit;
 mod benchmark;
 mod change;
-mod client_arguments;
-mod csv_arguments;
 mod demo;
 mod devnet;
 mod explorer;
 mod genesis;
-mod holdout;
 mod key;
 mod ledger;
 mod model;
 mod prove;
 mod receipt;
-mod register;
-mod round_choice;
-mod send;
 mod status;
 mod submit;
 mod validator;
@@ -27,8 +21,7 @@ mod verify;
 use std::process::ExitCode;
 
 use clap::Subcommand;
-
-use crate::output::Output;
+use zkpot_output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {

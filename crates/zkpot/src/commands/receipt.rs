@@ -7,18 +7,14 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use zkpot_client::treasury::format_time;
-use zkpot_client::{ReadError, Session, StoredReceipt, verify_admission};
+use zkpot_client::{StoredReceipt, verify_admission};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{
-    ACTIVATION_DELAY, ChangeResult, Header, Outcome, Record, RecordHash, Round, TransactionId,
-};
-use zkpot_model::ConfusionMatrix;
+use zkpot_output::{Output, get_exit_code};
 
-use super::client_arguments::{ConfigArgument, block_on, get_exit_code};
-use super::prove::format_score;
-use super::send::count_signatures;
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::bank::explanation::{Explanation, Status, explain_transaction};
+use crate::runtime::block_on;
+use crate::send::count_signatures;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -83,122 +79,5 @@ impl fmt::Display for ReceiptReport {
             )?;
         }
         Ok(())
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Status {
-    /// The round is not final yet.
-    Pending,
-    Included,
-    Absent,
-}
-
-/// What became of one transaction.
-#[derive(Serialize)]
-pub struct Explanation {
-    pub status: Status,
-    round: Round,
-    submission_id: TransactionId,
-    #[serde(flatten)]
-    score: Option<ConfusionMatrix>,
-    record_hash: Option<RecordHash>,
-    rank: Option<u32>,
-    reward: Option<u64>,
-    explanation: String,
-}
-
-/// Looks `header` up in its round's verified record.
-pub async fn explain_transaction(
-    session: &Session,
-    header: &Header,
-) -> anyhow::Result<Explanation> {
-    let (client, round, submission_id) = (session.get_client(), header.round, header.compute_id());
-    let deadline = format_time(client.get_configuration(round).timing.get_deadline_ms(round));
-    let pending = Explanation {
-        status: Status::Pending,
-        round,
-        submission_id,
-        score: header.get_submission().map(|submission| submission.score),
-        record_hash: None,
-        rank: None,
-        reward: None,
-        explanation: format!("The round is not final yet. Its deadline is {deadline}."),
-    };
-    let record = match client.fetch_record(round).await {
-        Err(ReadError::Absent { .. }) => return Ok(pending),
-        result => result?.into_inner().record,
-    };
-    let record_hash = Some(record.header.compute_hash());
-    let Some(index) = record.find_entry_index(submission_id) else {
-        let explanation = "The final record does not contain it.".to_owned();
-        return Ok(Explanation { status: Status::Absent, record_hash, explanation, ..pending });
-    };
-    let outcome = record.entries[index].outcome;
-    let (rank, reward) = match outcome {
-        Outcome::Scored { rank, reward, .. } => (rank, Some(reward)),
-        Outcome::Registered { .. } | Outcome::Change(_) => (None, None),
-    };
-    let explanation =
-        format!("The final record contains it. {}", explain_outcome(&record, header, outcome));
-    Ok(Explanation { status: Status::Included, record_hash, rank, reward, explanation, ..pending })
-}
-
-fn explain_outcome(record: &Record, header: &Header, outcome: Outcome) -> String {
-    let text = match outcome {
-        Outcome::Scored { rank: Some(rank), reward, .. } => {
-            return explain_reward(record, header, rank, reward);
-        }
-        Outcome::Change(ChangeResult::Applied) => {
-            return format!(
-                "The change takes effect in round {}.",
-                header.round + ACTIVATION_DELAY
-            );
-        }
-        Outcome::Scored { rank: None, .. } => {
-            "It has no rank, because another submission of the bank is at least as good."
-        }
-        Outcome::Registered { is_current: true, .. } => "It became the bank's registered model.",
-        Outcome::Registered { .. } => "A registration with a higher sequence number replaces it.",
-        Outcome::Change(ChangeResult::Superseded) => {
-            "It has no effect, because another change of the same configuration took precedence."
-        }
-    };
-    text.to_owned()
-}
-
-fn explain_reward(record: &Record, header: &Header, rank: u32, reward: u64) -> String {
-    let ranks: Vec<_> = (record.entries.iter())
-        .filter_map(|entry| match entry.outcome {
-            Outcome::Scored { rank, .. } => rank,
-            _ => None,
-        })
-        .collect();
-    let (metric, pool) = (record.header.metric, record.header.reward_pool);
-    let tie = match ranks.iter().filter(|other| **other == rank).count() {
-        1 => String::new(),
-        count => format!(", in a tie of {count} banks that share the reward of their positions"),
-    };
-    let is_eligible =
-        header.get_submission().is_some_and(|s| metric.beats_constant_classifier(&s.score));
-    let payment = match (reward, is_eligible) {
-        (0, false) => "no reward, because a constant prediction scores as well".to_owned(),
-        (0, true) => "no reward at that rank".to_owned(),
-        _ => format!("{reward} of the pool of {pool}"),
-    };
-    format!("It ranks {rank} of {} by {metric:?}{tie}, and earns {payment}.", ranks.len())
-}
-
-impl fmt::Display for Explanation {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "Id:     {} in round {}", self.submission_id, self.round)?;
-        if let Some(score) = &self.score {
-            writeln!(formatter, "Score:  {}", format_score(score))?;
-        }
-        if let Some(record_hash) = self.record_hash {
-            writeln!(formatter, "Record: {record_hash}")?;
-        }
-        writeln!(formatter, "{}", self.explanation)
     }
 }

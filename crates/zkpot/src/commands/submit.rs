@@ -5,16 +5,17 @@ use std::process::ExitCode;
 
 use clap::Args;
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_client::{Session, SessionError, TransactionKind};
+use zkpot_client::SessionError;
 use zkpot_files::FileFormat;
-use zkpot_ledger::{Round, Signer, Transaction};
-use zkpot_model::PrivateModel;
+use zkpot_ledger::{Round, Transaction};
+use zkpot_output::Output;
 
-use super::client_arguments::{ConfigArgument, block_on};
-use super::prove::{find_commitment, prove_model, read_model};
-use super::round_choice::prove_before_deadline;
-use super::send::{SendArguments, SendReport};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::bank::model::read_model;
+use crate::bank::proving::load_submission;
+use crate::bank::round_choice::prove_before_deadline;
+use crate::runtime::block_on;
+use crate::send::{SendArguments, SendReport};
 
 /// `submit --model` fails after this many `late` refusals.
 const MAX_LATE_COUNT: usize = 3;
@@ -75,25 +76,5 @@ impl Arguments {
             eprintln!("Round {} closed before the submission arrived", report.header.round);
             first_round = report.header.round + 1;
         }
-    }
-}
-
-/// Returns the stored submission of `model` for `round`, or else proves one. Proofs are randomized,
-/// so a second proof would be a second submission, and count against the round's limit.
-pub async fn load_submission(
-    session: &Session,
-    round: Round,
-    model: &PrivateModel,
-) -> anyhow::Result<Transaction> {
-    let (sender, commitment) =
-        (session.get_key()?.get_public_key(), find_commitment(session, round, model)?);
-    let stored = session.get_outbox().list_transactions(TransactionKind::Submission, round)?;
-    let is_match = |transaction: &Transaction| {
-        let header = transaction.get_header();
-        header.sender == sender && header.get_submission().map(|body| body.commitment) == commitment
-    };
-    match stored.into_iter().find(is_match) {
-        Some(transaction) => Ok(transaction),
-        None => prove_model(session, round, model).await,
     }
 }

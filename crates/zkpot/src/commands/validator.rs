@@ -4,8 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use zkpot_node::{Environment, LogFormat, ValidatorConfig, initialize_logging, run_validator};
-
-use crate::output::Output;
+use zkpot_output::Output;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -12,11 +12,12 @@ use zkpot_client::verify_submission;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Transaction};
 use zkpot_model::Benchmark;
+use zkpot_output::Output;
 use zkpot_proof::Verifier;
 
-use super::client_arguments::ConfigArgument;
-use super::prove::{SubmissionReport, get_benchmark_digest};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::bank::proving::get_benchmark_digest;
+use crate::bank::submission_report::SubmissionReport;
 
 #[derive(Args)]
 pub struct Arguments {

@@ -17,7 +17,7 @@ use zkpot_train::{
     ClassWeight, ModelFile, SyntheticPopulation, TrainingOptions, generate_secret, train_model,
 };
 
-use crate::commands::client_arguments::create_progress_bar;
+use crate::terminal::create_progress_bar;
 
 const FEATURE_COUNT: usize = 30;
 const HIDDEN_WIDTHS: [usize; 1] = [16];

@@ -9,11 +9,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
-use tokio::signal::unix::{SignalKind, signal};
 use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 use zkpot_model::MAX_ROW_COUNT;
+use zkpot_output::Output;
 
-use crate::output::Output;
+use crate::runtime::run_until_signal;
 
 /// The cheats need a victim and three cheating banks.
 const MIN_BANK_COUNT: u32 = 4;
@@ -48,20 +48,12 @@ impl Arguments {
         );
         let directory = tempfile::Builder::new().prefix("zkpot-demo-").tempdir()?;
         let runtime = tokio::runtime::Runtime::new()?;
-        let result = runtime.block_on(async {
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let mut terminate = signal(SignalKind::terminate())?;
-            // Dropping the scenario kills the validators.
-            let report = tokio::select! {
-                report = scenario::run_scenario(self, directory.path()) => Some(report),
-                _ = interrupt.recv() => None,
-                _ = terminate.recv() => None,
-            };
-            report.context("interrupted")?
-        });
+        // Dropping the scenario kills the validators.
+        let result =
+            runtime.block_on(run_until_signal(scenario::run_scenario(self, directory.path())));
         // After an interruption, proofs may still be in progress.
         runtime.shutdown_background();
-        output.print_report(&result?)?;
+        output.print_report(&result?.context("interrupted")??)?;
         Ok(ExitCode::SUCCESS)
     }
 }

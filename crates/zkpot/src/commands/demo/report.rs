@@ -13,8 +13,7 @@ use zkpot_model::ConfusionMatrix;
 
 use super::banks::{Cheat, Request};
 use super::plan::Plan;
-use crate::commands::client_arguments::format_table;
-use crate::commands::prove::compute_accuracy;
+use crate::format::{format_accuracy, format_table};
 
 const LEADERBOARD_LENGTH: usize = 10;
 
@@ -126,10 +125,6 @@ impl RoundReport {
 fn find_standing(entry: &Entry) -> Option<Standing> {
     let Outcome::Scored { bank, rank, reward } = entry.outcome else { return None };
     Some(Standing { rank: rank?, bank, score: entry.header.get_submission()?.score, reward })
-}
-
-fn format_accuracy(score: &ConfusionMatrix) -> String {
-    format!("{:.3}%", 100.0 * compute_accuracy(score))
 }
 
 impl fmt::Display for Report {

@@ -18,7 +18,7 @@ use super::Arguments;
 use super::banks::{Banks, Cheat, Dataset, Request};
 use super::plan::{CUTOFF_ROUND, Plan};
 use super::report::{Report, Response, RoundReport};
-use crate::commands::client_arguments::create_progress_bar;
+use crate::terminal::create_progress_bar;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
 const FINALITY_TIMEOUT: Duration = Duration::from_secs(120);

@@ -8,8 +8,6 @@ use tokio::sync::Mutex;
 use zkpot_client::{Client, ReadError};
 use zkpot_ledger::{BankId, Entry, Outcome, Round};
 
-use crate::commands::prove::compute_accuracy;
-
 /// The length of a bank's chart: a day of ten-minute rounds.
 const HISTORY_ROUND_COUNT: Round = 144;
 const CONCURRENT_READ_COUNT: usize = 8;
@@ -63,6 +61,6 @@ impl HistoryCache {
 
 fn find_standing(Entry { header, outcome }: &Entry) -> Option<(BankId, Standing)> {
     let Outcome::Scored { bank, rank, reward } = *outcome else { return None };
-    let accuracy = compute_accuracy(&header.get_submission()?.score);
+    let accuracy = header.get_submission()?.score.compute_accuracy();
     Some((bank, Standing { round: header.round, accuracy, rank: rank?, reward }))
 }

@@ -12,9 +12,10 @@ use clap::Args;
 use rand::RngExt;
 use serde::Serialize;
 use tokio::net::TcpListener;
+use zkpot_output::Output;
 
-use super::client_arguments::{ConfigArgument, block_on};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::runtime::block_on;
 
 #[derive(Args)]
 pub struct Arguments {

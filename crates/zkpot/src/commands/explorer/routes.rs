@@ -17,9 +17,9 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::{BankId, ChainId, Round, Signer, Timing, TransactionId};
 
 use super::history::{BankHistory, HistoryCache};
+use crate::bank::explanation::{Explanation, explain_transaction};
 use crate::commands::ledger::show;
-use crate::commands::receipt::{Explanation, explain_transaction};
-use crate::commands::status;
+use crate::health;
 
 const ASSETS: [(&str, &str, &str); 4] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
@@ -110,8 +110,8 @@ async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium
     })
 }
 
-async fn query_status(State(explorer): SharedExplorer) -> Json<status::Report> {
-    Json(status::collect_report(explorer.session.get_client()).await)
+async fn query_status(State(explorer): SharedExplorer) -> Json<health::Report> {
+    Json(health::collect_report(explorer.session.get_client()).await)
 }
 
 async fn fetch_round(

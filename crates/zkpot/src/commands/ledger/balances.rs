@@ -5,9 +5,11 @@ use std::fmt;
 use clap::Args;
 use serde::Serialize;
 use zkpot_ledger::{BankId, Round};
+use zkpot_output::Output;
 
-use crate::commands::client_arguments::{ConfigArgument, accept_read, format_table};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::format::format_table;
+use crate::terminal::accept_read;
 
 #[derive(Args)]
 pub struct Arguments {

@@ -11,12 +11,11 @@ use zkpot_client::prepare_output_path;
 use zkpot_client::treasury::{ReportKind, Totals, write_report};
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::Round;
+use zkpot_output::Output;
 
-use crate::commands::client_arguments::{
-    ConfigArgument, RangeArguments, accept_read, create_progress_bar,
-};
-use crate::commands::genesis::ConfigurationReport;
-use crate::output::Output;
+use crate::arguments::{ConfigArgument, RangeArguments};
+use crate::configuration_report::ConfigurationReport;
+use crate::terminal::{accept_read, create_progress_bar};
 
 #[derive(Args)]
 pub struct CsvArguments {

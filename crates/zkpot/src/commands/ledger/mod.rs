@@ -8,9 +8,9 @@ use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
 use zkpot_client::treasury::ReportKind;
+use zkpot_output::Output;
 
-use super::client_arguments::block_on;
-use crate::output::Output;
+use crate::runtime::block_on;
 
 #[derive(Args)]
 pub struct Arguments {

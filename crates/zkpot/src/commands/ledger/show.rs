@@ -11,11 +11,11 @@ use zkpot_ledger::{
     RecordHash, RecordHeader, Round, TransactionId,
 };
 use zkpot_model::ConfusionMatrix;
+use zkpot_output::Output;
 
-use crate::commands::client_arguments::{ConfigArgument, accept_read, format_table};
-use crate::commands::genesis::format_benchmark;
-use crate::commands::prove::{compute_accuracy, get_next_round};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::format::{format_benchmark, format_table};
+use crate::terminal::accept_read;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -35,7 +35,7 @@ impl Arguments {
         let client = session.get_client();
         let round = match self.round {
             Some(round) => round,
-            None if self.wait => get_next_round(&session),
+            None if self.wait => session.get_next_round(),
             None => accept_read(client.fetch_final_round().await?),
         };
         ensure!(round > 0, "no round is final yet; add --wait to wait for the open one");
@@ -107,7 +107,7 @@ impl Report {
                         bank_id: bank,
                         commitment: body.commitment,
                         score: body.score,
-                        accuracy: compute_accuracy(&body.score),
+                        accuracy: body.score.compute_accuracy(),
                         rank,
                         reward,
                     });

@@ -1,5 +1,6 @@
 //! `zkpot model`: creates and scores a bank's model.
 
+mod register;
 mod report;
 
 use std::num::{NonZeroU32, ParseIntError};
@@ -11,13 +12,14 @@ use clap::{Args, Subcommand};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_model::{Architecture, Benchmark};
+use zkpot_output::Output;
 use zkpot_train::csv::read_quantized_dataset;
 use zkpot_train::onnx::{ImportOptions, import_model};
 use zkpot_train::{ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model};
 
 use self::report::ModelReport;
-use super::csv_arguments::{CsvArguments, CsvReport};
-use crate::output::Output;
+use crate::arguments::{CsvArguments, CsvReport};
+use crate::bank::model::read_model_file;
 
 /// With 128 features, this many rows take 4 GiB.
 const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;
@@ -37,7 +39,7 @@ enum Command {
     /// Show the score that a proof of a model would state, next to the float model's score.
     Evaluate(EvaluateArguments),
     /// Commit to the model that holdout rounds will score, until another is registered.
-    Register(super::register::Arguments),
+    Register(register::Arguments),
 }
 
 impl Arguments {
@@ -175,7 +177,7 @@ struct EvaluateArguments {
 
 impl EvaluateArguments {
     fn evaluate_model(self) -> anyhow::Result<ModelReport> {
-        let model_file = super::prove::read_model_file(&self.model)?;
+        let model_file = read_model_file(&self.model)?;
         let evaluation = model_file.evaluate_on(&Benchmark::read_file(&self.benchmark)?)?;
         if let Some(path) = &self.predictions {
             let mut text = String::from("prediction\n");

@@ -6,7 +6,7 @@ use serde::Serialize;
 use zkpot_model::{Architecture, ConfusionMatrix};
 use zkpot_train::{Evaluation, ModelFile};
 
-use crate::commands::csv_arguments::CsvReport;
+use crate::arguments::CsvReport;
 
 #[derive(Serialize)]
 pub struct ModelReport {

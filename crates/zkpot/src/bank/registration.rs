@@ -1,55 +1,15 @@
-//! `zkpot model register`: commits to the model that holdout rounds will score.
+//! Registers the model that holdout rounds will score, and finds it again.
 
 use std::cmp::Reverse;
 use std::path::PathBuf;
-use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use clap::Args;
 use zkpot_client::{Session, TransactionKind, get_time_ms};
-use zkpot_files::FileFormat;
-use zkpot_ledger::{Body, Commitment, Registration, Round};
+use zkpot_ledger::{Body, Commitment, Registration, Round, ScheduledBenchmark};
 use zkpot_train::ModelFile;
 
-use super::client_arguments::{ConfigArgument, block_on};
-use super::prove::{find_commitment, get_next_round};
-use super::send::{SendArguments, SendReport};
-use crate::output::Output;
-
-#[derive(Args)]
-pub struct Arguments {
-    /// A file from `model train` or `model import`.
-    model: PathBuf,
-    #[command(flatten)]
-    config: ConfigArgument,
-    #[command(flatten)]
-    send: SendArguments,
-}
-
-impl Arguments {
-    pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let model_file = ModelFile::read_file(&self.model)?;
-        block_on(async {
-            let session = self.config.connect_session().await?;
-            let report = register_model(&session, &model_file, &self.send).await?;
-            let chain = session.get_client().get_chain();
-            let round = report.header.round;
-            let mut schedule = chain.get_newest().schedule.iter();
-            match schedule
-                .find(|entry| entry.get_cutoff_round().is_some_and(|cutoff| cutoff >= round))
-            {
-                Some(entry) => eprintln!(
-                    "A registration in round {round} counts for the holdout benchmark of round {}",
-                    entry.first_round
-                ),
-                None => {
-                    eprintln!("No scheduled benchmark has its cut-off in round {round} or later")
-                }
-            }
-            report.print(output)
-        })
-    }
-}
+use crate::bank::model::find_commitment;
+use crate::send::{SendArguments, SendReport};
 
 /// Stores a copy of the model, which a later round needs even if the file has been replaced by
 /// then, and registers its commitment.
@@ -58,7 +18,7 @@ pub async fn register_model(
     model_file: &ModelFile,
     send: &SendArguments,
 ) -> anyhow::Result<SendReport> {
-    let (round, model) = (get_next_round(session), model_file.get_private_model());
+    let (round, model) = (session.get_next_round(), model_file.get_private_model());
     let configuration = session.get_client().get_configuration(round);
     ensure!(
         model.schema_digest == configuration.schema_digest.0,
@@ -95,7 +55,7 @@ pub async fn find_registration(
         let mut saved = Vec::new();
         for transaction in outbox.list_transactions(TransactionKind::Registration, round)? {
             let header = transaction.get_header();
-            if outbox.is_unanswered(header)? && round < get_next_round(session) {
+            if outbox.is_unanswered(header)? && round < session.get_next_round() {
                 outbox.settle_transaction(header).await?;
             }
             // The receipt was verified when it was stored, and may precede the trusted checkpoint.
@@ -110,4 +70,15 @@ pub async fn find_registration(
         }
     }
     Ok(None)
+}
+
+/// Returns the first holdout benchmark whose cut-off is in `round` or later.
+pub fn find_next_holdout(session: &Session, round: Round) -> Option<ScheduledBenchmark> {
+    let chain = session.get_client().get_chain();
+    chain
+        .get_newest()
+        .schedule
+        .iter()
+        .copied()
+        .find(|entry| entry.get_cutoff_round() >= Some(round))
 }

@@ -1,5 +1,7 @@
 //! `zkpot benchmark`: creates the rows on which models are scored.
 
+mod holdout;
+
 use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,11 +11,11 @@ use serde::Serialize;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
+use zkpot_output::Output;
 use zkpot_train::csv::{read_dataset, read_quantized_dataset};
 use zkpot_train::generate_secret;
 
-use super::csv_arguments::{CsvArguments, CsvReport};
-use crate::output::Output;
+use crate::arguments::{CsvArguments, CsvReport};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -26,9 +28,9 @@ enum Command {
     /// Quantize a labelled CSV file into a benchmark.
     Create(CreateArguments),
     /// Publish a scheduled benchmark to the validators; a holdout once its cut-off round is final.
-    Release(super::holdout::ReleaseArguments),
+    Release(holdout::ReleaseArguments),
     /// Download a round's benchmark from the validators.
-    Fetch(super::holdout::FetchArguments),
+    Fetch(holdout::FetchArguments),
 }
 
 impl Arguments {

@@ -10,10 +10,11 @@ use zkpot_client::{ReleaseReport, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 use zkpot_model::Benchmark;
+use zkpot_output::Output;
 
-use super::client_arguments::{ConfigArgument, block_on};
-use super::prove::{get_benchmark_digest, get_next_round};
-use crate::output::Output;
+use crate::arguments::ConfigArgument;
+use crate::bank::proving::get_benchmark_digest;
+use crate::runtime::block_on;
 
 #[derive(Args)]
 pub struct ReleaseArguments {
@@ -82,7 +83,7 @@ impl FetchArguments {
         prepare_output_path(&self.output)?;
         let report = block_on(async {
             let session = self.config.connect_session().await?;
-            let round = self.round.unwrap_or_else(|| get_next_round(&session));
+            let round = self.round.unwrap_or_else(|| session.get_next_round());
             let configuration = session.get_client().get_configuration(round);
             let digest = get_benchmark_digest(&configuration, round)?;
             let benchmark = session.load_benchmark(digest).await?;

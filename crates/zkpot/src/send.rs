@@ -10,10 +10,7 @@ use serde::Serialize;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_client::{FailoverPolicy, Session, SubmitOptions, SubmitOutcome};
 use zkpot_ledger::{Body, Header, Round, Transaction, TransactionId, ValidatorIndex};
-
-use super::client_arguments::get_exit_code;
-use super::prove::get_next_round;
-use crate::output::Output;
+use zkpot_output::{Output, get_exit_code};
 
 #[derive(Args)]
 pub struct SendArguments {
@@ -55,7 +52,7 @@ impl SendArguments {
         let chain_id = chain.get_newest().chain_id;
         let sign_body =
             |round| Transaction::sign(key, chain_id, round, body.clone(), Default::default());
-        let round = get_next_round(session);
+        let round = session.get_next_round();
         let report = self.send_transaction(session, &sign_body(round)).await?;
         if report.is_late() {
             return self.send_transaction(session, &sign_body(round + 1)).await;

@@ -1,0 +1,55 @@
+//! The report of the commands that create or check a submission file.
+
+use std::fmt;
+
+use anyhow::Context;
+use serde::Serialize;
+use zkpot_client::Session;
+use zkpot_client::treasury::format_time;
+use zkpot_ledger::{Commitment, Round, Transaction, TransactionId};
+use zkpot_model::ConfusionMatrix;
+
+use crate::format::format_score;
+
+/// What a submission states.
+#[derive(Serialize)]
+pub struct SubmissionReport {
+    round: Round,
+    deadline: String,
+    submission_id: TransactionId,
+    bank: Option<String>,
+    commitment: Commitment,
+    #[serde(flatten)]
+    score: ConfusionMatrix,
+    accuracy: f64,
+    proof_bytes: usize,
+}
+
+impl SubmissionReport {
+    pub fn new(session: &Session, transaction: &Transaction) -> anyhow::Result<Self> {
+        let header = transaction.get_header();
+        let submission = header.get_submission().context("the transaction is not a submission")?;
+        let configuration = session.get_client().get_configuration(header.round);
+        let bank_id = configuration.find_bank_id(&header.sender);
+        Ok(Self {
+            round: header.round,
+            deadline: format_time(configuration.timing.get_deadline_ms(header.round)),
+            submission_id: header.compute_id(),
+            bank: bank_id.map(|id| configuration.banks[id as usize].name.clone()),
+            commitment: submission.commitment,
+            score: submission.score,
+            accuracy: submission.score.compute_accuracy(),
+            proof_bytes: transaction.proof.len(),
+        })
+    }
+}
+
+impl fmt::Display for SubmissionReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Submission: {}", self.submission_id)?;
+        writeln!(formatter, "Bank:       {}", self.bank.as_deref().unwrap_or("not a member"))?;
+        writeln!(formatter, "Round:      {}, with the deadline {}", self.round, self.deadline)?;
+        writeln!(formatter, "Score:      {}", format_score(&self.score))?;
+        writeln!(formatter, "Proof:      {} bytes", self.proof_bytes)
+    }
+}

@@ -1,0 +1,46 @@
+//! The text form of values that several reports contain.
+
+use comfy_table::{Table, presets};
+use zkpot_ledger::{Evaluation, RewardRule, ScheduledBenchmark};
+use zkpot_model::ConfusionMatrix;
+
+/// Returns `rows` in aligned columns below `header`.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
+    table.trim_fmt()
+}
+
+pub fn format_accuracy(score: &ConfusionMatrix) -> String {
+    format!("{:.3}%", 100.0 * score.compute_accuracy())
+}
+
+pub fn format_score(score: &ConfusionMatrix) -> String {
+    format!(
+        "{} accuracy ({} of {} positive rows, {} of {} negative rows)",
+        format_accuracy(score),
+        score.true_positives,
+        score.get_positive_count(),
+        score.true_negatives,
+        score.get_negative_count()
+    )
+}
+
+pub fn format_benchmark(benchmark: &ScheduledBenchmark) -> String {
+    let ScheduledBenchmark { first_round, digest, evaluation } = benchmark;
+    let evaluation = match evaluation {
+        Evaluation::Public => "public".to_owned(),
+        Evaluation::Holdout { cutoff_round, curator } => {
+            format!("holdout with cut-off round {cutoff_round} and curator {curator}")
+        }
+    };
+    format!("{digest} from round {first_round}, {evaluation}")
+}
+
+pub fn format_reward_rule(RewardRule { metric, reward_pool, rank_weights }: &RewardRule) -> String {
+    let weights = rank_weights.as_ref().map_or("default".to_owned(), |w| format!("{w:?}"));
+    format!("{reward_pool} per round, ranked by {metric:?}, with {weights} rank weights")
+}

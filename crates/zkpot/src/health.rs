@@ -1,0 +1,157 @@
+//! The consortium's health, from the status of every validator.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use serde::Serialize;
+use zkpot_api::Availability;
+use zkpot_client::treasury::format_time;
+use zkpot_client::{Client, Endpoint, RequestError, get_time_ms};
+use zkpot_ledger::{Round, get_quorum_size};
+
+use crate::format::format_table;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A round counts as stalled if it is not final this long after its deadline.
+const STALL_THRESHOLD_MS: u64 = 3_000;
+
+/// Asks every validator for its status.
+pub async fn collect_report(client: &Client) -> Report {
+    let time_ms = get_time_ms();
+    let queries = join_all(client.get_endpoints().into_iter().map(query_validator));
+    let (validators, final_round) = join(queries, client.fetch_final_round()).await;
+    let final_round = final_round.ok().map(|read| read.value);
+    let timing = client.get_chain().get_newest().timing;
+    let open_round = timing.get_round_at(time_ms);
+    let stalled_round = final_round
+        .map(|round| round + 1)
+        .filter(|round| timing.get_deadline_ms(*round) + STALL_THRESHOLD_MS < time_ms);
+    let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
+    let ready_count = validators.iter().filter(is_ready).count();
+    let quorum_size = get_quorum_size(validators.len());
+    Report {
+        is_healthy: ready_count >= quorum_size && final_round.is_some() && stalled_round.is_none(),
+        open_round,
+        deadline: format_time(timing.get_deadline_ms(open_round)),
+        final_round,
+        stalled_round,
+        ready_count,
+        quorum_size,
+        validators,
+    }
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    pub is_healthy: bool,
+    open_round: Round,
+    deadline: String,
+    /// Verified, unlike the validators' own statements below.
+    final_round: Option<Round>,
+    stalled_round: Option<Round>,
+    ready_count: usize,
+    quorum_size: usize,
+    validators: Vec<ValidatorRow>,
+}
+
+#[derive(Default, Serialize)]
+struct ValidatorRow {
+    name: String,
+    /// Why this client got no status.
+    error: Option<String>,
+    availability: Option<Availability>,
+    version: Option<String>,
+    reported_round: Option<Round>,
+    /// Its clock minus the local one.
+    clock_offset_ms: Option<i128>,
+    unreachable_peers: Vec<String>,
+    stall_reason: Option<String>,
+}
+
+async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
+    let (name, start_time_ms) = (endpoint.get_validator().name.clone(), get_time_ms());
+    let result = tokio::time::timeout(STATUS_TIMEOUT, endpoint.fetch_status()).await;
+    let timeout = || Err(RequestError::Unanswered(format!("timeout of {STATUS_TIMEOUT:?}")));
+    match result.unwrap_or_else(|_| timeout()) {
+        Ok(status) => {
+            let local_time_ms = start_time_ms.midpoint(get_time_ms());
+            let unreachable_peers = status.peers.into_iter().filter(|peer| !peer.is_reachable);
+            ValidatorRow {
+                name,
+                error: None,
+                availability: Some(status.gateway.availability),
+                version: Some(status.version),
+                reported_round: Some(status.gateway.reported_round),
+                clock_offset_ms: Some(i128::from(status.time_ms) - i128::from(local_time_ms)),
+                unreachable_peers: unreachable_peers.map(|peer| peer.name).collect(),
+                stall_reason: status.stall_reason,
+            }
+        }
+        Err(error) => ValidatorRow { name, error: Some(error.to_string()), ..Default::default() },
+    }
+}
+
+impl Report {
+    /// Writes each distinct statement once, with the validators that make it.
+    fn write_statements(
+        &self,
+        formatter: &mut fmt::Formatter<'_>,
+        get_statement: impl Fn(&ValidatorRow) -> Option<String>,
+    ) -> fmt::Result {
+        let mut names_by_statement = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for row in &self.validators {
+            if let Some(statement) = get_statement(row) {
+                names_by_statement.entry(statement).or_default().push(row.name.as_str());
+            }
+        }
+        (names_by_statement.iter()).try_for_each(|(statement, names)| {
+            writeln!(formatter, "{statement}\n  according to {}", names.join(", "))
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.validators.iter().enumerate().map(|(index, row)| {
+            let state = row.availability.map(|availability| format!("{availability:?}"));
+            [
+                index.to_string(),
+                row.name.clone(),
+                row.reported_round.map(|round| round.to_string()).unwrap_or_default(),
+                row.clock_offset_ms.map(|offset| format!("{offset:+} ms")).unwrap_or_default(),
+                row.version.clone().unwrap_or_default(),
+                state.or(row.error.clone()).unwrap_or_default(),
+            ]
+        });
+        let header = ["Index", "Validator", "Final round", "Clock", "Version", "State"];
+        writeln!(formatter, "{}\n", format_table(header, rows))?;
+        writeln!(formatter, "Open round:  {}, until {}", self.open_round, self.deadline)?;
+        let final_round = self.final_round.map_or("unknown".to_owned(), |round| round.to_string());
+        writeln!(formatter, "Final round: {final_round}")?;
+        let (ready_count, validator_count) = (self.ready_count, self.validators.len());
+        writeln!(
+            formatter,
+            "Ready:       {ready_count} of {validator_count}; a quorum is {}",
+            self.quorum_size
+        )?;
+        self.write_statements(formatter, |row| {
+            let peers = Some(&row.unreachable_peers).filter(|peers| !peers.is_empty())?;
+            Some(format!("Unreachable peers: {}", peers.join(", ")))
+        })?;
+        if self.stalled_round.is_some() {
+            self.write_statements(formatter, |row| {
+                Some(format!("Stalled in {}", row.stall_reason.as_ref()?))
+            })?;
+        }
+        match self.stalled_round {
+            _ if self.is_healthy => writeln!(formatter, "Healthy"),
+            Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
+            None if self.final_round.is_none() => {
+                writeln!(formatter, "Unhealthy: no validator served the ledger to this client")
+            }
+            None => writeln!(formatter, "Unhealthy: fewer than a quorum are ready"),
+        }
+    }
+}

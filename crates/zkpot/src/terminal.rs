@@ -1,0 +1,25 @@
+//! Progress and warnings on standard error.
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use zkpot_client::QuorumRead;
+
+/// Returns a progress bar over `count` items of `unit`, which shows only on a terminal.
+pub fn create_progress_bar(count: u64, unit: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:30} {prefix} {pos}/{len}, {eta} left {msg}");
+    ProgressBar::new(count)
+        .with_prefix(unit)
+        .with_style(style.expect("the template is constant and valid"))
+        .with_finish(ProgressFinish::AndClear)
+}
+
+/// Returns the value of a read, and says if too few validators answered to rule out a stale one.
+pub fn accept_read<T>(read: QuorumRead<T>) -> T {
+    if !read.has_quorum() {
+        let QuorumRead { answer_count, validator_count, .. } = read;
+        eprintln!(
+            "warning: only {answer_count} of {validator_count} validators answered, so later rounds \
+             may be final"
+        );
+    }
+    read.value
+}
