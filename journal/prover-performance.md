@@ -91,6 +91,11 @@ A 512-bit multiplication issues every 0.17 ns and a vector addition every 0.10 n
 140 ns; we attribute the rest to the transposes, which do not overlap the multiplications. A proof has about
 1.1 million of them. A range pair needs 810 multiplications per eight, or 17 ns each, and takes about 25 ns.
 
+## Result on Zen 3
+
+On the idle Zen 3, the AVX2 backend alone took one thread from 3.39 s (3.31 to 3.47) to 1.56 s (1.45 to
+1.58), in three alternating runs. That ties with Plonky3, and misses the target of half.
+
 ## Wrong guesses
 
 - We tuned for IFMA and treated the other path as a fallback. The second machine has no AVX-512, and there

@@ -1,0 +1,79 @@
+# Making the verifier fast
+
+## Problem
+
+Every validator verifies every proof before a bank gets its receipt. The target was 0.4 times Plonky3's
+verification, for 50,000 rows and a 30-16-1 model, with all group operations on curve25519-dalek.
+
+Figures are from `cargo run --release -p zkpot-proof --example measure -- 50000 16`: the median of three
+alternating runs and their range, on an idle Zen 3 (AVX2) unless stated. The Zen 5 was loaded, so there we
+compared minimums and profile shares.
+
+## The matrix shape
+
+A table of `T` digits has `rows * columns = T`. With a hint of `h` points, the verifier decompresses and
+multiplies `rows` points, decompresses `h` points and multiplies them in constant time, and multiplies
+`columns / h` stored points. The product of the three counts is `T`, so the best cost grows with the cube
+root of `T`. On Zen 5 a point of each kind costs about 7.5, 12.6 and 2.3 us, which predicted 2^16 columns
+and 128 hint points. The prototype had 2^15 and 64.
+
+| Columns | Hint | Verify, ms | Bytes | Verifier start-up, s | Prove on 8 threads, portable, s |
+| --- | --- | --- | --- | --- | --- |
+| 2^15 | 64 | 9.84 (9.73 to 10.32) | 16,192 | 0.72 | 0.46 |
+| 2^15 | 128 | 9.77 (9.69 to 9.87) | 18,240 | 0.74 | 0.47 |
+| 2^16 | 64 | 10.28 (10.21 to 10.76) | 10,496 | 1.50 | 0.58 |
+| **2^16** | **128** | **9.21 (8.99 to 9.64)** | 12,544 | 1.47 | 0.57 |
+| 2^16 | 256 | 10.44 (10.31 to 10.66) | 16,640 | 1.47 | 0.56 |
+| 2^17 | 128 | 10.46 (10.40 to 10.51) | 9,728 | 2.93 | 0.89 |
+
+The minimum is shallow. Against the prototype's shape it gains 6% of the time and 23% of the bytes, and it
+doubles the start-up and slows the prover. We chose it because a proof is made once and verified 31 times.
+Above 2^16 columns the layout prefers more rows, so that ordinary models on one benchmark share one
+start-up.
+
+The hint has the same length for all column counts. The secret projections for fewer columns are then a
+prefix of those for more, so one table per process serves any sequence of architectures. Small proofs pay
+for that with 4 KB of hint.
+
+## Each change
+
+| Change | Before, ms | After, ms |
+| --- | --- | --- |
+| Feature sums as exact `f64` multiply-adds on 29-bit limbs | 16.4 (13.2 to 18.1) | 9.95 (9.70 to 10.05) |
+| Converting inside the multiply-add loop, and summing labels with the same loop | 9.59 (9.52 to 9.64) | 9.04 (8.98 to 9.20) |
+| dalek's AVX-512 backend (Zen 5, minimums of two runs) | 9.96, 9.98 | 6.00, 6.86 |
+
+The hint's check is added to the main equation instead of being a second equation. The hint points then
+enter one multi-scalar multiplication, not two, and the stored points join the rows in a larger one. That
+saves 128 of 1,028 products by count; it was never built separately, so it has no timing.
+
+## What failed
+
+- **Auto-vectorization.** The first feature loop multiplied 32-bit limbs by features and was compiled for
+  AVX-512. It took 41% of a verification, ten times our estimate.
+- **Converting a tile to `f64` first.** Half of the loop's time was then cache misses on the 3 MB of
+  features, with no arithmetic to overlap them. Smaller tiles barely helped (13.4% to 11.6% of the profile).
+- **Branching on labels** was free for rare positives, but 5% of the time for balanced labels.
+- **dalek's precomputed tables for the stored points.** They cost 2.1 us per point for 128 points, but 7.0
+  for our 512, whose tables take 5 MB. Pippenger's method costs 2.5.
+- **Thin LTO, fat LTO, one codegen unit and `target-cpu=native`** gave minimums of 5.7 to 6.8 ms, against
+  6.0 and 6.9: nothing beyond the noise.
+
+## Rejected
+
+- **Variable-time multiplication of the hint** would save about 0.6 ms, but exposes the secret to cache
+  attacks on every proof.
+- **Storing the secret and its projections** would cut a restart from 1.5 CPU-seconds to milliseconds, but
+  anyone with a backup could then forge proofs for that validator.
+- **Embedding compressed generators** replaces an 11.6 us derivation with a 6 us decompression, under 30% of
+  the start-up, for 2 MB of binary.
+- **Our own vector decompression** is about eight times faster, but an error in it could accept a false proof.
+
+## Result
+
+The target is missed: 0.56 times Plonky3 on Zen 5 and 1.1 times on Zen 3. The Zen 5 profile is 40%
+multi-scalar multiplication, 30% decompression, 12% benchmark sums, 9% page faults and copies, and 10% other.
+The first two alone are 0.39 times Plonky3. By the cube root, halving them needs a witness eight times
+smaller.
+
+The target came from a run in which Plonky3 took 13 ms. It took 8.5 to 9.9 ms in ours.
