@@ -76,4 +76,4 @@ multi-scalar multiplication, 30% decompression, 12% benchmark sums, 9% page faul
 The first two alone are 0.39 times Plonky3. By the cube root, halving them needs a witness eight times
 smaller.
 
-The target came from a run in which Plonky3 took 13 ms. It took 8.5 to 9.9 ms in ours.
+The target came from a run in which Plonky3 took 13 ms. Its medians were 8.5 and 9.9 ms in ours.
