@@ -9,10 +9,11 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
@@ -89,7 +90,7 @@ async fn serve_connection(
     let (stream, public_key): (Box<dyn ByteStream>, _) = match acceptor {
         None => (Box::new(stream), None),
         Some(acceptor) => {
-            let handshake = Box::pin(acceptor.accept(stream));
+            let handshake = Box::pin(accept_unless_closed(acceptor, stream));
             let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
             stream.get_mut().1.set_buffer_limit(Some(BUFFER_LENGTH));
             let public_key = zkpot_tls::get_peer_key(stream.get_ref().1).map(PublicKey);
@@ -97,6 +98,18 @@ async fn serve_connection(
         }
     };
     serve_requests(stream, router, Client { public_key, holder }, &Mutex::new(lease)).await
+}
+
+/// After a pause, the listen queue holds thousands of connections whose clients have given up. A
+/// handshake with each would delay the clients behind them by seconds.
+async fn accept_unless_closed(
+    acceptor: TlsAcceptor,
+    stream: TcpStream,
+) -> std::io::Result<TlsStream<TcpStream>> {
+    if stream.ready(Interest::READABLE).await?.is_read_closed() {
+        return Err(std::io::ErrorKind::ConnectionAborted.into());
+    }
+    acceptor.accept(stream).await
 }
 
 async fn serve_requests(
@@ -126,4 +139,32 @@ async fn serve_requests(
         tokio::io::copy(&mut stream.take(MAX_LINGER_LENGTH), &mut tokio::io::sink()).await
     };
     timeout(LINGER_TIMEOUT, linger).await?.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{ErrorKind, Write};
+
+    use zkpot_tls::Identity;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn starts_no_handshake_with_a_client_that_has_closed() {
+        let config =
+            zkpot_tls::create_server_config(&Identity::from_seed(&[1; 32]), ClientPolicy::Optional);
+        let acceptor = TlsAcceptor::from(Arc::new(config));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // A handshake reads the bytes, and finds that they are not TLS.
+        for (is_closed, expected) in
+            [(false, ErrorKind::InvalidData), (true, ErrorKind::ConnectionAborted)]
+        {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(b"not a handshake").unwrap();
+            let _open_client = (!is_closed).then_some(client);
+            let (stream, _) = listener.accept().await.unwrap();
+            let error = accept_unless_closed(acceptor.clone(), stream).await.unwrap_err();
+            assert_eq!(error.kind(), expected);
+        }
+    }
 }
