@@ -6,6 +6,7 @@ mod commands;
 mod configuration_report;
 mod format;
 mod health;
+mod record_report;
 mod runtime;
 mod send;
 mod terminal;

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Subcommand;
-use zkpot_output::Output;
+use zkpot_output::{Output, get_exit_code};
 
 use crate::validator::run_validator;
 
@@ -49,6 +49,6 @@ impl Command {
                 run_validator(&config, may_be_byzantine).map(|()| true)?
             }
         };
-        Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(get_exit_code(is_success))
     }
 }

@@ -18,8 +18,8 @@ use zkpot_ledger::{BankId, ChainId, Round, Signer, Timing, TransactionId};
 
 use super::history::{BankHistory, HistoryCache};
 use crate::bank::explanation::{Explanation, explain_transaction};
-use crate::commands::ledger::show;
 use crate::health;
+use crate::record_report::RecordReport;
 
 const ASSETS: [(&str, &str, &str); 4] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
@@ -117,10 +117,10 @@ async fn query_status(State(explorer): SharedExplorer) -> Json<health::Report> {
 async fn fetch_round(
     State(explorer): SharedExplorer,
     Path(round): Path<Round>,
-) -> Result<Json<show::Report>, LookupError> {
+) -> Result<Json<RecordReport>, LookupError> {
     let client = explorer.session.get_client();
     let final_record = client.fetch_record(round).await?.into_inner();
-    Ok(Json(show::Report::new(&client.get_configuration(round), final_record)))
+    Ok(Json(RecordReport::new(&client.get_configuration(round), final_record)))
 }
 
 async fn fetch_history(

@@ -2,7 +2,7 @@
 
 mod balances;
 mod export;
-pub mod show;
+mod show;
 
 use std::process::ExitCode;
 

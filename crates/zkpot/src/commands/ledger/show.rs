@@ -1,20 +1,13 @@
 //! `zkpot ledger show`: one round's verified record.
 
-use std::fmt;
-
 use anyhow::ensure;
 use clap::{Args, value_parser};
-use serde::Serialize;
 use zkpot_client::treasury::format_time;
-use zkpot_ledger::{
-    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Outcome,
-    RecordHash, RecordHeader, Round, TransactionId,
-};
-use zkpot_model::ConfusionMatrix;
+use zkpot_ledger::Round;
 use zkpot_output::Output;
 
 use crate::arguments::ConfigArgument;
-use crate::format::{format_benchmark, format_table};
+use crate::record_report::RecordReport;
 use crate::terminal::accept_read;
 
 #[derive(Args)]
@@ -45,147 +38,6 @@ impl Arguments {
             client.wait_for_round(round).await?;
         }
         let final_record = client.fetch_record(round).await?.into_inner();
-        output.print_report(&Report::new(&client.get_configuration(round), final_record))
-    }
-}
-
-#[derive(Serialize)]
-pub struct Report {
-    record_hash: RecordHash,
-    #[serde(flatten)]
-    header: RecordHeader,
-    deadline: String,
-    signature_count: usize,
-    /// The submissions, best first.
-    entries: Vec<SubmissionRow>,
-    registrations: Vec<RegistrationRow>,
-    changes: Vec<ChangeRow>,
-}
-
-#[derive(Serialize)]
-struct SubmissionRow {
-    submission_id: TransactionId,
-    bank: String,
-    bank_id: BankId,
-    commitment: Commitment,
-    #[serde(flatten)]
-    score: ConfusionMatrix,
-    accuracy: f64,
-    rank: Option<u32>,
-    reward: u64,
-}
-
-#[derive(Serialize)]
-struct RegistrationRow {
-    submission_id: TransactionId,
-    bank: String,
-    commitment: Commitment,
-    is_current: bool,
-}
-
-#[derive(Serialize)]
-struct ChangeRow {
-    submission_id: TransactionId,
-    change_hash: Digest,
-    result: ChangeResult,
-}
-
-impl Report {
-    pub fn new(
-        configuration: &Configuration,
-        FinalRecord { record, certificate }: FinalRecord,
-    ) -> Self {
-        let get_name = |id: BankId| configuration.banks[id as usize].name.clone();
-        let (mut entries, mut registrations, mut changes) = (Vec::new(), Vec::new(), Vec::new());
-        for Entry { header, outcome } in record.entries {
-            let submission_id = header.compute_id();
-            match (header.body, outcome) {
-                (Body::Submission(body), Outcome::Scored { bank, rank, reward }) => {
-                    entries.push(SubmissionRow {
-                        submission_id,
-                        bank: get_name(bank),
-                        bank_id: bank,
-                        commitment: body.commitment,
-                        score: body.score,
-                        accuracy: body.score.compute_accuracy(),
-                        rank,
-                        reward,
-                    });
-                }
-                (Body::Registration(body), Outcome::Registered { bank, is_current }) => {
-                    let (bank, commitment) = (get_name(bank), body.commitment);
-                    registrations.push(RegistrationRow {
-                        submission_id,
-                        bank,
-                        commitment,
-                        is_current,
-                    });
-                }
-                (Body::Change(body), Outcome::Change(result)) => {
-                    let change_hash = body.change.compute_hash();
-                    changes.push(ChangeRow { submission_id, change_hash, result });
-                }
-                _ => unreachable!("a quorum recomputed the record, so each outcome fits its body"),
-            }
-        }
-        entries.sort_by_key(|row| (row.rank.is_none(), row.rank, row.bank_id));
-        Self {
-            record_hash: certificate.claim.record_hash,
-            deadline: format_time(configuration.timing.get_deadline_ms(record.header.round)),
-            header: record.header,
-            signature_count: certificate.signatures.len(),
-            entries,
-            registrations,
-            changes,
-        }
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let RecordHeader { round, benchmark, reward_pool, unallocated, .. } = &self.header;
-        writeln!(formatter, "Round:     {round}, with the deadline {}", self.deadline)?;
-        writeln!(
-            formatter,
-            "Record:    {}, signed by {} validators",
-            self.record_hash, self.signature_count
-        )?;
-        let benchmark = benchmark.as_ref().map_or("none".to_owned(), format_benchmark);
-        writeln!(formatter, "Benchmark: {benchmark}")?;
-        let (paid, submission_count) = (reward_pool - unallocated, self.entries.len());
-        writeln!(
-            formatter,
-            "Rewards:   {paid} of {reward_pool}, for {submission_count} submissions"
-        )?;
-        let rows = self.entries.iter().map(|row| {
-            [
-                row.rank.map_or("-".to_owned(), |rank| rank.to_string()),
-                row.bank.clone(),
-                format!("{:.3}%", 100.0 * row.accuracy),
-                row.score.true_positives.to_string(),
-                row.score.true_negatives.to_string(),
-                row.reward.to_string(),
-                format!("{:.16}", row.submission_id),
-            ]
-        });
-        if !self.entries.is_empty() {
-            let header = [
-                "Rank",
-                "Bank",
-                "Accuracy",
-                "True positives",
-                "True negatives",
-                "Reward",
-                "Submission",
-            ];
-            writeln!(formatter, "\n{}\n", format_table(header, rows))?;
-        }
-        for row in self.registrations.iter().filter(|row| row.is_current) {
-            writeln!(formatter, "{} registered commitment {}", row.bank, row.commitment)?;
-        }
-        for ChangeRow { change_hash, result, .. } in &self.changes {
-            writeln!(formatter, "Change {change_hash}: {result:?}")?;
-        }
-        Ok(())
+        output.print_report(&RecordReport::new(&client.get_configuration(round), final_record))
     }
 }
