@@ -3,8 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use zkpot_ledger::{BankId, BenchmarkDigest, Header, Round, Transaction, TransactionId};
-use zkpot_proof::{ProofContext, Statement};
+use zkpot_ledger::{BankId, BenchmarkDigest, Round, Transaction, TransactionId};
 
 use crate::outbox::{LocalEvent, Outbox};
 use crate::{Effect, Priority, Verdict, VerificationJob};
@@ -30,22 +29,17 @@ impl Job {
     /// signed (rule A5). A transaction of a kind that has no proof is valid at once.
     fn request_verdict(&mut self, transaction_id: TransactionId, outbox: &mut Outbox) {
         self.state = JobState::Running;
-        let header @ &Header { chain_id, round, sender, .. } = self.transaction.get_header();
+        let header = self.transaction.get_header();
         let Some(submission) = header.get_submission() else {
             return outbox.notify(LocalEvent::Verdict(transaction_id, Verdict::Valid));
         };
-        let Some(bank_id) = self.bank_id else {
+        let Some(statement) = self.bank_id.and_then(|id| header.build_statement(id)) else {
             return outbox.notify(LocalEvent::Verdict(transaction_id, Verdict::Invalid));
         };
         outbox.emit(Effect::Verify(VerificationJob {
             transaction_id,
             benchmark_digest: submission.benchmark_digest,
-            statement: Statement {
-                context: ProofContext { chain_id: chain_id.0, round, bank_id, bank_key: sender.0 },
-                architecture: submission.architecture.clone(),
-                commitment: submission.commitment.0,
-                score: submission.score,
-            },
+            statement,
             proof: self.transaction.proof.clone(),
             priority: self.priority,
         }));

@@ -169,15 +169,9 @@ impl RoundContext {
 
 impl Configuration {
     /// Returns the statement that the proof of `header` must prove, or `None` if the header is not
-    /// a member's submission. Every public input comes from the signed header.
+    /// a member's submission.
     pub fn build_statement(&self, header: &Header) -> Option<Statement> {
-        let submission = header.get_submission()?;
-        Some(Statement {
-            context: self.build_proof_context(header.round, &header.sender)?,
-            architecture: submission.architecture.clone(),
-            commitment: submission.commitment.0,
-            score: submission.score,
-        })
+        header.build_statement(self.find_bank_id(&header.sender)?)
     }
 
     /// Returns what a proof by the member `bank_key` in `round` is bound to.

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_files::FileFormat;
 use zkpot_model::{Architecture, ConfusionMatrix};
-use zkpot_proof::{MAX_PROOF_LENGTH, Statement};
+use zkpot_proof::{MAX_PROOF_LENGTH, ProofContext, Statement};
 
 use crate::{
-    BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature,
+    BankId, BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature,
     SignatureScheme, SignedChange, Signer, TransactionId, compute_hash,
 };
 
@@ -81,6 +81,19 @@ impl Header {
             Body::Submission(submission) => Some(submission),
             Body::Registration(_) | Body::Change(_) => None,
         }
+    }
+
+    /// Returns the statement that a submission's proof must prove, given the sender's `bank_id`.
+    /// Every other public input comes from this header, which the sender signed.
+    pub fn build_statement(&self, bank_id: BankId) -> Option<Statement> {
+        let submission = self.get_submission()?;
+        let (chain_id, bank_key) = (self.chain_id.0, self.sender.0);
+        Some(Statement {
+            context: ProofContext { chain_id, round: self.round, bank_id, bank_key },
+            architecture: submission.architecture.clone(),
+            commitment: submission.commitment.0,
+            score: submission.score,
+        })
     }
 
     /// Returns whether `proof` is the one that this header names. Only a submission has a proof.
