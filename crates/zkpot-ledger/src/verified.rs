@@ -9,12 +9,6 @@ use borsh::BorshSerialize;
 pub struct Verified<T>(pub(crate) T);
 
 impl<T> Verified<T> {
-    /// Wraps a value that this validator verified before it wrote it to its own checksummed
-    /// database. Never call this on anything from the network.
-    pub fn from_own_storage(value: T) -> Self {
-        Self(value)
-    }
-
     /// Returns the value.
     pub fn into_inner(self) -> T {
         self.0
