@@ -6,11 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
+use zkpot_ledger::{ACTIVATION_DELAY, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
 use zkpot_model::{Architecture, MAX_ROW_COUNT};
 
-/// The rounds from a configuration change or a holdout cut-off until it takes effect.
-pub const ACTIVATION_DELAY: Round = 2;
 const MAX_SECONDS: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 60_000.0;
 const MAX_ROUND_COUNT: Round = 10_000;

@@ -28,19 +28,8 @@ pub enum ArchitectureError {
 }
 
 /// A multilayer perceptron with ReLU hidden layers and one output.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema
-)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(try_from = "UncheckedArchitecture")]
 pub struct Architecture {
     /// The number of inputs.

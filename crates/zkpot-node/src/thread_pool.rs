@@ -7,6 +7,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::supervisor::Supervisor;
 
+/// A third of the CPU share of the threads that pass messages, whose work is short.
+pub(crate) const RECEIPT_NICENESS: i32 = 5;
+/// A third of that again: behind receipts, but never starved.
+pub(crate) const BACKGROUND_NICENESS: i32 = 10;
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// How many threads a [`ThreadPool`] runs, and at which priority.

@@ -14,17 +14,13 @@ use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::{PoolSettings, ThreadPool};
+use crate::thread_pool::{BACKGROUND_NICENESS, PoolSettings, RECEIPT_NICENESS, ThreadPool};
 
 /// A model with more hidden units is verified on the threads for large models.
 const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
 /// Where validators share cores, a short queue finishes sooner in order than in parallel. Elsewhere
 /// it costs at most three verifications of a small model. See `journal/receipt-latency.md`.
 const SMALL_JOBS_PER_THREAD: usize = 4;
-/// A third of the CPU share of the threads that pass messages, whose work is short.
-const RECEIPT_NICENESS: i32 = 5;
-/// A third of that again: behind receipts, but never starved.
-pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) struct VerifierPool {
     small_models: ThreadPool<Priority>,

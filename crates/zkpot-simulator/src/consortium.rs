@@ -6,9 +6,9 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use zkpot_ledger::testing::{TestConsortium, describe_validator};
 use zkpot_ledger::{
-    BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, Evaluation, PublicKey,
-    Registration, Round, ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator,
-    get_quorum_size,
+    ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, Evaluation,
+    PublicKey, Registration, Round, ScheduledBenchmark, SignedChange, Signer, Timing, Transaction,
+    Validator, get_quorum_size,
 };
 use zkpot_model::{Architecture, ConfusionMatrix};
 use zkpot_proof::{ProofContext, Statement};
@@ -70,7 +70,8 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     }
     if let Some(first_round) = setup.holdout_round {
         let curator = get_bank_key(2 * BANK_COUNT - 1);
-        let evaluation = Evaluation::Holdout { cutoff_round: first_round - 2, curator };
+        let evaluation =
+            Evaluation::Holdout { cutoff_round: first_round - ACTIVATION_DELAY, curator };
         let public = ScheduledBenchmark { first_round: first_round + 1, ..settings.schedule[0] };
         let holdout = ScheduledBenchmark { first_round, digest: HOLDOUT_DIGEST, evaluation };
         settings.schedule.extend([holdout, public]);

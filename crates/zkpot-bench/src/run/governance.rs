@@ -11,14 +11,14 @@ use zkpot_client::{SubmitOptions, SubmitOutcome};
 use zkpot_files::FileFormat;
 use zkpot_history::{ReleaseEvent, TimeRange};
 use zkpot_ledger::{
-    BenchmarkDigest, Body, Change, Configuration, Edit, SignedChange, Signer, Transaction,
-    Validator, get_quorum_size,
+    ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Configuration, Edit, SignedChange, Signer,
+    Transaction, Validator, get_quorum_size,
 };
 use zkpot_model::Benchmark;
 
 use super::Session;
 use crate::clock::{compute_interval_ms, get_duration_until, get_time_us};
-use crate::workload::{ACTIVATION_DELAY, ChangeSpec, Holdout};
+use crate::workload::{ChangeSpec, Holdout};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The banks' downloads start within this time after the release.

@@ -20,8 +20,9 @@ use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    BootId, Committee, Configuration, ConfigurationTransition, Ed25519, FinalRecord, Header,
-    LedgerState, PublicKey, Receipt, Record, Round, Transaction, TransactionId,
+    ACTIVATION_DELAY, BootId, Committee, Configuration, ConfigurationTransition, Ed25519,
+    FinalRecord, Header, LedgerState, PublicKey, Receipt, Record, Round, Transaction,
+    TransactionId,
 };
 use zkpot_model::Benchmark;
 
@@ -76,7 +77,8 @@ impl Ledger {
     }
 
     fn get_committee(&self, round: Round) -> Committee {
-        let state = &self.states[(round as usize).saturating_sub(2).min(self.states.len() - 1)];
+        let state = &self.states
+            [(round.saturating_sub(ACTIVATION_DELAY) as usize).min(self.states.len() - 1)];
         Committee::new(round, Arc::clone(state.get_newest_configuration()), &Ed25519)
     }
 

@@ -11,15 +11,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::Event;
 use zkpot_files::{FileErrorKind, FileFormat, IfExists};
-use zkpot_ledger::{BenchmarkDigest, LedgerState};
+use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, LedgerState};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::lower_thread_priority;
-use crate::verifier::BACKGROUND_NICENESS;
+use crate::thread_pool::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::{NodeError, StorageError};
 
 /// Two open rounds, the last final one and one that is being backfilled.
@@ -147,7 +146,8 @@ impl BenchmarkStore {
     pub fn follow_schedule(&self, ledger: &LedgerState) -> BTreeSet<BenchmarkDigest> {
         let round = ledger.get_round();
         let next = ledger.get_configuration().get_benchmark(round + 1);
-        let later = ledger.get_newest_configuration().get_benchmarks_from(round + 2).iter().take(2);
+        let newest = ledger.get_newest_configuration();
+        let later = newest.get_benchmarks_from(round + ACTIVATION_DELAY).iter().take(2);
         let scheduled: BTreeSet<_> = (next.iter().chain(later))
             .filter(|entry| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
             .map(|entry| entry.digest)
