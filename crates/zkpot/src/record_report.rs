@@ -6,7 +6,7 @@ use serde::Serialize;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
     BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Outcome,
-    RecordHash, RecordHeader, Round, TransactionId,
+    RecordHash, RecordHeader, TransactionId,
 };
 use zkpot_model::ConfusionMatrix;
 
