@@ -214,7 +214,7 @@ pub fn create_change(
             check_addresses(validator)?;
         }
     }
-    let change = Change { parent_hash: parent.get_hash(), edits };
+    let change = Change { parent_hash: parent.get_hash(), edits: edits.into() };
     change.apply_to(parent, activation_round)?;
     Ok(change)
 }

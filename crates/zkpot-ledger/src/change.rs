@@ -8,9 +8,9 @@ use utoipa::ToSchema;
 use zkpot_files::FileFormat;
 
 use crate::{
-    Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain, MAX_HEADER_LENGTH,
-    Participant, PublicKey, RewardRule, Round, ScheduledBenchmark, Settings, Signature,
-    SignatureScheme, Signer, Validator, compute_hash, get_quorum_size,
+    Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain, EditList,
+    MAX_HEADER_LENGTH, Participant, PublicKey, RewardRule, Round, ScheduledBenchmark, Settings,
+    Signature, SignatureScheme, Signer, Validator, compute_hash, get_quorum_size,
 };
 
 /// One step of a [`Change`]. Banks, validators and auditors are referred to by name.
@@ -54,7 +54,8 @@ pub struct Change {
     /// The configuration to edit.
     pub parent_hash: ConfigurationHash,
     /// The edits, applied in order, all or none.
-    pub edits: Vec<Edit>,
+    #[schema(value_type = Vec<Edit>)]
+    pub edits: EditList,
 }
 
 /// One operator's signature on a [`Change`].
@@ -123,8 +124,8 @@ impl Change {
             activation_round,
             ..Settings::clone(parent)
         };
-        for edit in &self.edits {
-            apply_edit(&mut settings, edit.clone())?;
+        for edit in self.edits.iter() {
+            apply_edit(&mut settings, edit)?;
         }
         Ok(Configuration::validate(settings, Some(parent))?)
     }

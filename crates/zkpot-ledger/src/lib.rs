@@ -19,6 +19,7 @@ pub mod claims;
 mod committee;
 mod configuration;
 mod context;
+mod edit_list;
 mod hash;
 mod keys;
 mod merkle;
@@ -42,6 +43,7 @@ pub use configuration::{
     MAX_VALIDATOR_COUNT, Participant, Settings, Validator,
 };
 pub use context::{HeaderError, RoundContext};
+pub use edit_list::EditList;
 pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
     TransactionId, compute_hash,

@@ -30,7 +30,7 @@ fn remove_validator(cluster: &MockCluster, round: Round, name: &str) {
     let mut ledger = cluster.lock_ledger();
     let parent = ledger.states.last().unwrap().get_configuration();
     let edits = vec![Edit::RemoveValidator { name: name.to_owned() }];
-    let change = Change { parent_hash: parent.get_hash(), edits };
+    let change = Change { parent_hash: parent.get_hash(), edits: edits.into() };
     let body = Body::Change(SignedChange { change, approvals: Vec::new() }.into());
     let key = &ledger.consortium.validator_keys[2];
     let transaction = Transaction::sign(key, parent.chain_id, round, body, Bytes::new());

@@ -143,7 +143,7 @@ fn sign_transition(
     activation_round: Round,
 ) -> ConfigurationTransition {
     let parent_hash = chain.get_newest().get_hash();
-    let change = Change { parent_hash, edits: Vec::new() };
+    let change = Change { parent_hash, edits: Default::default() };
     let configuration = change.apply_to(chain.get_newest(), activation_round).unwrap();
     let (mut record, _) = ledger.state.build_record([]).unwrap();
     record.header.round = round;

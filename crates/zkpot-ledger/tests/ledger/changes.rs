@@ -36,7 +36,7 @@ fn rejects_repeated_foreign_and_transplanted_approvals() {
         check_approvals(20, |signed| {
             signed.approvals.push(signed.change.create_approval(&outsider))
         }),
-        check_approvals(21, |signed| signed.change.edits.clear()),
+        check_approvals(21, |signed| signed.change.edits = Default::default()),
     ] {
         assert!(matches!(result, Err(HeaderError::InvalidChange(ChangeError::InvalidApproval(_)))));
     }

@@ -55,7 +55,8 @@ impl TestLedger {
 
     /// Returns a change of the open round's configuration that the first `count` operators approve.
     pub fn approve_edits(&self, edits: Vec<Edit>, count: usize) -> SignedChange {
-        let change = Change { parent_hash: self.state.get_configuration().get_hash(), edits };
+        let change =
+            Change { parent_hash: self.state.get_configuration().get_hash(), edits: edits.into() };
         let operators = &self.consortium.validator_keys[..count];
         let approvals = operators.iter().map(|key| change.create_approval(key)).collect();
         SignedChange { change, approvals }

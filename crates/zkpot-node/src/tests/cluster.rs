@@ -199,7 +199,7 @@ impl TestCluster {
     pub fn sign_change(&self, round: Round, edits: Vec<Edit>) -> Transaction {
         let (operators, genesis) =
             (&self.consortium.validator_keys, self.consortium.build_genesis());
-        let change = Change { parent_hash: genesis.get_hash(), edits };
+        let change = Change { parent_hash: genesis.get_hash(), edits: edits.into() };
         let mut approvals: Vec<_> =
             operators.iter().map(|key| change.create_approval(key)).collect();
         approvals.sort();

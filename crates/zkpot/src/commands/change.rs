@@ -234,7 +234,7 @@ impl Report {
         });
         let change = signed_change.change;
         let (change_hash, parent_hash) = (change.compute_hash(), change.parent_hash);
-        Self { change_hash, parent_hash, edits: change.edits, approved_keys, readiness }
+        Self { change_hash, parent_hash, edits: change.edits.into(), approved_keys, readiness }
     }
 }
 

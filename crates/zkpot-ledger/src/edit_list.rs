@@ -1,0 +1,77 @@
+//! The edits of a change, which stay encoded in memory.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::Edit;
+
+/// A list with the Borsh and serde encodings of a `Vec<Edit>`.
+///
+/// A decoded [`Edit`] is up to 27 times as large as its encoding, and records are decoded before
+/// they are verified. As a `Vec<Edit>`, one peer's message could thus claim gigabytes.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Edit>", into = "Vec<Edit>")]
+pub struct EditList {
+    edit_count: u32,
+    encoding: Vec<u8>,
+}
+
+impl EditList {
+    /// Decodes the edits one at a time.
+    pub fn iter(&self) -> impl Iterator<Item = Edit> {
+        let mut remainder = &self.encoding[..];
+        (0..self.edit_count).map(move |_| {
+            BorshDeserialize::deserialize(&mut remainder).expect("push_edit encoded each edit")
+        })
+    }
+
+    fn push_edit(&mut self, edit: &Edit) {
+        borsh::to_writer(&mut self.encoding, edit).expect("an edit has a total Borsh encoding");
+        self.edit_count += 1;
+    }
+}
+
+impl FromIterator<Edit> for EditList {
+    fn from_iter<I: IntoIterator<Item = Edit>>(edits: I) -> Self {
+        let mut list = Self::default();
+        edits.into_iter().for_each(|edit| list.push_edit(&edit));
+        list
+    }
+}
+
+impl From<Vec<Edit>> for EditList {
+    fn from(edits: Vec<Edit>) -> Self {
+        Self::from_iter(edits)
+    }
+}
+
+impl From<EditList> for Vec<Edit> {
+    fn from(list: EditList) -> Self {
+        list.iter().collect()
+    }
+}
+
+impl fmt::Debug for EditList {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl BorshSerialize for EditList {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.edit_count, writer)?;
+        writer.write_all(&self.encoding)
+    }
+}
+
+impl BorshDeserialize for EditList {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut list = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            list.push_edit(&Edit::deserialize_reader(reader)?);
+        }
+        Ok(list)
+    }
+}
