@@ -16,14 +16,14 @@ These were decided by reasoning from the failures below; the alternatives were n
 | Unit of failure | Each connection; all three | All three, so that one event makes the replica resend, and no resend is dropped because its connection is not open yet. |
 | Full queue | Block; disconnect; drop and resend | Drop the new frame, and ask the replica to resend once the queue is half empty. Blocking let one slow peer stall Diem's others. Disconnecting would discard the progress that a slow peer has made. |
 | Dead connections | Pings on every connection; the kernel | `TCP_USER_TIMEOUT` of 5 s and keepalives. The replica's heartbeats already detect a dead peer. The transport only has to keep TCP's backoff from outlasting a partition. A connection with a new boot id resets the link at once, which covers a power loss. |
-| Large frames | A limit from the configuration; a fixed one | A fixed 256 MiB, since a validator that is behind does not know how large later records are. Only one frame above 4 MiB is received at a time, at 1 MiB/s or more. |
+| Large frames | A limit from the configuration; a fixed one | A fixed 256 MiB, since a validator that is behind does not know how large later records are. Only one frame above 4 MiB is received at a time, at 1 MiB/s or more. One faulty peer could hold that slot, so a budget with eviction [replaced it](safety-review.md). |
 
 Each connection may have 32 messages or 4 MiB in the consensus thread's queue. Beyond that TCP slows the sender, so a flooding peer delays
 the others by a bounded number of signature checks.
 
 TLS uses self-signed certificates instead of raw public keys, so that the same code serves the API and curl can connect. rustls has
-deprecated its ring provider for lacking a post-quantum key exchange. It was kept because the alternative needs a larger C toolchain, and
-every signature in the ledger is Ed25519 in any case.
+deprecated its ring provider for lacking a post-quantum key exchange. It was kept because the alternative was thought to need a larger C toolchain, and
+every signature in the ledger is Ed25519 in any case. The first reason [was wrong](safety-review.md).
 
 ## Client limits
 

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -29,9 +28,9 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 const RECEIVE_WINDOW: usize = 4 << 20;
 /// Every message counts as at least this, so a flood delays other peers by at most 32 messages.
 const MIN_MESSAGE_COST: usize = RECEIVE_WINDOW / 32;
-/// The slowest transfer, in bytes per second, of a frame that is longer than the window. Only one
-/// such frame is received at a time, which bounds the memory that faulty peers can claim.
-const MIN_LARGE_FRAME_RATE: usize = 1 << 20;
+/// The bytes of all frames in reception that are longer than the window. Beyond it the largest is
+/// evicted: in a queue, a faulty peer could block the others' frames by withholding its own.
+pub(super) const LARGE_FRAME_BUDGET: usize = 512 << 20;
 /// A longer frame is decoded on another thread, so that it delays no vote.
 const MAX_INLINE_DECODE_LENGTH: usize = 256 << 10;
 
@@ -56,7 +55,8 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
             drop(lease);
             match result {
                 Some(Ok((peer, hello, connection))) => {
-                    serve_connection(&context, &peer, hello, connection).await;
+                    let serve = serve_connection(&context, &peer, &holder, hello, connection);
+                    holder.evicted.run_until_cancelled(serve).await;
                 }
                 Some(Err(error)) => context.report_refusal(address, &error),
                 None => {}
@@ -87,13 +87,19 @@ async fn accept_handshake(
 }
 
 /// Reads frames until the connection fails, is replaced, or its peer is removed.
-async fn serve_connection(context: &Context, peer: &Peer, hello: Hello, connection: Connection) {
+async fn serve_connection(
+    context: &Context,
+    peer: &Peer,
+    holder: &Holder,
+    hello: Hello,
+    connection: Connection,
+) {
     let closed = peer.removed.child_token();
     let lane = &peer.inbound_lanes[hello.class as usize];
     std::mem::replace(&mut *lane.closed.lock(), closed.clone()).cancel();
     peer.accepted_boot_id.send_replace(Some(hello.boot_id));
     peer.accepted.notify_one();
-    let read = read_frames(context, peer, hello.class, connection);
+    let read = read_frames(context, peer, holder, hello.class, connection);
     match closed.run_until_cancelled(read).await {
         // The dialer sees the close, reconnects and resends.
         Some(Err(ConnectionError::Io(error)))
@@ -122,6 +128,7 @@ impl InboundLane {
 async fn read_frames(
     context: &Context,
     peer: &Peer,
+    holder: &Holder,
     class: TrafficClass,
     mut connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
@@ -130,15 +137,10 @@ async fn read_frames(
         check_frame_length(length, class)?;
         let cost = length.clamp(MIN_MESSAGE_COST, RECEIVE_WINDOW) as u32;
         let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
-        let mut permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
-        let frame = if length <= RECEIVE_WINDOW {
-            read_frame(&mut connection, length).await?
-        } else {
-            let slot = Arc::clone(&context.large_frame_slot).acquire_owned().await;
-            permit = slot.expect("the slot is never closed");
-            let timeout = Duration::from_secs((length / MIN_LARGE_FRAME_RATE) as u64);
-            run_with_timeout("large frame", timeout, read_frame(&mut connection, length)).await?
-        };
+        let permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
+        let is_large = length > RECEIVE_WINDOW;
+        let _lease = is_large.then(|| context.large_frames.acquire_lease(holder, length));
+        let frame = read_frame(&mut connection, length).await?;
         let arrival_time = context.inbox.get_clock().get_timestamp();
         context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
         match decode_frame(frame).await? {

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use zkpot_consensus::TrafficClass;
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
@@ -32,6 +32,7 @@ use self::wire::ConnectionError;
 pub(crate) use self::wire::PeerMessage;
 use crate::benchmarks::BenchmarkMessage;
 use crate::inbox::Inbox;
+use crate::lease::LeasePool;
 use crate::metrics::Metrics;
 use crate::supervisor::Supervisor;
 use crate::{ByteStream, StreamDecorator};
@@ -72,7 +73,7 @@ struct Context {
     settings: TransportSettings,
     public_key: PublicKey,
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
-    large_frame_slot: Arc<Semaphore>,
+    large_frames: LeasePool,
     last_refusal_log: Mutex<Option<Instant>>,
 }
 
@@ -103,7 +104,7 @@ impl Transport {
             public_key: PublicKey(settings.identity.get_public_key()),
             settings,
             peers: RwLock::default(),
-            large_frame_slot: Arc::new(Semaphore::new(1)),
+            large_frames: LeasePool::new(inbound::LARGE_FRAME_BUDGET),
             last_refusal_log: Mutex::default(),
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);

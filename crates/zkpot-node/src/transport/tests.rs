@@ -88,6 +88,7 @@ impl TestNetwork {
         claimed_index: u8,
         actual_index: u8,
         genesis_hash: ConfigurationHash,
+        class: TrafficClass,
     ) -> std::io::Result<TlsStream<TcpStream>> {
         let mut stream = TcpStream::connect(self.get_address(0)).await?;
         write_value(&mut stream, Preamble::new(get_key(claimed_index))).await?;
@@ -95,7 +96,7 @@ impl TestNetwork {
             zkpot_tls::create_client_config(Some(&create_identity(actual_index)), get_key(0).0);
         let connector = TlsConnector::from(Arc::new(config));
         let mut connection = connector.connect(zkpot_tls::get_server_name(), stream).await?;
-        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class: TrafficClass::Control };
+        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class };
         write_value(&mut connection, hello).await?;
         read_value::<BootId>(&mut connection, size_of::<BootId>()).await?;
         Ok(connection)
@@ -144,7 +145,10 @@ fn build_catch_up_message(length: usize) -> Message {
 fn is_accepted(claimed_index: u8, actual_index: u8, genesis_hash: ConfigurationHash) -> bool {
     let network = TestNetwork::new();
     let listener = network.start_peer(0, &[1, 2]);
-    listener.runtime.block_on(network.dial_as(claimed_index, actual_index, genesis_hash)).is_ok()
+    listener
+        .runtime
+        .block_on(network.dial_as(claimed_index, actual_index, genesis_hash, TrafficClass::Control))
+        .is_ok()
 }
 
 /// Asserts that validator 0 closes a control connection after `bytes`, and delivers no message.
@@ -152,7 +156,8 @@ fn assert_closes_after(bytes: &[u8]) {
     let network = TestNetwork::new();
     let listener = network.start_peer(0, &[1]);
     listener.runtime.block_on(async {
-        let mut connection = network.dial_as(1, 1, GENESIS_HASH).await.unwrap();
+        let mut connection =
+            network.dial_as(1, 1, GENESIS_HASH, TrafficClass::Control).await.unwrap();
         connection.write_all(bytes).await.unwrap();
         assert!(tokio::time::timeout(TIMEOUT, connection.read_u8()).await.unwrap().is_err());
     });
@@ -176,6 +181,25 @@ fn delivers_a_frame_that_is_longer_than_the_queue_and_the_window() {
     let (sender, receiver) = network.start_pair();
     let message = build_catch_up_message(12 << 20);
     sender.send_to(&[1], &message);
+    assert!(receiver.receive_message().1 == message);
+}
+
+#[test]
+fn a_peer_that_withholds_a_large_frame_does_not_block_that_of_another() {
+    let network = TestNetwork::new();
+    let receiver = network.start_peer(0, &[1, 2]);
+    let _stalled_connection = receiver.runtime.block_on(async {
+        let class = TrafficClass::CatchUp;
+        let mut connection = network.dial_as(2, 2, GENESIS_HASH, class).await.unwrap();
+        connection.write_u32_le(class.get_max_message_length() as u32).await.unwrap();
+        // This exceeds the sockets' buffers, so the receiver has begun to read the frame.
+        connection.write_all(&vec![0; 32 << 20]).await.unwrap();
+        connection
+    });
+    let sender = network.start_peer(1, &[0]);
+    sender.wait_for_connection(0);
+    let message = build_catch_up_message(5 << 20);
+    sender.send_to(&[0], &message);
     assert!(receiver.receive_message().1 == message);
 }
 
