@@ -93,7 +93,8 @@ impl Worker {
             if self.benchmarks.contains_benchmark(job.benchmark_digest) {
                 // It was stored meanwhile, and that event may have overtaken the verdict.
                 self.inbox.send_event(Event::BenchmarkAvailable(job.benchmark_digest));
-            } else if job.priority == Priority::Backfill {
+            } else {
+                // The job may outlast its round, and so the benchmark's entry in the schedule.
                 self.benchmarks.require_benchmark(job.benchmark_digest);
             }
         }

@@ -42,7 +42,7 @@ struct Inventory {
     stored: BTreeSet<BenchmarkDigest>,
     /// Those of the next rounds whose rows may have been released.
     scheduled: BTreeSet<BenchmarkDigest>,
-    /// Those of admitted proofs, which a quorum holds.
+    /// Those that a proof waits for.
     required: BTreeSet<BenchmarkDigest>,
 }
 
@@ -158,7 +158,7 @@ impl BenchmarkStore {
         scheduled
     }
 
-    /// Fetches the benchmark of an admitted proof until it is stored.
+    /// Fetches the benchmark of a waiting proof until it is stored.
     pub fn require_benchmark(&self, digest: BenchmarkDigest) {
         self.inventory.send_if_modified(|inventory| inventory.required.insert(digest));
     }
@@ -204,5 +204,40 @@ impl BenchmarkStore {
         }
         cache.push_back(verifier.clone());
         verifier
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_consensus::{Priority, VerificationJob};
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+    use crate::SystemClock;
+    use crate::inbox::Clock;
+    use crate::metrics::Metrics;
+    use crate::tests::wait_until;
+    use crate::verifier::VerifierPool;
+
+    /// The job keeps its priority when its round becomes final and its benchmark leaves the
+    /// schedule, and the backfill waits for that job.
+    #[test]
+    fn requires_the_missing_benchmark_of_a_job_of_any_priority() {
+        let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
+        let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
+        let store = BenchmarkStore::open(directory.path().into(), inbox.clone(), &supervisor);
+        let (store, metrics) = (Arc::new(store.unwrap()), Arc::new(Metrics::new()));
+        let verifiers = VerifierPool::new(1, Arc::clone(&store), inbox, metrics, &supervisor);
+        let consortium = TestConsortium::new(1, 1, 1);
+        let transaction = consortium.sign_submission(0, 1, 50, Default::default());
+        let (header, benchmark_digest) = (transaction.get_header(), BenchmarkDigest([5; 32]));
+        verifiers.start_verification(VerificationJob {
+            transaction_id: header.compute_id(),
+            benchmark_digest,
+            statement: consortium.build_genesis().build_statement(header).unwrap(),
+            proof: transaction.proof.clone(),
+            priority: Priority::Receipt,
+        });
+        wait_until(|| store.inventory.borrow().required.contains(&benchmark_digest));
     }
 }
