@@ -40,6 +40,8 @@ pub(crate) enum InvalidMessage {
     MismatchedCertificate(&'static str),
     #[error("the message has {actual} ids, over the limit of {max}")]
     TooManyIds { actual: usize, max: usize },
+    #[error("the message has {actual} bytes, over the limit of {max}")]
+    TooLong { actual: usize, max: usize },
 }
 
 impl InvalidMessage {
@@ -84,6 +86,13 @@ impl Context {
             return None;
         }
         Some(committee.sign_claim(self.identity.signer.as_ref(), claim)?.into_inner())
+    }
+
+    /// Returns whether a write has exceeded its timeout (rule F1). Heartbeats bound the time until
+    /// the next evaluation.
+    pub fn is_disk_stalled(&self) -> bool {
+        let is_overdue = |start| self.clock.get_time() >= start + self.parameters.write_timeout;
+        self.outbox.get_write_start().is_some_and(is_overdue)
     }
 
     /// Returns how long a quorum takes to answer with a signature, if its disks are like this one's.

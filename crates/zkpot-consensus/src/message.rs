@@ -90,7 +90,7 @@ pub struct Heartbeat {
     pub final_round: Round,
     /// The sender holds every transaction up to this round.
     pub backfilled_round: Round,
-    /// Whether the sender is still recovering, and therefore signs nothing.
+    /// Whether the sender is still recovering or its disk has stalled, and therefore signs nothing.
     pub is_recovering: bool,
     /// Whether the sender has recently heard from the recipient.
     pub is_receiving: bool,

@@ -79,9 +79,10 @@ impl Outbox {
         message: Message,
     ) {
         let current_count = self.held_for_current_batch.as_ref().map_or(0, Vec::len);
-        if current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT {
-            self.address(recipients, message).for_each(|output| self.hold(output));
-        }
+        let has_capacity = current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT;
+        // Nothing resends a message to this validator itself, and peers cannot multiply those.
+        let is_kept = |output: &Output| has_capacity || matches!(output, Output::Local(_));
+        self.address(recipients, message).filter(is_kept).for_each(|output| self.hold(output));
     }
 
     /// Delivers `event` to the replica after the current input.
@@ -92,6 +93,11 @@ impl Outbox {
     /// Delivers `event` to the replica once every earlier write is durable.
     pub fn notify_when_durable(&mut self, event: LocalEvent) {
         self.hold(Output::Local(event));
+    }
+
+    /// Returns when the host began the batch that it is writing, if there is one.
+    pub fn get_write_start(&self) -> Option<Duration> {
+        self.held_for_current_batch.as_ref().map(|_| self.current_batch_started_at)
     }
 
     pub fn get_write_latency(&self) -> Duration {
@@ -151,5 +157,26 @@ impl Outbox {
             Output::Effect(effect) => self.effects.push_back(effect),
             Output::Local(event) => self.local_events.push_back(event),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing resends a validator's ballots to itself, and with exactly a quorum up each counts.
+    #[test]
+    fn a_full_queue_keeps_the_messages_to_the_validator_itself() {
+        let (own_key, peer) = (PublicKey([0; 32]), PublicKey([1; 32]));
+        let mut outbox = Outbox::new(own_key);
+        outbox.write(Write::Checkpoint(Checkpoint::default()));
+        for _ in 0..MAX_HELD_COUNT {
+            outbox.send_when_durable([peer], Message::RecordRequest(1));
+        }
+        outbox.send_when_durable([own_key, peer], Message::RecordRequest(2));
+        assert!(matches!(outbox.poll_effect(Duration::ZERO), Some(Effect::Write(_))));
+        outbox.handle_write_completed(Duration::ZERO);
+        assert!(outbox.has_local_event());
+        assert_eq!(outbox.effects.len(), MAX_HELD_COUNT);
     }
 }

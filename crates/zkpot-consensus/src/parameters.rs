@@ -29,6 +29,8 @@ pub struct Parameters {
     pub retry_interval: Duration,
     /// How long a validator waits for a reply before it asks another peer.
     pub request_timeout: Duration,
+    /// How long a write may take before the validator announces that it can sign nothing.
+    pub write_timeout: Duration,
     /// The most distinct transactions of one sender that a validator examines in one round.
     pub max_transactions_per_sender: usize,
     /// The most bytes of proofs that await a verdict.
@@ -53,6 +55,7 @@ impl Default for Parameters {
             max_view_timeout: Duration::from_secs(16),
             retry_interval: Duration::from_millis(200),
             request_timeout: Duration::from_secs(1),
+            write_timeout: Duration::from_secs(10),
             max_transactions_per_sender: 8,
             max_pending_proof_bytes: 512 << 20,
             verify_before_forwarding: false,

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use zkpot_ledger::{
-    CertificateError, ChainId, Digest, Domain, PublicKey, Round, Signature, compute_hash,
+    CertificateError, ChainId, Digest, Domain, PublicKey, Round, Signature, TransactionId,
+    compute_hash,
 };
 
 use crate::clock::Backoff;
@@ -13,10 +14,25 @@ use crate::context::{Context, InvalidMessage};
 use crate::round::{OpenRound, OpenRounds};
 use crate::{Message, RecoveryAnswer, RecoveryRequest, RoundSummary};
 
+/// Bounds the ballots and certificates of a summary: about 5,000 views of 31 validators.
+const MAX_AGREEMENT_LENGTH: usize = 8 << 20;
+
 impl RecoveryAnswer {
     /// Returns the digest that the responder signs.
     pub fn compute_digest(&self, chain_id: ChainId) -> Digest {
         compute_hash(Domain::RecoveryAnswer, &(chain_id, self))
+    }
+
+    /// Checks the length before the answer is hashed, kept or relayed (rule R7). An answer about a
+    /// later and larger configuration is requested again once this validator has caught up.
+    pub(crate) fn check_length(&self, rounds: &OpenRounds) -> Result<(), InvalidMessage> {
+        let get_max_length = |round: &OpenRound| {
+            // A summary has up to three id sets.
+            3 * round.get_max_id_count() * size_of::<TransactionId>() + MAX_AGREEMENT_LENGTH
+        };
+        let max = rounds.iter().map(get_max_length).sum();
+        let actual = borsh::object_length(self).unwrap_or(usize::MAX);
+        (actual <= max).then_some(()).ok_or(InvalidMessage::TooLong { actual, max })
     }
 
     fn iterate_summaries(&self) -> impl Iterator<Item = (Round, &RoundSummary)> {
@@ -27,7 +43,7 @@ impl RecoveryAnswer {
 #[derive(Debug)]
 struct ReceivedAnswer {
     answer: RecoveryAnswer,
-    /// The peer that delivered it, which can serve the admissions that it lists.
+    /// The responder or else the relay, which can serve the admissions that it lists.
     source: PublicKey,
     /// For each of its rounds that has been adopted, the hashes of the id sets to obtain.
     content_hashes: BTreeMap<Round, Vec<Digest>>,
@@ -97,6 +113,8 @@ impl Recovery {
         if !context.identity.scheme.is_valid(&digest, &responder, &signature) {
             return Err(CertificateError::InvalidSignature.into());
         }
+        // Any peer can obtain the answer. A faulty one must not become the source by replaying it.
+        let source = if context.peers.is_reachable(&responder) { responder } else { source };
         let content_hashes = BTreeMap::new();
         self.answers.insert(responder, ReceivedAnswer { answer, source, content_hashes });
         Ok(())

@@ -146,7 +146,9 @@ impl Replica {
         Status {
             boot_id: context.identity.boot_id,
             is_recovering: !checkpointer.is_serving(),
+            is_disk_stalled: context.is_disk_stalled(),
             has_quorum: checkpointer.is_serving()
+                && !context.is_disk_stalled()
                 && current_round.is_some_and(|r| r.has_quorum(context)),
             quorum_overdue_at: current_round
                 .map_or(Duration::ZERO, |round| round.compute_quorum_overdue_time(context)),
@@ -284,6 +286,7 @@ impl Replica {
                 recovery::serve_request(peer, request, &self.rounds, context);
             }
             Message::RecoveryAnswer(answer, signature) => {
+                answer.check_length(&self.rounds)?;
                 if answer.request.requester != context.own_key {
                     recovery::relay_answer(peer, (*answer, signature), &mut self.rounds, context)?;
                 } else if let Some(recovery) = &mut self.recovery {
@@ -400,11 +403,12 @@ impl Replica {
                 break;
             }
         }
-        let Context { peers, clock, outbox, is_recovering, .. } = &mut self.context;
+        let is_recovering = self.context.is_recovering || self.context.is_disk_stalled();
+        let Context { peers, clock, outbox, .. } = &mut self.context;
         let announcement = Announcement {
             final_round: self.checkpointer.stored_round,
             backfilled_round: self.checkpointer.stored.backfilled_round,
-            is_recovering: *is_recovering,
+            is_recovering,
         };
         peers.send_heartbeats(announcement, clock, outbox);
     }

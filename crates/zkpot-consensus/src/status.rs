@@ -12,7 +12,9 @@ pub struct Status {
     pub boot_id: BootId,
     /// Whether recovery is still under way. Until it ends the host answers no reads either.
     pub is_recovering: bool,
-    /// Whether this validator has recovered, is a member of the round that its clock says is
+    /// Whether a write has been in progress for longer than its timeout.
+    pub is_disk_stalled: bool,
+    /// Whether this validator has recovered, can write, is a member of the round that its clock says is
     /// open, and suspects few enough validators to obtain a receipt in it.
     pub has_quorum: bool,
     /// The monotonic time after which too many heartbeats are overdue for a quorum, unless more

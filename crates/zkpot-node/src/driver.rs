@@ -200,6 +200,9 @@ impl Driver {
 fn log_changes(old: &Status, new: &Status) {
     match (old.has_quorum, new.has_quorum) {
         (false, true) => tracing::info!("admitting transactions"),
+        (true, false) if new.is_disk_stalled => {
+            tracing::error!("not admitting transactions: a write has exceeded its timeout");
+        }
         (true, false) => tracing::warn!("not admitting transactions: no quorum"),
         _ => {}
     }

@@ -140,7 +140,10 @@ pub fn get_peer_key(connection: &CommonState) -> Option<PublicKeyBytes> {
     parse_public_key(connection.peer_certificates()?.first()?).ok()
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
+#[allow(
+    deprecated,
+    reason = "only for lack of post-quantum algorithms; see journal/safety-review.md"
+)]
 fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

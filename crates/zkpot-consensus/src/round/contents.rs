@@ -118,6 +118,10 @@ impl Contents {
         }
     }
 
+    pub fn get_max_id_count(&self) -> usize {
+        self.max_id_count
+    }
+
     pub fn get_complete(&self, hash: &Digest) -> Option<&IdSet> {
         self.entries.get(hash)?.get_complete()
     }

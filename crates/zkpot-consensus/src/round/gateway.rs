@@ -266,9 +266,9 @@ impl OpenRound {
         }
         let has_failed = |phase: &AckPhase| {
             context.clock.get_time() >= phase.waiters.timeout_at
-                || !self.can_reach_quorum(|index, key| {
+                || self.count_signers(|index, key| {
                     phase.acks.get_claim(index).is_some() || may_answer(key, context)
-                })
+                }) < self.get_committee().get_quorum_size()
         };
         let failed_phases = self.gateway.ack_phases.iter().filter(|(_, phase)| has_failed(phase));
         for id in failed_phases.map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -356,23 +356,37 @@ impl OpenRound {
 
     fn check_vote_phase(&mut self, id: TransactionId, context: &mut Context) {
         let Some(phase) = self.gateway.vote_phases.get(&id) else { return };
-        let can_succeed = self.can_reach_quorum(|index, key| {
+        let possible_count = self.count_signers(|index, key| {
             phase.votes.get_claim(index).is_some()
                 || (may_answer(key, context) && !phase.declines.contains_key(key))
         });
-        if !can_succeed {
-            let refusal = match (self.check_quorum(context), phase.declines.values().next()) {
-                (Ok(()), Some(reason)) => self.build_refusal(*reason),
-                _ => self.build_no_quorum_refusal(context),
+        let expected = self.get_committee().get_quorum_size();
+        if possible_count < expected {
+            let refusal = match (self.check_quorum(context), self.find_reason(phase, context)) {
+                (Err(refusal), _) => refusal,
+                (Ok(()), Some(reason)) => self.build_refusal(reason),
+                (Ok(()), None) => Refusal::NoQuorum { expected, actual: possible_count },
             };
             self.refuse_flight(id, refusal, context);
         } else if context.clock.get_time() >= phase.waiters.timeout_at {
-            let (expected, actual) =
-                (self.get_committee().get_quorum_size(), phase.votes.get_signer_count());
+            let actual = phase.votes.get_signer_count();
             self.refuse_flight(id, Refusal::NoQuorum { expected, actual }, context);
         } else if self.is_deadline_near(context) {
             self.forward_attempt(id, context);
         }
+    }
+
+    /// Returns a reason of the declines that faulty validators cannot have invented, or that lets
+    /// the client retry. A false permanent reason would make it abandon an on-time transaction.
+    fn find_reason(&self, phase: &VotePhase, context: &Context) -> Option<DeclineReason> {
+        phase.declines.values().copied().find(|reason| match reason {
+            DeclineReason::Overloaded => true,
+            DeclineReason::Late if context.clock.get_wall_ms() >= self.get_deadline_ms() => true,
+            DeclineReason::Late | DeclineReason::SubmissionLimit => {
+                let count = phase.declines.values().filter(|other| *other == reason).count();
+                count > self.get_committee().get_fault_limit()
+            }
+        })
     }
 
     fn refuse_flight(&mut self, id: TransactionId, refusal: Refusal, context: &mut Context) {
@@ -406,9 +420,8 @@ impl OpenRound {
         }
     }
 
-    fn can_reach_quorum(&self, may_sign: impl Fn(ValidatorIndex, &PublicKey) -> bool) -> bool {
-        let signers = (0..).zip(&self.members).filter(|(index, key)| may_sign(*index, key));
-        signers.count() >= self.get_committee().get_quorum_size()
+    fn count_signers(&self, may_sign: impl Fn(ValidatorIndex, &PublicKey) -> bool) -> usize {
+        (0..).zip(&self.members).filter(|(index, key)| may_sign(*index, key)).count()
     }
 
     fn is_deadline_near(&self, context: &Context) -> bool {

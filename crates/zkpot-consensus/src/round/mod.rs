@@ -118,6 +118,11 @@ impl OpenRound {
         self.can_sign(context) && self.voting.get_decision().is_none()
     }
 
+    /// Returns the most ids in an id set of this round.
+    pub fn get_max_id_count(&self) -> usize {
+        self.contents.get_max_id_count()
+    }
+
     pub fn has_content(&self, hash: &Digest) -> bool {
         self.contents.get_complete(hash).is_some()
     }

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use zkpot_consensus::{Event, History, Message, Priority, Refusal, Response, RoundMessage};
+use zkpot_consensus::{
+    DeclineReason, Event, History, Message, Priority, Refusal, Response, RoundMessage,
+};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Body, Commitment, HeaderError, Registration, Transaction};
 
@@ -260,4 +262,42 @@ fn verifying_before_forwarding_adds_a_verification_and_keeps_invalid_proofs_loca
         cluster.run_for(milliseconds(1));
         assert_eq!(cluster.get_status(1).pending_verification_count, 0);
     }
+}
+
+#[test]
+fn a_false_decline_does_not_make_an_on_time_refusal_permanent() {
+    for reason in [DeclineReason::Late, DeclineReason::SubmissionLimit] {
+        let mut cluster = Cluster::start(4);
+        cluster.stop(2);
+        cluster.drop_messages(|from, _, message| {
+            from == 3 && matches!(message, Message::Round(_, RoundMessage::Vote(_)))
+        });
+        let transaction = cluster.sign_submission(0, 1);
+        let signed = cluster.sign_attempt(0, &transaction);
+        let request_id = cluster.send_attempt(0, signed, &transaction);
+        let (id, attempt_id) = (signed.attempt.transaction_id, signed.attempt.compute_id());
+        let decline = Message::Round(1, RoundMessage::Decline(id, attempt_id, reason));
+        cluster.deliver(0, Event::Message(cluster.get_key(3), decline));
+        let expected = Response::Refused(Refusal::NoQuorum { expected: 3, actual: 2 });
+        assert_eq!(cluster.wait_for_response(request_id), expected);
+    }
+}
+
+#[test]
+fn a_validator_whose_write_hangs_is_not_ready_and_is_suspected_until_it_completes() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[3].is_disk_working = false;
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    let is_suspected = |cluster: &Cluster| {
+        let peers = cluster.get_status(0).peers;
+        peers.iter().any(|peer| peer.public_key == cluster.get_key(3) && peer.is_suspected)
+    };
+    cluster.run_for(seconds(9));
+    assert!(cluster.get_status(3).has_quorum && !is_suspected(&cluster));
+    cluster.run_for(seconds(2));
+    assert!(!cluster.get_status(3).has_quorum && is_suspected(&cluster));
+    cluster.nodes[3].is_disk_working = true;
+    cluster.deliver(3, Event::WriteCompleted);
+    cluster.run_for(seconds(1));
+    assert!(cluster.get_status(3).has_quorum && !is_suspected(&cluster));
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use zkpot_consensus::{
-    Ballot, BallotCertificate, Event, Heartbeat, History, Message, Refusal, Response, RoundMessage,
-    SignedBallot,
+    Ballot, BallotCertificate, Event, Heartbeat, History, Message, RecoveryAnswer, RecoveryRequest,
+    Refusal, Response, RoundMessage, SignedBallot,
 };
-use zkpot_ledger::{BootId, FinalRecord};
+use zkpot_ledger::{BootId, FinalRecord, Signature, TransactionId};
 
 use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
 
@@ -176,4 +176,63 @@ fn a_validator_that_misses_the_proposal_and_the_ballots_fetches_the_record() {
     });
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), [id]);
+}
+
+#[test]
+fn a_faulty_relay_that_replays_answers_does_not_block_recovery() {
+    let mut cluster = Cluster::start(4);
+    cluster.save(1, &cluster.sign_submission(0, 1));
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let observed_answers = Rc::clone(&answers);
+    // Validator 3 serves nothing but copies of the others' answers, and its first copies arrive first.
+    cluster.drop_messages(move |from, to, message| match message {
+        Message::RecoveryAnswer(..) if from != 3 && to == 0 => {
+            let mut answers = observed_answers.borrow_mut();
+            answers.push(message.clone());
+            answers.len() <= 4
+        }
+        Message::Heartbeat(_) => false,
+        _ => from == 3,
+    });
+    cluster.wipe(0);
+    for _ in 0..10_000 {
+        cluster.run_for(milliseconds(1) / 2);
+        for answer in answers.borrow().clone().into_iter().rev().take(2) {
+            cluster.deliver(0, Event::Message(cluster.get_key(3), answer));
+        }
+        if !cluster.get_status(0).is_recovering {
+            break;
+        }
+    }
+    assert!(!cluster.get_status(0).is_recovering);
+}
+
+#[test]
+fn relays_no_answer_that_is_longer_than_a_correct_one() {
+    let mut cluster = Cluster::start(4);
+    let relay_count = Rc::new(RefCell::new(0));
+    let observed_count = Rc::clone(&relay_count);
+    cluster.drop_messages(move |_, _, message| {
+        *observed_count.borrow_mut() += usize::from(matches!(message, Message::RecoveryAnswer(..)));
+        false
+    });
+    let request = RecoveryRequest {
+        requester: cluster.get_key(0),
+        boot_id: cluster.get_status(0).boot_id,
+        responder: cluster.get_key(3),
+    };
+    let relay_counts = [1, 1_000_000u32].map(|id_count| {
+        let create_id = |index: u32| {
+            let mut id = TransactionId([0; 32]);
+            id.0[..4].copy_from_slice(&index.to_be_bytes());
+            id
+        };
+        let mut answer =
+            RecoveryAnswer { request, final_round: 0, open_rounds: Default::default() };
+        answer.open_rounds[0].candidate = Some((0..id_count).map(create_id).collect());
+        let message = Message::RecoveryAnswer(answer.into(), Signature([0; 64]));
+        cluster.deliver(1, Event::Message(request.responder, message));
+        relay_count.take()
+    });
+    assert_eq!(relay_counts, [1, 0]);
 }

@@ -47,6 +47,9 @@ fn convert_to_microseconds(duration: Duration) -> u32 {
 /// Explains why the oldest round whose deadline has passed is not reported.
 fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<String> {
     let round = status.reported_round + 1;
+    if status.is_disk_stalled {
+        return Some("a write to the data directory has exceeded its timeout".into());
+    }
     if status.is_recovering {
         return Some("recovering: waiting for a quorum of peers to answer".into());
     }
