@@ -9,7 +9,8 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -37,6 +38,10 @@ const BUFFER_LENGTH: usize = 16 << 10;
 /// refusal the rest of the request is discarded, up to this time and length.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LINGER_LENGTH: u64 = 64 << 20;
+#[cfg(target_os = "linux")]
+const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
+#[cfg(not(target_os = "linux"))]
+const CLOSED_FLAG: PollFlags = PollFlags::HUP;
 
 /// The other end of a connection.
 #[derive(Clone, Debug)]
@@ -106,7 +111,9 @@ async fn accept_unless_closed(
     acceptor: TlsAcceptor,
     stream: TcpStream,
 ) -> std::io::Result<TlsStream<TcpStream>> {
-    if stream.ready(Interest::READABLE).await?.is_read_closed() {
+    // Tokio's cached readiness does not yet include the close, so this asks the kernel.
+    let mut descriptors = [PollFd::new(&stream, CLOSED_FLAG)];
+    if poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0) {
         return Err(std::io::ErrorKind::ConnectionAborted.into());
     }
     acceptor.accept(stream).await
@@ -141,7 +148,7 @@ async fn serve_requests(
     timeout(LINGER_TIMEOUT, linger).await?.map(drop)
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::io::{ErrorKind, Write};
 
