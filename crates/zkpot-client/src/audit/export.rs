@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
+use tokio::task::{JoinHandle, spawn_blocking};
 use zkpot_files::{Access, FileError, FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 
@@ -19,6 +20,8 @@ use crate::Client;
 use crate::files::create_directory;
 use crate::outbox::list_directory;
 
+/// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
+const CONCURRENT_WRITE_COUNT: usize = 16;
 const MANIFEST_FILE: &str = "manifest.zkm";
 
 /// Why an export failed.
@@ -72,7 +75,12 @@ impl Export {
         self.directory.join(format!("benchmark-{digest}.zkb"))
     }
 
-    async fn write_round(&self, source: &Source, data: RoundData) -> Result<(), AuditErrorKind> {
+    /// Writes the round's benchmark if it is new, and starts to write the round on another thread.
+    async fn start_round_write(
+        &self,
+        source: &Source,
+        data: RoundData,
+    ) -> Result<JoinHandle<Result<(), FileError>>, AuditErrorKind> {
         if let Some(digest) = data.get_required_benchmark()
             && let path = self.get_benchmark_path(digest)
             && !path.exists()
@@ -80,7 +88,7 @@ impl Export {
             source.load_benchmark(digest).await?.write_file(&path, IfExists::Fail)?;
         }
         let path = self.get_round_path(data.final_record.record.header.round);
-        Ok(data.write_file(&path, IfExists::Fail)?)
+        Ok(spawn_blocking(move || data.write_file(&path, IfExists::Fail)))
     }
 }
 
@@ -101,12 +109,20 @@ pub async fn export_rounds(
     let manifest = Manifest { first_round: *rounds.start(), last_round: *rounds.end() };
     let export = Export { directory: directory.to_owned(), manifest };
     let source = Source::Network(client.clone());
-    let mut loaded_rounds = std::pin::pin!(load_rounds(&source, rounds));
-    while let Some((round, data)) = loaded_rounds.next().await {
-        let attach_round = |kind| AuditError { round, kind };
-        export.write_round(&source, data.map_err(attach_round)?).await.map_err(attach_round)?;
+    let writes = load_rounds(&source, rounds)
+        .then(async |(round, data)| {
+            (round, async { export.start_round_write(&source, data?).await }.await)
+        })
+        .map(async |(round, write)| {
+            (round, async { Ok(write?.await.expect("writing does not panic")?) }.await)
+        })
+        .buffered(CONCURRENT_WRITE_COUNT);
+    let mut writes = Box::pin(writes);
+    while let Some((round, result)) = writes.next().await {
+        result.map_err(|kind| AuditError { round, kind })?;
         report_progress(round);
     }
+    drop(writes);
     manifest.write_file(&directory.join(MANIFEST_FILE), IfExists::Fail)?;
     Ok(export)
 }
