@@ -3,20 +3,31 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
-/// Returns the process, and the first line of its output.
-fn start_devnet(directory: &Path, options: &str) -> (Child, String) {
-    let mut process = Command::new(env!("CARGO_BIN_EXE_zkpot"))
+fn spawn_devnet(directory: &Path, options: &str) -> Child {
+    Command::new(env!("CARGO_BIN_EXE_zkpot"))
         .args(["devnet", "--directory", "net"])
         .args(options.split(' '))
         .current_dir(directory)
         .stdout(Stdio::piped())
         .spawn()
-        .unwrap();
+        .unwrap()
+}
+
+/// Sends SIGTERM, and asserts a successful exit.
+fn stop_devnet(mut process: Child) {
+    Command::new("sh").args(["-c", &format!("kill {}", process.id())]).status().unwrap();
+    assert!(process.wait().unwrap().success());
+}
+
+/// Returns the process, and the first line of its output.
+fn start_devnet(directory: &Path, options: &str) -> (Child, String) {
+    let mut process = spawn_devnet(directory, options);
     let mut line = String::new();
     BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
     (process, line)
@@ -32,12 +43,30 @@ fn starts_stops_and_resumes_but_refuses_other_settings() {
     }
     let options = "--benchmark public --holdout 3=holdout --validators 4 --banks 2";
     for options in [options, options, "--banks 2"] {
-        let (mut process, line) = start_devnet(directory.path(), options);
-        Command::new("sh").args(["-c", &format!("kill {}", process.id())]).status().unwrap();
-        assert!(process.wait().unwrap().success());
+        let (process, line) = start_devnet(directory.path(), options);
+        stop_devnet(process);
         assert!(line.starts_with("ready: 4 validators, 2 banks"), "{line}");
     }
     let (mut process, line) = start_devnet(directory.path(), "--json --banks 3");
     assert!(line.contains("--banks was 2"), "{line}");
     assert!(!process.wait().unwrap().success());
+}
+
+#[test]
+fn resumes_after_a_signal_during_the_creation() {
+    let directory = tempfile::tempdir().unwrap();
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = population.generate_benchmark(0, 64, Benchmark::PUBLIC_SALT).unwrap();
+    benchmark.write_file(&directory.path().join("public"), IfExists::Fail).unwrap();
+    let options = "--benchmark public --validators 1 --banks 200";
+    let mut process = spawn_devnet(directory.path(), options);
+    while !directory.path().join("net/validator-0/validator.key").exists() {
+        assert_eq!(process.try_wait().unwrap(), None);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    stop_devnet(process);
+
+    let (process, line) = start_devnet(directory.path(), options);
+    stop_devnet(process);
+    assert!(line.starts_with("ready: 1 validators, 200 banks"), "{line}");
 }

@@ -74,11 +74,10 @@ impl FromStr for Holdout {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let mut devnet = self.open_devnet()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result =
-            runtime.block_on(run_until_signal(supervise_validators(&mut devnet, output)))?;
-        result.unwrap_or(Ok(ExitCode::SUCCESS))
+        // A signal takes effect at an `await`, so it cannot leave a partly written directory.
+        let run_devnet = async { supervise_validators(&mut self.open_devnet()?, output).await };
+        runtime.block_on(run_until_signal(run_devnet))?.unwrap_or(Ok(ExitCode::SUCCESS))
     }
 
     fn open_devnet(&self) -> anyhow::Result<Devnet> {
