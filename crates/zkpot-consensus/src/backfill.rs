@@ -162,7 +162,7 @@ impl Backfill {
     }
 
     /// `stored_round` is the last round whose record is durable, and so can be scanned.
-    pub fn advance(&mut self, stored_round: Round, context: &mut Context) {
+    pub fn request_missing_data(&mut self, stored_round: Round, context: &mut Context) {
         self.advance_backfilled_round();
         let first_round = self.backfilled_round + 1;
         if first_round <= stored_round

@@ -35,7 +35,7 @@ impl CatchUp {
     }
 
     /// `is_voting` says that the own agreement may decide the next round without a request.
-    pub fn advance(&mut self, final_round: Round, is_voting: bool, context: &mut Context) {
+    pub fn request_records(&mut self, final_round: Round, is_voting: bool, context: &mut Context) {
         let (now, retry_interval) =
             (context.clock.get_time(), context.get_retry_interval().get_duration());
         let request_timeout = context.get_request_timeout();
@@ -62,7 +62,7 @@ impl CatchUp {
             .filter(|(source, _)| {
                 source.unanswered_count.checked_sub(1).is_none_or(|failure_count| {
                     clock.has_reached(
-                        source.last_request_at + request_timeout.back_off(failure_count),
+                        source.last_request_at + request_timeout.compute_backoff(failure_count),
                     )
                 })
             })

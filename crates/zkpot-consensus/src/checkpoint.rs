@@ -82,7 +82,7 @@ impl Checkpointer {
 
     /// `next` is the committee of the first open round. Returns whether a retired validator has
     /// ceased to be a peer.
-    pub fn advance(
+    pub fn advance_checkpoint(
         &mut self,
         next: &Committee,
         backfill: &Backfill,

@@ -81,12 +81,12 @@ pub(crate) struct Timeout {
 
 impl Timeout {
     pub fn get_duration(self) -> Duration {
-        self.back_off(0)
+        self.compute_backoff(0)
     }
 
     /// Returns the duration after `failure_count` failures. Each of the first four doubles the
     /// constant part.
-    pub fn back_off(self, failure_count: usize) -> Duration {
+    pub fn compute_backoff(self, failure_count: usize) -> Duration {
         self.constant * (1 << failure_count.min(4)) + self.latency
     }
 }
@@ -103,10 +103,10 @@ impl Backoff {
     pub fn poll_due(&mut self, clock: &mut Clock, interval: Timeout) -> bool {
         let now = clock.get_time();
         let started_at = *self.started_at.get_or_insert(now);
-        let is_due = clock.has_reached(started_at + interval.back_off(self.count));
+        let is_due = clock.has_reached(started_at + interval.compute_backoff(self.count));
         if is_due {
             *self = Self { started_at: Some(now), count: self.count + 1 };
-            clock.wake_at(now + interval.back_off(self.count));
+            clock.wake_at(now + interval.compute_backoff(self.count));
         }
         is_due
     }

@@ -336,7 +336,7 @@ impl Peers {
         self.base_interval * peer_count.max(FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT
     }
 
-    /// Returns the round trip to the slowest of the fastest quorum, so that f slow or lying peers
+    /// Returns the round trip to the slowest of the fastest quorum, so that f slow or faulty peers
     /// cannot lengthen the timeouts while the others are up (rule F3).
     fn compute_quorum_round_trip(&self) -> Duration {
         let reachable_peers = self.peers.values().filter(|peer| peer.is_reachable());

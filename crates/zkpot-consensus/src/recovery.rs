@@ -183,7 +183,7 @@ pub(crate) fn serve_request(
         let answer = RecoveryAnswer {
             request,
             final_round: rounds.get_next().get_round() - 1,
-            open_rounds: rounds.summarize(&request.requester),
+            open_rounds: rounds.build_summaries(&request.requester),
         };
         let digest = answer.compute_digest(rounds.get_chain_id());
         let signature = context.identity.signer.sign_digest(&digest);

@@ -75,7 +75,7 @@ impl Replica {
         if reported_round > 0 {
             replica.context.outbox.emit(Effect::Report(reported_round));
         }
-        replica.rounds.restore(journal, stored_transactions, &mut replica.context);
+        replica.rounds.restore_rounds(journal, stored_transactions, &mut replica.context);
         replica.handle_timeout(now);
         replica
     }
@@ -123,7 +123,7 @@ impl Replica {
         self.advance(now);
     }
 
-    /// Returns the next thing that the host must do.
+    /// Returns the next effect that the host must perform.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.context.outbox.poll_effect(self.context.clock.get_time())
     }
@@ -434,7 +434,7 @@ impl Replica {
         if let Some(recovery) = &mut self.recovery {
             recovery.adopt_answers(&mut self.rounds, context);
         }
-        self.rounds.advance(&self.ledger, &mut self.backfill, context);
+        self.rounds.advance_rounds(&self.ledger, &mut self.backfill, context);
 
         let (final_round, stored_round) = (self.ledger.get_round(), self.checkpointer.stored_round);
         // The next record waits for the last one's write, so a slow disk cannot fill the memory.
@@ -454,11 +454,14 @@ impl Replica {
         }
         let next_round = self.rounds.get_next();
         if is_stored {
-            self.catch_up.advance(final_round, next_round.is_voting(context), context);
+            self.catch_up.request_records(final_round, next_round.is_voting(context), context);
         }
-        self.backfill.advance(stored_round, context);
-        let has_dropped_peer =
-            self.checkpointer.advance(next_round.get_committee(), &self.backfill, context);
+        self.backfill.request_missing_data(stored_round, context);
+        let has_dropped_peer = self.checkpointer.advance_checkpoint(
+            next_round.get_committee(),
+            &self.backfill,
+            context,
+        );
 
         if has_dropped_peer {
             self.update_peers();

@@ -1,6 +1,6 @@
 //! A budget of connections or bytes that untrusted clients share.
 //!
-//! Making newcomers wait would let a few slow clients occupy the budget. Instead every request is
+//! Queueing new requests would let a few slow clients occupy the budget. Instead every request is
 //! granted, and the budget is restored by closing connections: among the source addresses the one
 //! that holds the most, and among its leases the largest and then the oldest.
 
@@ -74,8 +74,8 @@ impl LeasePool {
         while state.total_cost > state.capacity {
             let (_, source) = *state.sources_by_cost.last().expect("some source holds the cost");
             let first_key = (source, Reverse(usize::MAX), 0);
-            let (&victim, _) = state.leases.range(first_key..).next().expect("it has a lease");
-            state.remove_lease(victim).inspect(|evicted| evicted.cancel());
+            let (&evicted_key, _) = state.leases.range(first_key..).next().expect("it has a lease");
+            state.remove_lease(evicted_key).inspect(|evicted| evicted.cancel());
         }
         Lease { key, state: Arc::clone(&self.state) }
     }

@@ -136,8 +136,9 @@ impl Node {
         let durable_state = store.load_state()?;
         let benchmarks = self.open_benchmarks(config, &durable_state.ledger)?;
         let peer_listener =
-            listen(&runtimes[0], "peer_listen_address", config.peer_listen_address)?;
-        let api_listener = listen(&runtimes[1], "api_listen_address", config.api_listen_address)?;
+            register_listener(&runtimes[0], "peer_listen_address", config.peer_listen_address)?;
+        let api_listener =
+            register_listener(&runtimes[1], "api_listen_address", config.api_listen_address)?;
 
         let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
         let tls_identity = zkpot_tls::Identity::from_seed(secret_key.expose_seed());
@@ -278,7 +279,7 @@ fn create_runtime(name: &str, max_blocking_thread_count: usize) -> Result<Runtim
         .map_err(NodeError::Resources)
 }
 
-fn listen(
+fn register_listener(
     runtime: &Runtime,
     setting: &'static str,
     address: SocketAddr,

@@ -51,7 +51,7 @@ pub struct Crash {
 
 impl Crash {
     /// Returns an immediate crash that leaves the disk intact.
-    pub fn lasting(downtime_ms: u64) -> Self {
+    pub fn from_downtime(downtime_ms: u64) -> Self {
         Self { trigger: CrashTrigger::Immediate, disk_fault: DiskFault::None, downtime_ms }
     }
 

@@ -41,7 +41,7 @@ impl MessageKind {
             | Self::FinalityCertificate
     );
 
-    pub(crate) fn classify(message: &Message) -> Self {
+    pub(crate) fn from_message(message: &Message) -> Self {
         match message {
             Message::Heartbeat(_) => Self::Heartbeat,
             Message::Round(_, message) => Self::classify_round_message(message),

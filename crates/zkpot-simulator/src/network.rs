@@ -40,7 +40,7 @@ pub struct LinkRule {
 
 impl LinkRule {
     /// Returns the rule that loses every message from `senders` to `recipients`.
-    pub fn cut(senders: HostSet, recipients: HostSet) -> Self {
+    pub fn cut_links(senders: HostSet, recipients: HostSet) -> Self {
         Self { senders, recipients, kinds: EnumSet::all(), fault: LinkFault::Cut }
     }
 

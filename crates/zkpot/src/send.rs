@@ -170,7 +170,7 @@ impl SendReport {
     }
 
     /// Prints the report, and returns success only if the transaction is saved.
-    pub fn print(&self, output: Output) -> anyhow::Result<ExitCode> {
+    pub fn print_outcome(&self, output: Output) -> anyhow::Result<ExitCode> {
         output.print_report(self)?;
         Ok(get_exit_code(self.outcome == OutcomeName::Saved))
     }

@@ -30,9 +30,9 @@ pub struct Summary {
     pub violations: Vec<Violation>,
     on_time_count: usize,
     pub on_time_missing: usize,
-    last_second: Tally,
-    late: Tally,
-    over_limit: Tally,
+    last_second: ClassCounts,
+    late: ClassCounts,
+    over_limit: ClassCounts,
     receipt_ms: Percentiles,
     finality_ms: Percentiles,
     refusals: BTreeMap<&'static str, usize>,
@@ -47,7 +47,7 @@ pub struct Summary {
 }
 
 #[derive(Clone, Copy, Serialize)]
-struct Tally {
+struct ClassCounts {
     count: usize,
     missing: usize,
 }
@@ -107,10 +107,10 @@ impl<'a> Sample<'a> {
         Self(self.0.iter().copied().filter(|(_, measurement)| predicate(measurement)).collect())
     }
 
-    fn count_class(&self, class: Class) -> Tally {
+    fn count_class(&self, class: Class) -> ClassCounts {
         let members = self.0.iter().filter(|(other, _)| *other == class);
         let missing = members.clone().filter(|(_, measurement)| !measurement.is_saved()).count();
-        Tally { count: members.count(), missing }
+        ClassCounts { count: members.count(), missing }
     }
 
     fn compute_receipt_ms(&self) -> Percentiles {
@@ -125,7 +125,7 @@ impl Summary {
         let (workload, sample) = (&scenario.workload, Sample::new(record));
         let rounds = (1..=workload.last_round).map(|round| {
             let sample = sample.filter_by(|measurement| measurement.request.round == round);
-            let Tally { count, missing } = sample.count_class(Class::OnTime);
+            let ClassCounts { count, missing } = sample.count_class(Class::OnTime);
             let members = workload.get_committee_processes(round);
             RoundSummary {
                 round,
@@ -262,7 +262,7 @@ impl fmt::Display for Summary {
         if let Some(download_ms) = &self.holdout_download_ms {
             write_row("holdout_download_ms", download_ms)?;
         }
-        for (label, Tally { count, missing }) in [
+        for (label, ClassCounts { count, missing }) in [
             ("last_second", self.last_second),
             ("late", self.late),
             ("over_limit", self.over_limit),

@@ -13,11 +13,11 @@ use zkpot_node::MessageDecorator;
 
 use crate::workload::Behavior;
 
-/// How far ahead a lying heartbeat claims to be.
+/// How far ahead a forged heartbeat claims to be.
 const FALSE_LEAD_ROUND_COUNT: Round = 5;
 
 pub struct Adversary {
-    /// It signs under the genesis, so after a configuration change its lies have invalid signatures.
+    /// It signs under the genesis, so after a configuration change its forgeries are invalid.
     genesis: Arc<Configuration>,
     key: SecretKey,
     behavior: RwLock<Option<Behavior>>,
@@ -122,7 +122,7 @@ impl MessageDecorator for Adversary {
     }
 }
 
-/// Lies to a validator that is catching up.
+/// Forges the responses to a validator that is catching up.
 fn corrupt_history(mut message: Message) -> Message {
     match &mut message {
         Message::Heartbeat(heartbeat) => heartbeat.final_round += FALSE_LEAD_ROUND_COUNT,

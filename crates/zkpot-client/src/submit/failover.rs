@@ -318,7 +318,7 @@ impl Failover {
     fn get_hedge_time(&self) -> Option<Duration> {
         let can_grow = self.get_attempt_limit() < self.sufficient_count;
         let start_time = self.hedge_start_time.filter(|_| can_grow)?;
-        // The lower median, so that a few gateways cannot postpone the hedge by lying.
+        // The lower median, so that a few false estimates cannot postpone the hedge.
         let median_index = self.expected_durations.len().saturating_sub(1) / 2;
         let expected = self.expected_durations.get(median_index).copied().unwrap_or_default();
         let delay = double_delay(self.policy.min_hedge_delay + 2 * expected, self.hedge_count);

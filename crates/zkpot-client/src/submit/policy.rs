@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// When a submission involves another gateway, and when it gives up.
+/// When a submission involves another gateway, and when it stops retrying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FailoverPolicy {
     /// The gateways in one wave of probes. `None` means f + 1, which includes a correct one.

@@ -201,7 +201,7 @@ fn reaches_a_correct_gateway_past_ten_liars_within_the_last_second() {
 }
 
 #[test]
-fn one_liar_cannot_postpone_the_hedge() {
+fn one_false_estimate_cannot_postpone_the_hedge() {
     let honest = Scenario::new(1, PARTITIONED).run();
     assert_eq!(Scenario::new(1, Swallowing(from_ms(3_600_000))).run().end_time, honest.end_time);
     assert!(honest.end_time < from_ms(100), "{honest:?}");

@@ -42,7 +42,7 @@ async fn start_cluster() -> (MockCluster, Vec<Transaction>) {
     (cluster, second_round)
 }
 
-async fn audit(
+async fn run_audit(
     cluster: &MockCluster,
     source: Source,
     first_round: Round,
@@ -51,7 +51,7 @@ async fn audit(
 }
 
 async fn audit_network(cluster: &MockCluster) -> Result<AuditSummary, AuditError> {
-    audit(cluster, Source::Network(cluster.create_client()), 1).await
+    run_audit(cluster, Source::Network(cluster.create_client()), 1).await
 }
 
 #[tokio::test]
@@ -108,7 +108,7 @@ async fn reports_a_changed_byte_of_an_export_with_its_round() {
     export_rounds(&cluster.create_client(), directory.path(), 2..=2, |_| {}).await.unwrap();
     cluster.set_behaviours(&[Paused; 7]);
     let source = Source::Export(Export::open(directory.path()).unwrap());
-    assert_eq!(audit(&cluster, source.clone(), 2).await.unwrap().proof_count, 2);
+    assert_eq!(run_audit(&cluster, source.clone(), 2).await.unwrap().proof_count, 2);
 
     let digest = cluster.genesis.schedule[0].digest;
     let files = [
@@ -126,7 +126,7 @@ async fn reports_a_changed_byte_of_an_export_with_its_round() {
             content[offset] ^= 1;
             content.extend(<sha2::Sha256 as sha2::Digest>::digest(&content));
             fs::write(&path, content).unwrap();
-            let round = audit(&cluster, source.clone(), 2).await.err().map(|error| error.round);
+            let round = run_audit(&cluster, source.clone(), 2).await.err().map(|error| error.round);
             assert_eq!(round, Some(expected_round), "{name} at offset {offset}");
         }
         fs::write(&path, original).unwrap();

@@ -1,4 +1,4 @@
-//! The client against mock validators on loopback, some of them dead, stale or lying.
+//! The client against mock validators on loopback, some of them stopped, stale or Byzantine.
 
 mod audit;
 mod governance;

@@ -71,7 +71,7 @@ impl Entry {
         self.last_request.is_none_or(|(sent_at, failure_count)| {
             context
                 .clock
-                .has_reached(sent_at + context.get_retry_interval().back_off(failure_count))
+                .has_reached(sent_at + context.get_retry_interval().compute_backoff(failure_count))
         })
     }
 
@@ -91,7 +91,7 @@ impl Entry {
         self.request_count += 1;
         let now = context.clock.get_time();
         self.last_request = Some((now, failure_count));
-        context.clock.wake_at(now + context.get_retry_interval().back_off(failure_count));
+        context.clock.wake_at(now + context.get_retry_interval().compute_backoff(failure_count));
         self.source
     }
 }

@@ -42,12 +42,12 @@ impl OpenRounds {
         self.get_next().rules.get_configuration().chain_id
     }
 
-    pub fn summarize(&self, requester: &PublicKey) -> [RoundSummary; 2] {
+    pub fn build_summaries(&self, requester: &PublicKey) -> [RoundSummary; 2] {
         self.0.each_ref().map(|round| round.summarize(requester))
     }
 
     /// Loads what this validator wrote before it stopped.
-    pub fn restore(
+    pub fn restore_rounds(
         &mut self,
         journal: Vec<(Round, JournalEntry)>,
         stored_transactions: Vec<(Round, TransactionId)>,
@@ -78,7 +78,7 @@ impl OpenRounds {
     }
 
     /// Takes every step that has become possible.
-    pub fn advance(
+    pub fn advance_rounds(
         &mut self,
         ledger: &LedgerState,
         backfill: &mut Backfill,

@@ -39,7 +39,11 @@ pub(super) fn check_admission(
         calls.iter().for_each(|call| evidence.check_outcome(call, violations));
         let is_saved = calls.iter().any(|call| matches!(call.outcome, SubmissionOutcome::Saved(_)));
         if is_saved && !evidence.is_recorded && ledger.records.contains_key(&header.round) {
-            evidence.report(violations, Promise::SavedIsRecorded, "is saved but not recorded");
+            evidence.report_violation(
+                violations,
+                Promise::SavedIsRecorded,
+                "is saved but not recorded",
+            );
         }
         evidence.check_refusals(calls[0], violations);
         evidence.check_lateness(violations);
@@ -61,7 +65,7 @@ struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    fn report(&self, violations: &mut Violations, promise: Promise, finding: &str) {
+    fn report_violation(&self, violations: &mut Violations, promise: Promise, finding: &str) {
         let (id, round) = (self.id, self.committee.get_round());
         violations.add(promise, format!("transaction {id:.16} of round {round} {finding}"));
     }
@@ -82,7 +86,7 @@ impl Evidence<'_> {
             }
             SubmissionOutcome::Refused | SubmissionOutcome::Unknown => return,
         };
-        self.report(violations, Promise::ProvenOutcome, &finding);
+        self.report_violation(violations, Promise::ProvenOutcome, &finding);
     }
 
     fn verify_proof(&self, proof: &AdmissionProof) -> Result<Header, zkpot_ledger::ChainError> {
@@ -99,7 +103,11 @@ impl Evidence<'_> {
         let is_correct = |attempt| !self.has_fault(attempt, FaultEffect::Byzantine);
         if self.is_recorded && self.attempts.iter().all(|a| a.answer.is_refusal() && is_correct(a))
         {
-            self.report(violations, Promise::RefusedIsAbsent, "was refused but is recorded");
+            self.report_violation(
+                violations,
+                Promise::RefusedIsAbsent,
+                "was refused but is recorded",
+            );
         }
         for attempt in self.attempts.iter().filter(|attempt| is_correct(attempt)) {
             let AttemptAnswer::Error(code) = attempt.answer else { continue };
@@ -112,7 +120,7 @@ impl Evidence<'_> {
             };
             if is_false {
                 let finding = format!("wrongly got {code:?} from validator {}", attempt.gateway);
-                self.report(violations, Promise::TruthfulRefusals, &finding);
+                self.report_violation(violations, Promise::TruthfulRefusals, &finding);
             }
         }
     }
@@ -157,7 +165,7 @@ impl Evidence<'_> {
             return;
         }
         if self.is_recorded {
-            self.report(violations, Promise::LateIsRefused, "is late but recorded");
+            self.report_violation(violations, Promise::LateIsRefused, "is late but recorded");
         }
         for attempt in &self.attempts {
             self.check_explicit_refusal(attempt, Promise::LateIsRefused, violations);
@@ -213,7 +221,7 @@ impl Evidence<'_> {
         if !is_excused && !self.has_fault(attempt, FaultEffect::Byzantine) {
             let AttemptEvent { gateway, answer, .. } = attempt;
             let finding = format!("got {answer:?} from validator {gateway}, expected a refusal");
-            self.report(violations, promise, &finding);
+            self.report_violation(violations, promise, &finding);
         }
     }
 }

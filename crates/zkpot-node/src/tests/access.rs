@@ -28,7 +28,7 @@ fn serves_the_ledger_only_to_members() {
     let (id, digest) = (transaction.get_header().compute_id(), cluster.benchmark.get_digest());
     cluster.submit_to(0, &transaction).unwrap();
     cluster.finalize_round(1);
-    for key in [None, Some(&derive_key(0, "stranger", 0))] {
+    for key in [None, Some(&derive_key(0, "non-member", 0))] {
         let endpoint = cluster.connect_as(0, key);
         let codes = [
             cluster.expect_code(read_latest(&endpoint)),

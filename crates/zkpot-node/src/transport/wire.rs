@@ -53,7 +53,7 @@ pub(super) enum ConnectionError {
     Restarted,
 }
 
-/// Lets the listener refuse a stranger before any cryptography. TLS then proves the key.
+/// Lets the listener refuse an unknown key before any cryptography. TLS then proves the key.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Preamble {
     magic: [u8; 8],

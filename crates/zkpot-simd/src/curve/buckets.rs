@@ -66,7 +66,9 @@ impl<W: Word> Buckets<W> {
                     let addend =
                         points[index / W::LANE_COUNT].broadcast_lane(index % W::LANE_COUNT);
                     let negative_lanes = if IS_SIGNED { update.negative_lanes } else { 0 };
-                    let sum = self.load(&update.bucket_indices).add_affine(&addend, negative_lanes);
+                    let sum = self
+                        .load_points(&update.bucket_indices)
+                        .add_affine(&addend, negative_lanes);
                     self.store(&update.bucket_indices, &sum);
                 }
             },
@@ -77,7 +79,7 @@ impl<W: Word> Buckets<W> {
     pub fn get_bucket(&self, index: usize) -> Point<W> {
         W::run(
             #[inline(always)]
-            || self.load(&[index as u16; MAX_LANE_COUNT]),
+            || self.load_points(&[index as u16; MAX_LANE_COUNT]),
         )
     }
 
@@ -96,7 +98,7 @@ impl<W: Word> Buckets<W> {
     }
 
     #[inline(always)]
-    fn load(&self, indices: &BucketIndices) -> Point<W> {
+    fn load_points(&self, indices: &BucketIndices) -> Point<W> {
         let limbs = build_array!(3, |part| {
             W::gather(|lane| &self.entries[Self::locate_entry(indices, lane)][part])
         });

@@ -40,7 +40,7 @@ impl PointList {
         for step in &steps {
             table_lengths[step.block] = table_lengths[step.block].max(step.get_table_index() + 1);
         }
-        dispatch!(self.backend, W => Self::build(self.backend, block_length, |chunk| {
+        dispatch!(self.backend, W => Self::collect_chunks(self.backend, block_length, |chunk| {
             let points = self.get_chunks::<W>()[chunk..].iter().step_by(block_length / W::LANE_COUNT);
             let tables: Vec<_> = points
                 .zip(&table_lengths)

@@ -42,7 +42,7 @@ impl PointList {
         point_count: usize,
         get_seed: &(dyn Fn(usize) -> [u8; 64] + Sync),
     ) -> Self {
-        dispatch!(backend, W => Self::build(backend, point_count, |chunk| {
+        dispatch!(backend, W => Self::collect_chunks(backend, point_count, |chunk| {
             let indices = (W::LANE_COUNT * chunk..).take(W::LANE_COUNT);
             let seeds: Vec<_> = indices.map(|index| get_seed(index.min(point_count - 1))).collect();
             Point::<W>::from_uniform_bytes(&seeds)
@@ -51,7 +51,7 @@ impl PointList {
 
     /// Converts `points` from curve25519-dalek.
     pub fn from_points(backend: Backend, points: &[RistrettoPoint]) -> Self {
-        dispatch!(backend, W => Self::build(backend, points.len(), |chunk| {
+        dispatch!(backend, W => Self::collect_chunks(backend, points.len(), |chunk| {
             Point::<W>::from_dalek(&points[W::LANE_COUNT * chunk..])
         }))
     }
@@ -76,7 +76,7 @@ impl PointList {
     }
 
     /// Collects `len` points from the chunks that `compute_chunk` returns.
-    fn build<W: Word>(
+    fn collect_chunks<W: Word>(
         backend: Backend,
         len: usize,
         compute_chunk: impl Fn(usize) -> Point<W> + Sync,

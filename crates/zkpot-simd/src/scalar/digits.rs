@@ -60,7 +60,7 @@ impl DigitLookup {
 
     /// Returns the value of each group of `packed_digits`, which is followed by zeros.
     pub fn evaluate_groups(&self, packed_digits: &[u8]) -> FieldVector {
-        dispatch!(self.backend, W => FieldVector::build::<W>(
+        dispatch!(self.backend, W => FieldVector::collect_chunks::<W>(
             self.backend,
             packed_digits.len().div_ceil(W::LANE_COUNT * self.tables.len()),
             #[inline(always)]

@@ -53,7 +53,7 @@ impl FieldVector {
         let high: Vec<_> = high.iter().copied().map(convert_to_limbs).collect();
         dispatch!(backend, W => {
             let low = low.get_chunks::<W>().0;
-            Self::build(
+            Self::collect_chunks(
                 backend,
                 low.len() * high.len(),
                 #[inline(always)]
@@ -79,7 +79,7 @@ impl FieldVector {
         let factors: Vec<_> = factors.iter().copied().map(convert_to_limbs).collect();
         dispatch!(backend, W => {
             let vectors: Vec<_> = vectors.iter().map(Self::get_chunks::<W>).collect();
-            Self::build(
+            Self::collect_chunks(
                 backend,
                 vectors.iter().map(|vector| vector.0.len()).max().unwrap_or(0),
                 #[inline(always)]
@@ -105,7 +105,7 @@ impl FieldVector {
         dispatch!(self.backend, W => bind_chunks::<W>(self.chunks.as_mut_vec(), challenge));
     }
 
-    fn build<W: Word>(
+    fn collect_chunks<W: Word>(
         backend: Backend,
         chunk_count: usize,
         compute_chunk: impl Fn(usize) -> PackedField<W> + Sync,

@@ -55,9 +55,9 @@ impl Attack<'_> {
             return;
         }
         let manifest_count = manifests.len();
-        let lies =
+        let proposal_attacks =
             Behavior::Equivocate | Behavior::Censor | Behavior::ListFakeIds | Behavior::SkipChecks;
-        if manifest_count <= 2 && !self.attacker.behaviors.is_disjoint(lies) {
+        if manifest_count <= 2 && !self.attacker.behaviors.is_disjoint(proposal_attacks) {
             for (member, manifest) in self.forge_manifests() {
                 let victims = self.attacker.draw_victims();
                 self.send_now(member, victims, RoundMessage::Manifest(manifest));

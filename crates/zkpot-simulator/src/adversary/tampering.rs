@@ -1,4 +1,4 @@
-//! Changes to what the Byzantine replicas send, and lies to validators that catch up or recover.
+//! Changes to what the Byzantine replicas send, and forged responses in catch-up and recovery.
 
 use std::rc::Rc;
 
@@ -13,13 +13,13 @@ use crate::{Counter, Coverage, HostIndex, HostSet, MessageKind, Random, get_vali
 
 impl Adversary {
     /// Returns what `recipient` gets instead of a Byzantine replica's `message`.
-    pub fn tamper(
+    pub fn tamper_with_message(
         &mut self,
         recipient: HostIndex,
         message: &Rc<Message>,
         coverage: &mut Coverage,
     ) -> Option<Rc<Message>> {
-        let (kind, attacker) = (MessageKind::classify(message), &mut self.attacker);
+        let (kind, attacker) = (MessageKind::from_message(message), &mut self.attacker);
         let (withheld_kinds, victims) = self.withheld;
         if withheld_kinds.contains(kind) && victims.contains(recipient)
             || attacker.behaviors.contains(Behavior::Idle) && kind != MessageKind::Heartbeat
@@ -97,8 +97,8 @@ impl Adversary {
         else {
             return;
         };
-        let victim = HostSet::of([requester]);
-        for responder in ((attacker.byzantine | attacker.correct) - victim).iter() {
+        let recipients = HostSet::of([requester]);
+        for responder in ((attacker.byzantine | attacker.correct) - recipients).iter() {
             let request = RecoveryRequest {
                 responder: get_validator_signer(responder).get_public_key(),
                 ..request
@@ -110,11 +110,11 @@ impl Adversary {
             attacker.send_after(
                 0,
                 sender,
-                victim,
+                recipients,
                 Message::RecoveryAnswer(answer.into(), signature),
             );
             if let Some(old_answer) = self.old_answers.get(&(requester, responder)) {
-                attacker.send_after(0, sender, victim, Message::clone(old_answer));
+                attacker.send_after(0, sender, recipients, Message::clone(old_answer));
             } else if attacker.correct.contains(responder) {
                 attacker.send_after(
                     0,

@@ -25,8 +25,8 @@ impl Cluster {
             }
             Action::Isolate(hosts, duration_ms) => {
                 let others = HostSet::ALL - hosts;
-                self.network.add_rule(LinkRule::cut(hosts, others), now_ms, duration_ms);
-                self.network.add_rule(LinkRule::cut(others, hosts), now_ms, duration_ms);
+                self.network.add_rule(LinkRule::cut_links(hosts, others), now_ms, duration_ms);
+                self.network.add_rule(LinkRule::cut_links(others, hosts), now_ms, duration_ms);
             }
             Action::RepairLinks => self.repair_links(),
             Action::Crash(hosts, crash) => {

@@ -92,7 +92,7 @@ impl Cluster {
         keys: &[PublicKey],
         message: Message,
     ) -> Result<(), Violation> {
-        let kind = MessageKind::classify(&message);
+        let kind = MessageKind::from_message(&message);
         let addressees = self.links.list_instances(keys.iter().filter_map(find_validator));
         let mut recipients = addressees & self.links.connections[sender];
         if kind != MessageKind::Heartbeat {
@@ -114,7 +114,9 @@ impl Cluster {
             self.adversary.observe_message(validator, &message, &mut self.monitor);
             for recipient in recipients.iter() {
                 let coverage = &mut self.monitor.coverage;
-                if let Some(message) = self.adversary.tamper(recipient, &message, coverage) {
+                if let Some(message) =
+                    self.adversary.tamper_with_message(recipient, &message, coverage)
+                {
                     self.transmit_message(sender, recipient, message);
                 }
             }
@@ -158,7 +160,7 @@ impl Cluster {
     }
 
     fn transmit_message(&mut self, sender: HostIndex, recipient: HostIndex, message: Rc<Message>) {
-        let (kind, class) = (MessageKind::classify(&message), message.get_class());
+        let (kind, class) = (MessageKind::from_message(&message), message.get_class());
         let delivery = self.network.plan_delivery(
             Transmission { sender, recipient, kind, class },
             self.queue.get_time_ms(),

@@ -21,7 +21,10 @@ impl Cluster {
             host.armed_crash = None;
             if stopped.contains(host.validator) {
                 host.is_decommissioned = true;
-                self.apply_action(Action::Crash(HostSet::of([index]), Crash::lasting(FOREVER_MS)))?;
+                self.apply_action(Action::Crash(
+                    HostSet::of([index]),
+                    Crash::from_downtime(FOREVER_MS),
+                ))?;
             }
         }
 

@@ -156,12 +156,12 @@ impl Monitor {
         let log = &mut self.hosts[host];
         log.highest_active_round = log.highest_active_round.max(round);
         let is_open = round <= log.stored_round + 2 || round <= log.lost_round;
-        require(is_open, host, round, claim, "it lacks the record of two rounds earlier")
+        check_rule(is_open, host, round, claim, "it lacks the record of two rounds earlier")
     }
 
     fn observe_vote(&mut self, host: HostIndex, round: Round, vote: Vote) -> Result<(), Violation> {
         let error = self.find_vote_error(host, round, vote);
-        error.map_or(Ok(()), |cause| require(false, host, round, &vote, cause))
+        error.map_or(Ok(()), |cause| check_rule(false, host, round, &vote, cause))
     }
 
     pub(super) fn observe_ack(
@@ -178,7 +178,7 @@ impl Monitor {
             return Ok(());
         }
         let signers = *signers;
-        require(is_durable, host, round, &ack, "it has not stored the admission certificate")?;
+        check_rule(is_durable, host, round, &ack, "it has not stored the admission certificate")?;
         if log.is_quorum(signers | byzantine)
             && log.signatures.saved_ids.insert(id)
             && log.record.as_ref().is_some_and(|r| r.record.find_entry_index(id).is_none())
@@ -195,7 +195,13 @@ impl Monitor {
         manifest: Manifest,
     ) -> Result<(), Violation> {
         let manifests = &self.get_round_mut(round).signatures.manifests;
-        require(has_signer(manifests, &manifest, host), host, round, &manifest, "it is not durable")
+        check_rule(
+            has_signer(manifests, &manifest, host),
+            host,
+            round,
+            &manifest,
+            "it is not durable",
+        )
     }
 
     fn observe_ballot<C: BallotClaim>(
@@ -205,7 +211,7 @@ impl Monitor {
         claim: C,
     ) -> Result<(), Violation> {
         let (ballots, ballot) = (&self.get_round_mut(round).signatures.ballots, claim.to_ballot());
-        require(has_signer(ballots, &ballot, host), host, round, &ballot, "it is not durable")
+        check_rule(has_signer(ballots, &ballot, host), host, round, &ballot, "it is not durable")
     }
 
     fn add_manifest(
@@ -348,7 +354,7 @@ fn list_signed<C: Copy>(
     signers.iter().filter(move |(_, hosts)| hosts.contains(host)).map(|(claim, _)| *claim)
 }
 
-fn require(
+fn check_rule(
     condition: bool,
     host: HostIndex,
     round: Round,

@@ -72,7 +72,7 @@ impl Generator {
                 1 => Action::Pause(hosts, period_ms),
                 _ => Action::Crash(
                     hosts,
-                    Crash::lasting(period_ms).with_disk_fault(self.draw_disk_fault()),
+                    Crash::from_downtime(period_ms).with_disk_fault(self.draw_disk_fault()),
                 ),
             };
             self.add_action(time_ms, action);
@@ -97,7 +97,7 @@ impl Generator {
             );
             let recipients = validators
                 - validators.draw_hosts(&mut self.random, 1).draw_subset(&mut self.random);
-            let rule = LinkRule::cut(HostSet::ALL, recipients).with_kinds(silenced);
+            let rule = LinkRule::cut_links(HostSet::ALL, recipients).with_kinds(silenced);
             let duration_ms = self.draw_duration();
             self.add_action(deadline_ms - 200, Action::DisturbLinks(rule, duration_ms));
             for _ in 0..self.random.random_range(1..=8) {
@@ -126,7 +126,7 @@ impl Generator {
     fn add_private_admission(&mut self, bank: usize, round: Round) {
         let gateways = self.scenario.setup.list_validators().draw_hosts(&mut self.random, 1);
         let time_ms = self.get_deadline_ms(round) - 700;
-        let rule = LinkRule::cut(gateways, HostSet::ALL);
+        let rule = LinkRule::cut_links(gateways, HostSet::ALL);
         let hidden_kinds = MessageKind::Admission | MessageKind::RoundData;
         let duration_ms = self.random.random_range(1_000..3_500);
         self.add_action(time_ms, Action::DisturbLinks(rule.with_kinds(hidden_kinds), duration_ms));
@@ -213,7 +213,7 @@ impl Generator {
             6 => LinkFault::Reorder(self.draw_duration() / 3),
             _ => LinkFault::Duplicate,
         };
-        LinkRule::cut(senders, recipients).with_fault(fault)
+        LinkRule::cut_links(senders, recipients).with_fault(fault)
     }
 
     fn draw_crash(&mut self, targets: HostSet, disk_fault: DiskFault) -> Action {

@@ -30,7 +30,7 @@ fn a_restarted_gateway_does_not_complete_an_attempt_that_it_refused() -> TestRes
     cluster.apply_action(Action::Isolate(select_host(0), 4_000))?;
     let request = cluster.send_submission(0, 0)?;
     assert!(matches!(cluster.wait_for_response(request)?.0, Response::Refused(_)));
-    cluster.apply_action(Action::Crash(select_host(0), Crash::lasting(0)))?;
+    cluster.apply_action(Action::Crash(select_host(0), Crash::from_downtime(0)))?;
     cluster.run_until(7_000)?;
     let log = cluster.get_requests()[request].clone();
     cluster.replay_attempt(log.attempt, log.transaction);
@@ -88,7 +88,7 @@ fn a_byzantine_gateway_cannot_admit_a_late_or_invalid_transaction() -> TestResul
 fn an_attempt_lost_on_a_link_is_resent_after_the_reconnect() -> TestResult {
     let mut cluster = start_cluster(Setup::new(4))?;
     cluster.stop_hosts(select_host(3))?;
-    let rule = LinkRule::cut(select_host(0), select_host(1)).with_kinds(MessageKind::Attempt);
+    let rule = LinkRule::cut_links(select_host(0), select_host(1)).with_kinds(MessageKind::Attempt);
     cluster.apply_action(Action::DisturbLinks(rule, 100))?;
     assert!(cluster.save_submission(0, 0)? < 500);
     Ok(())

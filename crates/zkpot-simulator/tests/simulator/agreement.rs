@@ -55,7 +55,7 @@ fn a_notarization_that_one_validator_holds_survives_its_restart() -> TestResult 
 #[test]
 fn a_wiped_validator_does_not_adopt_a_finalize_without_its_notarization() -> TestResult {
     let mut cluster = notarize_at_one_validator()?;
-    let wipe = Crash::lasting(FOREVER_MS).with_disk_fault(DiskFault::Wipe);
+    let wipe = Crash::from_downtime(FOREVER_MS).with_disk_fault(DiskFault::Wipe);
     cluster.apply_action(Action::Crash(select_host(0), wipe))?;
     cluster.finish_without(select_host(3))
 }
@@ -68,7 +68,7 @@ fn a_closed_quorum_that_one_validator_saw_reaches_the_others() -> TestResult {
     cluster.cut_links(ALL - select_host(0), select_host(2), MessageKind::Closed)?;
     cluster.cut_links(select_host(3), select_host(1), MessageKind::Closed)?;
     cluster.cut_links(select_host(3), ALL, ClosedCertificate)?;
-    let crash = Crash::lasting(FOREVER_MS)
+    let crash = Crash::from_downtime(FOREVER_MS)
         .with_trigger(CrashTrigger::AfterSend(MessageKind::Closed.into()));
     cluster.apply_action(Action::Crash(select_host(3), crash))?;
     cluster.wait_until_reported(1)
@@ -77,7 +77,7 @@ fn a_closed_quorum_that_one_validator_saw_reaches_the_others() -> TestResult {
 #[test]
 fn ballots_that_are_lost_without_a_reconnect_are_rebroadcast() -> TestResult {
     let mut cluster = start_cluster(Setup::new(4))?;
-    let rule = LinkRule::cut(ALL, ALL).with_kinds(MessageKind::AGREEMENT);
+    let rule = LinkRule::cut_links(ALL, ALL).with_kinds(MessageKind::AGREEMENT);
     let rule = rule.with_fault(LinkFault::UnreportedCut);
     cluster.apply_action(Action::DisturbLinks(rule, ROUND_MS + 3_000))?;
     cluster.wait_until_reported(1)
@@ -103,7 +103,7 @@ fn finalize_signatures_of_different_views_are_no_certificate() -> TestResult {
     let (byzantine, behaviors) = (select_host(3), Behavior::ProposeUnjustified.into());
     let mut cluster = start_cluster(Setup { byzantine, behaviors, ..Setup::new(4) })?;
     cluster.cut_links(ALL, select_host(2), Notarize | Notarization)?;
-    let rule = LinkRule::cut(ALL, select_host(1)).with_kinds(Notarize | Notarization);
+    let rule = LinkRule::cut_links(ALL, select_host(1)).with_kinds(Notarize | Notarization);
     cluster.schedule_action(ROUND_MS - 100, Action::DisturbLinks(rule, 1_500));
     cluster.run_until(ROUND_MS + 1_900)?;
     assert_eq!(cluster.get_coverage()[Counter::MixedViewCertificateSent], 1);
@@ -185,8 +185,8 @@ fn a_restart_of_all_validators_just_after_a_view_change_finalizes_the_round() ->
     let mut cluster = start_cluster(Setup::new(7))?;
     cluster.save_submission(0, 0)?;
     cluster.cut_links(ALL, ALL, MessageKind::Proposal)?;
-    let crash =
-        Crash::lasting(FOREVER_MS).with_trigger(CrashTrigger::AfterSend(Nullification.into()));
+    let crash = Crash::from_downtime(FOREVER_MS)
+        .with_trigger(CrashTrigger::AfterSend(Nullification.into()));
     cluster.apply_action(Action::Crash(ALL, crash))?;
     cluster.wait_until("every crash", |cluster| cluster.get_coverage()[Counter::Crash] == 7)?;
     cluster.finish_without(HostSet::EMPTY)?;
@@ -237,7 +237,7 @@ fn a_certificate_with_a_repeated_or_unknown_signer_changes_nothing() -> TestResu
 #[test]
 fn every_message_delivered_twice_changes_nothing() -> TestResult {
     let mut cluster = Cluster::new(Setup::new(7));
-    let rule = LinkRule::cut(ALL, ALL).with_fault(LinkFault::Duplicate);
+    let rule = LinkRule::cut_links(ALL, ALL).with_fault(LinkFault::Duplicate);
     cluster.apply_action(Action::DisturbLinks(rule, FOREVER_MS))?;
     for round in 1..=3 {
         cluster.run_until(round * ROUND_MS - 1_000)?;
@@ -275,7 +275,8 @@ fn ten_validators_that_crash_in_a_broadcast_delay_the_round_by_under_3_seconds()
     for (seed, kind) in (0..).zip(kinds) {
         let mut cluster = start_cluster(Setup { seed, ..Setup::new(31) })?;
         cluster.save_submission(0, 0)?;
-        let crash = Crash::lasting(FOREVER_MS).with_trigger(CrashTrigger::DuringSend(kind.into()));
+        let crash =
+            Crash::from_downtime(FOREVER_MS).with_trigger(CrashTrigger::DuringSend(kind.into()));
         cluster.apply_action(Action::Crash(HostSet::of(0..10), crash))?;
         cluster.wait_until_reported(1)?;
         assert_eq!(cluster.get_coverage()[Counter::CrashDuringBroadcast], 10, "{kind:?}");

@@ -68,7 +68,7 @@ fn ten_peers_that_announce_distant_rounds_and_send_nothing_do_not_block_catch_up
     cluster.save_submission(0, 1)?;
     cluster.wait_until_reported(2)?;
     let (start_ms, wipe) =
-        (cluster.get_time_ms(), Crash::lasting(0).with_disk_fault(DiskFault::Wipe));
+        (cluster.get_time_ms(), Crash::from_downtime(0).with_disk_fault(DiskFault::Wipe));
     cluster.apply_action(Action::Crash(select_host(0), wipe))?;
     cluster.wait_until_reported(2)?;
     assert!(cluster.get_time_ms() - start_ms < 4_000, "{} ms", cluster.get_time_ms() - start_ms);
@@ -115,7 +115,7 @@ fn running_restarted_and_rebuilt_validators_hold_the_same_growing_ledger() -> Te
         match step % 20 {
             0 => cluster.apply_action(Action::Crash(
                 select_host(step % 3),
-                Crash::lasting(500).with_disk_fault(disk_fault),
+                Crash::from_downtime(500).with_disk_fault(disk_fault),
             ))?,
             10 => drop(cluster.send_submission(step % 8, 6)?),
             _ => {}

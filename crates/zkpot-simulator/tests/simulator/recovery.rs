@@ -11,7 +11,10 @@ use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
 const ALL: HostSet = HostSet::ALL;
 
 fn wipe_disks(cluster: &mut Cluster, hosts: HostSet) -> TestResult {
-    cluster.apply_action(Action::Crash(hosts, Crash::lasting(0).with_disk_fault(DiskFault::Wipe)))
+    cluster.apply_action(Action::Crash(
+        hosts,
+        Crash::from_downtime(0).with_disk_fault(DiskFault::Wipe),
+    ))
 }
 
 fn wait_for_recovery(cluster: &mut Cluster, hosts: HostSet) -> TestResult {
@@ -25,8 +28,10 @@ fn lose_disk_after_voting(mut cluster: Cluster, round: u64, fault: DiskFault) ->
     cluster.save_submission(0, 0)?;
     cluster.cut_links(ALL - select_host(0), ALL, MessageKind::Finalize)?;
     cluster.run_until(round * ROUND_MS + 150)?;
-    cluster
-        .apply_action(Action::Crash(select_host(0), Crash::lasting(0).with_disk_fault(fault)))?;
+    cluster.apply_action(Action::Crash(
+        select_host(0),
+        Crash::from_downtime(0).with_disk_fault(fault),
+    ))?;
     cluster.run_for(4_000)?;
     assert!(!cluster.is_recovering(0) && cluster.read_record(0, round).is_none());
     cluster.finish_without(HostSet::EMPTY)?;
@@ -80,7 +85,8 @@ fn a_failure_of_any_write_on_all_validators_loses_nothing() -> TestResult {
     for (validator_count, write_counts) in [(4, (0..12).step_by(1)), (31, (1..8).step_by(3))] {
         for write_count in write_counts {
             let mut cluster = start_cluster(Setup::new(validator_count))?;
-            let crash = Crash::lasting(100).with_trigger(CrashTrigger::DuringWrite(write_count));
+            let crash =
+                Crash::from_downtime(100).with_trigger(CrashTrigger::DuringWrite(write_count));
             cluster.apply_action(Action::Crash(ALL, crash))?;
             cluster.send_submission(0, 0)?;
             cluster.wait_until("a crash", |cluster| cluster.get_coverage()[Counter::Crash] > 0)?;
@@ -109,7 +115,7 @@ fn forged_and_replayed_answers_do_not_end_a_recovery() -> TestResult {
         let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(7) })?;
         // The adversary collects the answers to a few boots.
         for _ in 0..3 {
-            cluster.apply_action(Action::Crash(select_host(0), Crash::lasting(0)))?;
+            cluster.apply_action(Action::Crash(select_host(0), Crash::from_downtime(0)))?;
             wait_for_recovery(&mut cluster, select_host(0))?;
         }
         cluster.save_submission(0, 0)?;
@@ -128,7 +134,7 @@ fn congestion_does_not_slow_down_later_retries() -> TestResult {
     cluster.stop_hosts(select_host(0))?;
     cluster.save_submission(0, 1)?;
     cluster.cut_links(select_host(0), ALL, MessageKind::RoundData)?;
-    let rule = LinkRule::cut(ALL, ALL).with_fault(LinkFault::Delay(900));
+    let rule = LinkRule::cut_links(ALL, ALL).with_fault(LinkFault::Delay(900));
     cluster.apply_action(Action::DisturbLinks(rule, FOREVER_MS))?;
     cluster.apply_action(Action::Restart(select_host(0)))?;
     cluster.run_for(200_000)?;

@@ -104,12 +104,12 @@ impl Steps for Cluster {
         recipients: HostSet,
         kinds: impl Into<EnumSet<MessageKind>>,
     ) -> TestResult {
-        let rule = LinkRule::cut(senders, recipients).with_kinds(kinds);
+        let rule = LinkRule::cut_links(senders, recipients).with_kinds(kinds);
         self.apply_action(Action::DisturbLinks(rule, FOREVER_MS))
     }
 
     fn stop_hosts(&mut self, hosts: HostSet) -> TestResult {
-        self.apply_action(Action::Crash(hosts, Crash::lasting(FOREVER_MS)))
+        self.apply_action(Action::Crash(hosts, Crash::from_downtime(FOREVER_MS)))
     }
 
     fn finish_without(&mut self, stopped: HostSet) -> TestResult {

@@ -96,7 +96,10 @@ pub(super) struct Columns {
 }
 
 impl Columns {
-    pub fn select(header: &[String], selection: &ColumnSelection) -> Result<Self, CsvErrorKind> {
+    pub fn select_columns(
+        header: &[String],
+        selection: &ColumnSelection,
+    ) -> Result<Self, CsvErrorKind> {
         let label = find_column(header, selection.label_name)?;
         let mut ignored = Vec::new();
         for name in selection.ignored_names {

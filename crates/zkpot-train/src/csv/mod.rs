@@ -125,7 +125,7 @@ fn read_table<T: Clone + Default + Send>(
     text.by_ref().take(SAMPLE_LENGTH).read_to_end(&mut prefix)?;
     let sample = Sample::find_header(&prefix, selection.label_name)?;
     let header = sample.get_header();
-    let columns = Columns::select(header, selection)?;
+    let columns = Columns::select_columns(header, selection)?;
 
     let mut reader =
         RecordReader::new(create_parser(Cursor::new(prefix).chain(text), sample.delimiter));

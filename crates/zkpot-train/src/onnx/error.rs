@@ -85,37 +85,39 @@ pub enum NodeError {
 pub(super) mod unsupported {
     use super::NodeError;
 
-    const fn describe(remedy: &'static str) -> NodeError {
+    const fn describe_unsupported(remedy: &'static str) -> NodeError {
         NodeError::Unsupported { remedy }
     }
 
-    pub const TREES: NodeError = describe(
+    pub const TREES: NodeError = describe_unsupported(
         "tree ensembles cannot be proven; train a logistic regression or a ReLU network, such as \
          MLPClassifier",
     );
     pub const ACTIVATION: NodeError =
-        describe("this activation cannot be proven; use ReLU in every hidden layer");
-    pub const HIDDEN_SIGMOID: NodeError = describe(
+        describe_unsupported("this activation cannot be proven; use ReLU in every hidden layer");
+    pub const HIDDEN_SIGMOID: NodeError = describe_unsupported(
         "it takes the result of a sigmoid, softmax or comparison, which is supported only as the \
          model's output; use ReLU in every hidden layer",
     );
-    pub const SINGLE_SCORE: NodeError = describe(
+    pub const SINGLE_SCORE: NodeError = describe_unsupported(
         "its axis does not hold two class scores; use the class axis, or a sigmoid on a single logit",
     );
     pub const QUANTIZED: NodeError =
-        describe("the model is already quantized; import the float model instead");
-    pub const TRAINING_MODE: NodeError =
-        describe("the model was exported in training mode; call model.eval() before exporting");
-    pub const BRANCHES: NodeError = describe(
+        describe_unsupported("the model is already quantized; import the float model instead");
+    pub const TRAINING_MODE: NodeError = describe_unsupported(
+        "the model was exported in training mode; call model.eval() before exporting",
+    );
+    pub const BRANCHES: NodeError = describe_unsupported(
         "it joins different layers, as a skip connection does; use a single chain of layers",
     );
-    pub const NONLINEAR: NodeError = describe(
+    pub const NONLINEAR: NodeError = describe_unsupported(
         "it is not an affine function of the features; compute such features before training, as \
          columns of the benchmark",
     );
-    pub const REGRESSOR: NodeError =
-        describe("a regressor has no classes; train a classifier, such as LogisticRegression");
-    pub const OPERATOR: NodeError = describe(
+    pub const REGRESSOR: NodeError = describe_unsupported(
+        "a regressor has no classes; train a classifier, such as LogisticRegression",
+    );
+    pub const OPERATOR: NodeError = describe_unsupported(
         "this operator is not supported; use affine preprocessing (scalers, PCA, column \
          selection), linear layers, batch normalization and ReLU",
     );

@@ -157,7 +157,7 @@ async fn submit_change(
     let session = config.connect_session().await?;
     let sent = send.send_body(&session, Body::Change(signed_change.into())).await?;
     if !wait || sent.outcome != OutcomeName::Saved {
-        return sent.print(output);
+        return sent.print_outcome(output);
     }
     let round = sent.header.round;
     eprintln!("The change is saved. Waiting until round {round} is final");

@@ -41,7 +41,7 @@ impl Arguments {
             (_, Some(path)) => block_on(self.submit_file(path)),
             (None, None) => unreachable!("clap requires --model or --submission"),
         };
-        report?.print(output)
+        report?.print_outcome(output)
     }
 
     async fn submit_file(&self, path: &Path) -> anyhow::Result<SendReport> {

@@ -5,7 +5,7 @@ use zkpot_ledger::{Body, Round, SecretKey, Transaction};
 
 use crate::cluster::{Cluster, Workspace, find_entry, run_concurrently, select_bank};
 
-/// Long enough for a gateway to give up on its paused peers within one round.
+/// Long enough for a gateway to suspect its paused peers within one round.
 const LONG_ROUND_MS: u64 = 12_000;
 
 fn prove_model(cluster: &Cluster, bank_index: usize, round: Round) -> Transaction {

@@ -23,7 +23,7 @@ const MIN_DISTINCT_BYTE_COUNT: usize = 6;
 struct Secrets(Vec<(String, Vec<u8>)>);
 
 impl Secrets {
-    fn collect(model: &ModelFile, rows: Dataset, population: &SyntheticPopulation) -> Self {
+    fn collect_secrets(model: &ModelFile, rows: Dataset, population: &SyntheticPopulation) -> Self {
         let (mut secrets, private_model) = (Self::default(), model.get_private_model());
         secrets.add_values("blinding seed", &private_model.blinding_seed, u8::to_le_bytes);
         for factor in encode_model_blindings(private_model, 0) {
@@ -127,7 +127,7 @@ fn submissions_disks_and_logs_contain_no_secret() {
         .run_command("model train rows.csv --benchmark public --hidden 16 --output model")
         .unwrap();
     let model = ModelFile::read_file(&cluster.get_path("model")).unwrap();
-    let secrets = Secrets::collect(&model, rows, &population);
+    let secrets = Secrets::collect_secrets(&model, rows, &population);
     settle_round(&cluster);
     cluster.devnet.supervisor.kill_validators(&VALIDATOR_INDEXES).unwrap();
 

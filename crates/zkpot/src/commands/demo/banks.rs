@@ -96,7 +96,7 @@ pub struct Banks {
 }
 
 impl Banks {
-    pub fn train(
+    pub fn train_models(
         dataset: Dataset,
         keys: Vec<SecretKey>,
         configuration: Arc<Configuration>,

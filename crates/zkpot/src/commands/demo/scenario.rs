@@ -85,7 +85,8 @@ fn prepare_banks(arguments: Arguments) -> anyhow::Result<(Plan, Consortium, Bank
     if plan.is_holdout {
         consortium.schedule_holdout(&dataset.benchmark, *plan.scored_rounds.start(), CUTOFF_ROUND);
     }
-    let banks = Banks::train(dataset, consortium.bank_keys.clone(), consortium.build_genesis()?)?;
+    let banks =
+        Banks::train_models(dataset, consortium.bank_keys.clone(), consortium.build_genesis()?)?;
     Ok((plan, consortium, banks))
 }
 

@@ -39,7 +39,7 @@ impl Arguments {
                     eprintln!("No scheduled benchmark has its cut-off in round {round} or later")
                 }
             }
-            report.print(output)
+            report.print_outcome(output)
         })
     }
 }
