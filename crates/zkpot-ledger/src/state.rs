@@ -188,6 +188,10 @@ impl LedgerState {
 
     /// Recomputes `record` from its transactions' headers, and returns the state after it.
     pub fn apply_record(&self, record: &Record) -> Result<Self, RecordError> {
+        // The certified count bounds the work that forged entries can cause.
+        if record.entries.len() != record.header.entry_count as usize {
+            return Err(RecordError::Mismatch { round: self.round + 1 });
+        }
         let (expected, next) =
             self.build_record(record.entries.iter().map(|entry| &entry.header))?;
         if *record != expected {

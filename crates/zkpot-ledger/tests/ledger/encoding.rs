@@ -2,7 +2,9 @@
 
 use sha2::{Digest as _, Sha256};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{Digest, Domain, Edit, FinalRecord, SecretKey, Signer, compute_hash};
+use zkpot_ledger::{
+    Digest, Domain, Edit, FinalRecord, RecordError, SecretKey, Signer, compute_hash,
+};
 
 use crate::support::TestLedger;
 
@@ -36,4 +38,16 @@ fn a_secret_key_survives_its_file_and_stays_out_of_logs() {
     let decoded = SecretKey::decode_file(&key.encode_file()).unwrap();
     assert_eq!(decoded.get_public_key(), key.get_public_key());
     assert_eq!(format!("{key:?}"), format!("SecretKey({:?})", key.get_public_key()));
+}
+
+/// The certificate covers the header alone, so a peer can append a million entries to a record.
+#[test]
+fn a_record_with_extra_entries_is_refused_before_any_entry_is_examined() {
+    let mut ledger = TestLedger::new(4, 1);
+    let state = ledger.state.clone();
+    let mut record = ledger.settle_round(&[ledger.sign_submission(0, 50)]).record;
+    let mut inadmissible_entry = record.entries[0].clone();
+    inadmissible_entry.header.round += 1;
+    record.entries.push(inadmissible_entry);
+    assert_eq!(state.apply_record(&record), Err(RecordError::Mismatch { round: 1 }));
 }
