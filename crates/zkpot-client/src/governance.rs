@@ -1,5 +1,6 @@
 //! The TOML files that describe a genesis and a configuration change. They hold no secret.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -253,10 +254,35 @@ fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
     if !peer_url.is_ok_and(|url| url.port().is_some() && url.authority() == peer_address) {
         return reject("peer_address", peer_address, "host:port");
     }
-    let has_scheme = api_url.starts_with("https://") || api_url.starts_with("http://");
-    if !has_scheme || api_url.contains(char::is_whitespace) || reqwest::Url::parse(api_url).is_err()
-    {
-        return reject("api_url", api_url, "https://host:port");
+    if api_url.contains(char::is_whitespace) || !has_served_scheme(api_url) {
+        return reject("api_url", api_url, "https://host:port, or http:// on a loopback address");
     }
     Ok(())
+}
+
+/// Returns whether a validator would speak the scheme of `api_url`. Beyond loopback it serves TLS.
+fn has_served_scheme(api_url: &str) -> bool {
+    let is_loopback = |host: &str| {
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+    };
+    reqwest::Url::parse(api_url).is_ok_and(|url| {
+        api_url.starts_with("https://")
+            || api_url.starts_with("http://") && url.host_str().is_some_and(is_loopback)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_served_scheme;
+
+    #[test]
+    fn plain_http_is_accepted_only_on_loopback() {
+        for url in ["https://north.example:7001", "http://127.0.0.1:7001", "http://[::1]:7001"] {
+            assert!(has_served_scheme(url), "{url}");
+        }
+        for url in ["http://north.example:7001", "http://192.0.2.1:7001", "north.example:7001"] {
+            assert!(!has_served_scheme(url), "{url}");
+        }
+    }
 }
