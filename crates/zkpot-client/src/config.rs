@@ -3,8 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-pub use zkpot_files::FormatVersion;
-use zkpot_files::{FileError, read_toml};
+use zkpot_files::{FileError, FormatVersion, read_toml};
 
 /// Where a participant keeps its files. In the file, paths are relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,8 +1,6 @@
 //! Directories for state and output files.
 
-use std::fs::{DirBuilder, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use zkpot_files::{Access, FileError, check_absent};
@@ -20,20 +18,9 @@ pub fn prepare_output_path(path: &Path) -> Result<(), FileError> {
     create_directory(directory, Access::Public)
 }
 
-/// Creates the directory `path` and its missing ancestors, durably.
+/// Calls [`zkpot_files::create_directory`], and attaches `path` to its error.
 pub(crate) fn create_directory(path: &Path, access: Access) -> Result<(), FileError> {
-    let mode = match access {
-        Access::Public => 0o755,
-        Access::OwnerOnly => 0o700,
-    };
-    let create = || {
-        let absolute_path = std::path::absolute(path)?;
-        let missing_count = absolute_path.ancestors().take_while(|path| !path.exists()).count();
-        DirBuilder::new().recursive(true).mode(mode).create(path)?;
-        let mut parents = absolute_path.ancestors().skip(1).take(missing_count);
-        parents.try_for_each(|parent| File::open(parent)?.sync_all())
-    };
-    create().map_err(describe_io(path))
+    zkpot_files::create_directory(path, access).map_err(describe_io(path))
 }
 
 /// Returns a function that attaches `path` to an I/O error.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use serde::Deserialize;
-use zkpot_files::{FileError, FileFormat, read_toml};
+use zkpot_files::{FileError, FileFormat, FormatVersion, read_toml};
 use zkpot_ledger::{
     Bank, BenchmarkDigest, ChainId, Change, ChangeError, Configuration, ConfigurationError,
     DEFAULT_MAX_HIDDEN_UNITS, Digest, Edit, Evaluation, Participant, PublicKey, RewardRule, Round,
@@ -15,7 +15,7 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 
 use crate::config::get_directory;
-use crate::{FormatVersion, get_time_ms};
+use crate::get_time_ms;
 
 /// Validators finalize every round since the start, so a mistyped year must not pass.
 const MAX_START_AGE: Duration = Duration::from_secs(24 * 60 * 60);

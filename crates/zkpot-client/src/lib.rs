@@ -27,7 +27,7 @@ mod submit;
 pub mod treasury;
 
 pub use client::{Client, get_time_ms};
-pub use config::{ClientConfig, FormatVersion};
+pub use config::ClientConfig;
 pub use endpoint::{Endpoint, RequestError, RoundSelector};
 pub use files::prepare_output_path;
 pub use outbox::{Outbox, TransactionKind};

@@ -3,9 +3,9 @@
 //! A binary file is an 8-byte magic value, a little-endian `u32` format version, the Borsh encoding
 //! of its content, and the SHA-256 of all the preceding bytes.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,9 +19,9 @@ const MAX_TOML_LENGTH: u64 = 64 << 20;
 /// Who may read a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// Mode 0644.
+    /// Mode 0644, or 0755 for a directory.
     Public,
-    /// Mode 0600.
+    /// Mode 0600, or 0700 for a directory.
     OwnerOnly,
 }
 
@@ -178,6 +178,19 @@ pub fn write_atomically(
         })?;
         Ok(File::open(directory)?.sync_all()?)
     })
+}
+
+/// Creates the directory `path` and its missing ancestors, durably.
+pub fn create_directory(path: &Path, access: Access) -> io::Result<()> {
+    let mode = match access {
+        Access::Public => 0o755,
+        Access::OwnerOnly => 0o700,
+    };
+    let absolute_path = std::path::absolute(path)?;
+    let missing_count = absolute_path.ancestors().take_while(|path| !path.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    let mut parents = absolute_path.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 /// Fails if `path` exists, so that a command can refuse its output path before any long work.

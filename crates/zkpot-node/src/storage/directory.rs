@@ -1,16 +1,15 @@
 //! The layout of the data directory, and the checks that it is this validator's.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{FileFormat, IfExists};
+use zkpot_files::{Access, FileFormat, IfExists, create_directory};
 use zkpot_ledger::{ConfigurationHash, PublicKey};
 
 use super::StorageError;
-use super::disk::{DiskFile, SegmentedFile, open_file, sync_parent};
+use super::disk::{DiskFile, SegmentedFile, open_file};
 
 const SEGMENT_LENGTH: u64 = 1 << 30;
 const LOG_DIRECTORY: &str = "log";
@@ -47,7 +46,7 @@ pub(crate) struct DataDirectory {
 impl DataDirectory {
     /// Locks the directory at `path`, and initializes it if it is missing or empty.
     pub fn open(path: &Path, expected: DirectoryIdentity) -> Result<Self, StorageError> {
-        create_directory(path)?;
+        create_directory(path, Access::OwnerOnly)?;
         let lock = File::open(path)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StorageError::Locked,
@@ -67,8 +66,8 @@ impl DataDirectory {
             let (expected, actual) = (expected.public_key, actual.public_key);
             return Err(StorageError::WrongKey { expected, actual });
         }
-        create_directory(&path.join(LOG_DIRECTORY))?;
-        create_directory(&path.join(BENCHMARK_DIRECTORY))?;
+        create_directory(&path.join(LOG_DIRECTORY), Access::OwnerOnly)?;
+        create_directory(&path.join(BENCHMARK_DIRECTORY), Access::OwnerOnly)?;
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
@@ -83,14 +82,6 @@ impl DataDirectory {
     pub fn get_benchmark_directory(&self) -> PathBuf {
         self.path.join(BENCHMARK_DIRECTORY)
     }
-}
-
-/// Creates `path` and its missing ancestors durably.
-fn create_directory(path: &Path) -> Result<(), StorageError> {
-    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
-    let missing_paths: Vec<_> = path.ancestors().take_while(is_missing).collect();
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    Ok(missing_paths.into_iter().try_for_each(sync_parent)?)
 }
 
 /// Accepts only what a new file system or an interrupted first start leaves behind.

@@ -49,7 +49,7 @@ pub(super) fn open_file(path: &Path) -> io::Result<File> {
 }
 
 /// Makes the creation or removal of `path` durable.
-pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
