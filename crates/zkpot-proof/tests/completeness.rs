@@ -5,11 +5,8 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::sample::select;
 use zkpot_model::{Benchmark, PrivateModel};
-use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
-use zkpot_proof::{ProofContext, Prover, Verifier, compute_commitment, get_proof_length};
-
-const CONTEXT: ProofContext =
-    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+use zkpot_proof::testing::{CONTEXT, ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::{Prover, Verifier, compute_commitment, get_proof_length};
 
 fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
     let benchmark = Arc::new(benchmark);

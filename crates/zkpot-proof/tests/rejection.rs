@@ -3,11 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 use zkpot_model::Architecture;
-use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
-use zkpot_proof::{ProofContext, ProveError, Prover, Statement, Verifier, VerifyError};
-
-const CONTEXT: ProofContext =
-    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+use zkpot_proof::testing::{CONTEXT, ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::{ProveError, Prover, Statement, Verifier, VerifyError};
 
 static HONEST: LazyLock<(Verifier, Statement, Vec<u8>)> = LazyLock::new(|| {
     let benchmark = Arc::new(generate_benchmark(100, 5, ValueDistribution::Uniform, 1));

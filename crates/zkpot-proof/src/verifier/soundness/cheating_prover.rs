@@ -15,12 +15,11 @@ use crate::prover::opening::{InnerProduct, derive_claim, merge_openings, prove_i
 use crate::prover::plane_rounds::run_plane_rounds;
 use crate::prover::sample_rounds::{BoundSamples, run_sample_rounds};
 use crate::prover::table::DigitTable;
-use crate::statement::{Instance, ProofContext, Statement, hash_model_rows};
+use crate::statement::{Instance, Statement, hash_model_rows};
+use crate::testing::CONTEXT;
 use crate::verifier::reduction::OpeningClaim;
 use crate::{Verifier, VerifyError};
 
-pub(super) const CONTEXT: ProofContext =
-    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
 pub(super) const REJECTED: Result<(), VerifyError> = Err(VerifyError::EquationFailed);
 
 /// A channel that may also change the prover's state between the phases of the sumcheck.

@@ -6,12 +6,12 @@ use ark_ff::{BigInteger, PrimeField};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use zkpot_model::{Benchmark, FeatureSchema};
 
-use super::cheating_prover::{CONTEXT, CheatingProver, REJECTED};
+use super::cheating_prover::{CheatingProver, REJECTED};
 use super::forgery::{Forgery, LINEAR, ONE_LAYER, THREE_LAYERS};
 use crate::field::{Field, ONE};
 use crate::layout::{ELEMENT_LENGTH, Layout};
 use crate::statement::{Statement, encode_value};
-use crate::testing::{ValueDistribution, generate_benchmark};
+use crate::testing::{CONTEXT, ValueDistribution, generate_benchmark};
 use crate::{Prover, Verifier, VerifyError, compute_commitment};
 
 /// Asserts that a proof is valid with its own commitment, and invalid after `edit_statement`.

@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use zkpot_model::{IntegerModel, PrivateModel};
 
-use super::cheating_prover::{CONTEXT, CheatingProver};
+use super::cheating_prover::CheatingProver;
 use super::forgery::{Forgery, ONE_LAYER, THREE_LAYERS};
 use crate::field::{Field, ZERO, encode_field, iter_powers};
 use crate::generators::derive_column_generator;
@@ -17,6 +17,7 @@ use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::table::DigitTable;
 use crate::prover::witness::Witness;
 use crate::prover::{derive_model_blindings, prove_table};
+use crate::testing::CONTEXT;
 use crate::{Prover, compute_commitment};
 
 type Element = [u8; ELEMENT_LENGTH];
