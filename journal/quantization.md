@@ -3,21 +3,21 @@
 ## Problem
 
 The proof fixes int8 weights, 14-bit features, and shifts that depend on the architecture alone. A bank is paid for the integer
-model's score, so rounding must change few predictions, for models that we train and for models that arrive as ONNX. The design
+model's score, so rounding must change few predictions, for models that we train and for models that arrive as ONNX. The initial design
 study had measured up to two hidden layers, all behind a standard scaler.
 
 ## Three hidden layers
 
-The design gave 24 activation bits to every deep model. Each shift is sized for the worst-case sum, and typical sums are far
+The initial design gave 24 activation bits to every deep model. Each shift is sized for the worst-case sum, and typical sums are far
 smaller, so the loss compounds. An estimate for a 64,32,16 network left about 2 significant bits after the third layer at 24
-bits, and about 10 at 32. Three-layer models therefore keep 32 bits, a departure from the design. The 24-bit case was only
+bits, and about 10 at 32. Three-layer models therefore keep 32 bits, unlike in that design. The 24-bit case was only
 estimated. At 32 bits, three layers lose no more than one does (the table in `docs/models.md`).
 
 ## Rounding
 
 Every option scales each unit so that its largest weight is 127.
 
-1. Round weights and biases to nearest, as the design study did.
+1. Round weights and biases to nearest, as the initial design did.
 2. Also set each bias so that the unit is exact on one row, the schema's centre.
 3. Set each bias to cancel the mean error over 4,096 sample rows.
 4. As 3, and move each weight's rounding error to correlated inputs (Babai's nearest plane, as in GPTQ).

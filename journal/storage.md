@@ -3,7 +3,7 @@
 ## Problem
 
 A receipt waits for two durable commits, the transaction and then its admission certificate, on 21 validators. The target is a p99 of
-50 ms with 31 validators on one disk. The design named redb with two-phase commit, or fjall, from a measurement of one process in which
+50 ms with 31 validators on one disk. The initial design named redb with two-phase commit, or fjall, from a measurement of one process in which
 "latency decides nothing". That measurement does not hold for 31 processes that commit at the same moment.
 
 ## Options
