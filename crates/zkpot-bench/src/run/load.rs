@@ -56,6 +56,8 @@ pub async fn send_requests(
             let create_client = || session.create_client(&request.key);
             let client = if is_flood {
                 flooding_clients.entry((bank, key_generation)).or_insert_with(create_client).clone()
+            } else if request.scheduled.purpose == Purpose::Honest {
+                session.create_returning_client(&request.key, request.scheduled.round)
             } else {
                 create_client()
             };

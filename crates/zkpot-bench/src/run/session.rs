@@ -91,8 +91,19 @@ impl Session {
     /// It has the configurations that the auditor knows, as a bank has them in its state directory.
     /// Otherwise this one process would validate every member's key again for every request.
     pub fn create_client(&self, key: &SecretKey) -> Client {
+        self.create_client_with_transitions(key, usize::MAX)
+    }
+
+    /// Returns the client of a bank that was last online in the round before `round`. If a
+    /// configuration activates in `round`, the client has to find it, as each real bank does once.
+    pub fn create_returning_client(&self, key: &SecretKey, round: Round) -> Client {
+        let known_count = self.scenario.workload.iterate_active_changes(round - 1).count();
+        self.create_client_with_transitions(key, known_count)
+    }
+
+    fn create_client_with_transitions(&self, key: &SecretKey, max_count: usize) -> Client {
         let client = Client::new(Arc::clone(&self.genesis), Some(key));
-        for transition in self.auditor.get_transitions() {
+        for transition in self.auditor.get_transitions().into_iter().take(max_count) {
             client.add_transition(transition).expect("the auditor verified it");
         }
         client
