@@ -33,6 +33,8 @@ pub struct GatewayStatus {
     pub availability: Availability,
     /// Whether the heartbeats of a quorum are overdue, as in the first moments of a partition.
     pub is_quorum_overdue: bool,
+    /// Whether many proofs await verification, so that a receipt is slow at any gateway.
+    pub has_backlog: bool,
     /// The round that is open by its clock, or 0 before the first one.
     pub open_round: Round,
     /// The last round that it reports, or 0.

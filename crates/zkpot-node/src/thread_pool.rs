@@ -11,6 +11,9 @@ use crate::supervisor::Supervisor;
 pub(crate) const RECEIPT_NICENESS: i32 = 5;
 /// A third of that again: behind receipts, but never starved.
 pub(crate) const BACKGROUND_NICENESS: i32 = 10;
+/// The further threads of a pool that queues jobs for its first one. They use idle cores, but on a
+/// saturated machine they must not delay the attempts that have to arrive before a deadline.
+const OVERFLOW_NICENESS: i32 = 15;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -40,8 +43,8 @@ struct Queue<P> {
     unfinished_count: usize,
     /// The threads that are not idle.
     active_count: usize,
-    /// A stack, so that the thread with the warmest caches wakes first.
-    idle_threads: Vec<Arc<Condvar>>,
+    /// By thread index. The lowest wakes first, so a light load stays on one thread.
+    idle_threads: BTreeMap<usize, Arc<Condvar>>,
     is_closed: bool,
 }
 
@@ -60,7 +63,7 @@ impl<P: Ord + Send + 'static> ThreadPool<P> {
             next_sequence_number: 0,
             unfinished_count: 0,
             active_count: 0,
-            idle_threads: Vec::new(),
+            idle_threads: BTreeMap::new(),
             is_closed: false,
         };
         Self { name, supervisor: supervisor.clone(), queue: Arc::new(Mutex::new(queue)) }
@@ -75,17 +78,19 @@ impl<P: Ord + Send + 'static> ThreadPool<P> {
         if queue.active_count >= queue.get_needed_thread_count() {
             return;
         }
+        let (index, settings) = (queue.active_count, queue.settings);
         queue.active_count += 1;
-        let (idle_thread, niceness) = (queue.idle_threads.pop(), queue.settings.niceness);
+        let idle_thread = queue.idle_threads.pop_first();
         drop(queue);
-        if let Some(wakeup) = idle_thread {
+        if let Some((_, wakeup)) = idle_thread {
             wakeup.notify_one();
             return;
         }
         let queue = Arc::clone(&self.queue);
         let result = self.supervisor.spawn_thread(self.name, move || {
-            lower_thread_priority(niceness);
-            run_jobs(&queue);
+            let is_overflow = index > 0 && settings.jobs_per_thread > 1;
+            lower_thread_priority(if is_overflow { OVERFLOW_NICENESS } else { settings.niceness });
+            run_jobs(&queue, index);
             Ok(())
         });
         result.unwrap_or_else(|error| self.supervisor.report_failure(error));
@@ -96,24 +101,24 @@ impl<P> Drop for ThreadPool<P> {
     fn drop(&mut self) {
         let mut queue = self.queue.lock();
         queue.is_closed = true;
-        for wakeup in &queue.idle_threads {
+        for wakeup in queue.idle_threads.values() {
             wakeup.notify_one();
         }
     }
 }
 
-fn run_jobs<P: Ord>(queue: &Mutex<Queue<P>>) {
+fn run_jobs<P: Ord>(queue: &Mutex<Queue<P>>, index: usize) {
     let wakeup = Arc::new(Condvar::new());
     let mut queue = queue.lock();
     while !queue.is_closed {
-        if queue.active_count <= queue.get_needed_thread_count()
+        if (index == 0 || queue.active_count <= queue.get_needed_thread_count())
             && let Some((_, job)) = queue.jobs.pop_first()
         {
             MutexGuard::unlocked(&mut queue, job);
             queue.unfinished_count -= 1;
         } else {
             queue.active_count -= 1;
-            queue.idle_threads.push(Arc::clone(&wakeup));
+            queue.idle_threads.insert(index, Arc::clone(&wakeup));
             // A `parking_lot` condition variable has no spurious wakeups.
             wakeup.wait(&mut queue);
         }

@@ -4,7 +4,8 @@
 //! 1. A wave of probes goes to the first-choice gateway and, unless that answers at once, to f
 //!    others. Only a gateway that has just answered gets an attempt, so a dead one costs no timeout.
 //! 2. While attempts stay unanswered, the number in flight grows as 1, 3, 7, ... up to f + 1, after
-//!    delays that follow the reported latency and shrink as the deadline nears.
+//!    delays that follow the reported latency and shrink as the deadline nears. If every gateway
+//!    that answered has a backlog, hedges would add to it, so they are single and far apart.
 //! 3. A failed attempt is replaced at once. Its gateway is probed again in a later wave, unless its
 //!    refusal is permanent.
 //! 4. A gateway whose peers' heartbeats are overdue may be cut off, so the rest of the wave goes first.
@@ -112,7 +113,10 @@ pub(super) struct Failover {
     expected_durations: Vec<Duration>,
     /// Until when the first attempt waits for the first choice, although another gateway is ready.
     preference_end_time: Option<Duration>,
+    /// Whether all answers of admitting gateways showed a backlog; `None` before the first.
+    is_backlogged: Option<bool>,
     wave_count: u32,
+    wave_start_time: Duration,
     next_wave_time: Duration,
     hedge_count: u32,
     /// When the current limit on attempts in flight was first used.
@@ -133,7 +137,9 @@ impl Failover {
             sufficient_count: gateway_count.min(fault_limit + 1),
             expected_durations: Vec::new(),
             preference_end_time: None,
+            is_backlogged: None,
             wave_count: 0,
+            wave_start_time: Duration::ZERO,
             next_wave_time: Duration::ZERO,
             hedge_count: 0,
             hedge_start_time: None,
@@ -160,6 +166,7 @@ impl Failover {
             let duration = round_trip + Duration::from_micros(admission_us.into());
             let index = self.expected_durations.partition_point(|other| *other < duration);
             self.expected_durations.insert(index, duration);
+            *self.is_backlogged.get_or_insert(true) &= status.has_backlog;
             self.preference_end_time.get_or_insert(now + round_trip / 2);
         }
     }
@@ -239,7 +246,8 @@ impl Failover {
             return self.start_attempt(gateway, now);
         }
         let has_unprobed = self.count_gateways(|g| g.probe_time.is_none()) > 0;
-        let is_wave_due = now >= self.next_wave_time || (has_unprobed && !is_probing);
+        let next_wave_time = self.get_next_wave_time();
+        let is_wave_due = now >= next_wave_time || (has_unprobed && !is_probing);
         if is_wave_due && self.start_wave(now) {
             if attempt_count == 0 {
                 (self.hedge_count, self.hedge_start_time) = (0, None);
@@ -257,8 +265,18 @@ impl Failover {
         if attempt_count == 0 && !is_probing && now >= self.schedule.retry_end_time {
             return Action::Finish;
         }
-        let times = [self.next_wave_time, self.schedule.retry_end_time];
+        let times = [next_wave_time, self.schedule.retry_end_time];
         Action::Wait(times.into_iter().filter(|time| *time > now).min())
+    }
+
+    /// One of f + 1 unanswered probes is at a correct gateway. It is slow because of distance or
+    /// load, which further probes would not overcome.
+    fn get_next_wave_time(&self) -> Duration {
+        let is_probing = |g: &Gateway| matches!(g.activity, Activity::Selected | Activity::Probing);
+        if self.count_gateways(is_probing) < self.sufficient_count {
+            return self.next_wave_time;
+        }
+        self.wave_start_time + self.policy.max_retry_delay
     }
 
     /// Selects the gateways that were probed least recently, and returns whether there are any.
@@ -279,7 +297,7 @@ impl Failover {
         if has_candidates {
             let delay = double_delay(self.policy.min_hedge_delay, self.wave_count);
             let delay = self.limit_by_deadline(delay.min(self.policy.max_retry_delay), now);
-            self.next_wave_time = now + delay;
+            (self.wave_start_time, self.next_wave_time) = (now, now + delay);
             self.wave_count += 1;
         }
         has_candidates
@@ -312,12 +330,23 @@ impl Failover {
 
     fn get_attempt_limit(&self) -> usize {
         let initial_count = self.policy.initial_attempt_count.max(1);
-        (((initial_count + 1) << self.hedge_count) - 1).min(self.sufficient_count)
+        let limit = match self.is_backlogged {
+            Some(true) => initial_count + self.hedge_count as usize,
+            _ => (initial_count + 1).saturating_mul(2usize.saturating_pow(self.hedge_count)) - 1,
+        };
+        limit.min(self.sufficient_count)
     }
 
     fn get_hedge_time(&self) -> Option<Duration> {
         let can_grow = self.get_attempt_limit() < self.sufficient_count;
         let start_time = self.hedge_start_time.filter(|_| can_grow)?;
+        if self.is_backlogged == Some(true) {
+            // One hedge precedes the deadline, in case the first gateway has failed.
+            let remaining = self.schedule.deadline.saturating_sub(start_time);
+            let is_limited = self.hedge_count == 0 && !remaining.is_zero();
+            let limit = if is_limited { remaining / 2 } else { Duration::MAX };
+            return Some(start_time + self.policy.max_hedge_delay.min(limit));
+        }
         // The lower median, so that a few false estimates cannot postpone the hedge.
         let median_index = self.expected_durations.len().saturating_sub(1) / 2;
         let expected = self.expected_durations.get(median_index).copied().unwrap_or_default();

@@ -14,6 +14,9 @@ use super::failover::{Action, Failover, Schedule};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A gateway that reports this admission time also reports a backlog.
+const BACKLOG_ADMISSION_TIME: Duration = Duration::from_secs(2);
+
 const fn from_ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -98,6 +101,7 @@ impl Scenario {
             boot_id: BootId([0; 16]),
             availability,
             is_quorum_overdue: matches!(self.gateways[gateway], Overdue { .. }),
+            has_backlog: admission_time >= BACKLOG_ADMISSION_TIME,
             open_round: 1,
             reported_round: 0,
             newest_configuration_hash: ConfigurationHash([0; 32]),
@@ -212,6 +216,27 @@ fn does_not_hedge_while_all_gateways_are_slow() {
     let (admission_time, reported_admission_time) = (from_ms(1500), from_ms(1000));
     let scenario = Scenario { admission_time, reported_admission_time, ..Scenario::new(0, Live) };
     assert_eq!(scenario.run().attempts.len(), 1);
+}
+
+#[test]
+fn hedges_once_before_the_deadline_if_all_gateways_have_a_backlog() {
+    let scenario = Scenario {
+        admission_time: from_ms(5000),
+        reported_admission_time: BACKLOG_ADMISSION_TIME,
+        schedule: Schedule { deadline: from_ms(1001), retry_end_time: from_ms(1001) },
+        ..Scenario::new(1, Swallowing(BACKLOG_ADMISSION_TIME))
+    };
+    let trace = scenario.run();
+    let attempts = trace.attempts.iter().filter(|(_, time)| *time < scenario.schedule.deadline);
+    assert!(attempts.eq(&[(0, from_ms(1)), (1, from_ms(501))]), "{trace:?}");
+    assert_eq!(trace.saving_gateway, Some(1));
+}
+
+#[test]
+fn probes_no_more_than_eleven_distant_gateways() {
+    let round_trip = from_ms(300);
+    let trace = Scenario { round_trip, ..Scenario::new(0, Live) }.run();
+    assert_eq!((trace.probe_count, trace.attempts.len()), (11, 1));
 }
 
 #[test]

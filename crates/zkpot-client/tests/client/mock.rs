@@ -120,6 +120,7 @@ impl Ledger {
                     .get_hash(),
                 quorum_round_trip_us: 0,
                 is_quorum_overdue: false,
+                has_backlog: false,
                 admission_time_us: 0,
             }),
             ["configurations"] => {

@@ -13,6 +13,9 @@ use super::{Api, ApiState};
 
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// Random arrivals below the capacity rarely queue this many proofs.
+const MIN_BACKLOG_COUNT: usize = 16;
+
 impl Api {
     fn build_gateway_status(&self, status: &zkpot_consensus::Status) -> GatewayStatus {
         let view = self.view.get_ledger_view();
@@ -31,6 +34,7 @@ impl Api {
             boot_id: status.boot_id,
             availability,
             is_quorum_overdue: now.monotonic > status.quorum_overdue_at,
+            has_backlog: status.pending_verification_count >= MIN_BACKLOG_COUNT,
             open_round,
             reported_round: view.reported_round.unwrap_or(0),
             newest_configuration_hash: newest.get_hash(),
