@@ -38,5 +38,5 @@ pub use environment::{
 };
 pub use error::NodeError;
 pub use logging::{LogFormat, initialize_logging};
-pub use node::{Node, run_validator};
+pub use node::{Node, raise_file_descriptor_limit, run_validator};
 pub use storage::StorageError;

@@ -289,11 +289,17 @@ fn register_listener(
 }
 
 /// Raises the soft limit, which is often 1,024, towards the hard one, and returns it.
-fn raise_file_descriptor_limit() -> usize {
+///
+/// It also grows the descriptor table to that size. Linux otherwise doubles the table on demand,
+/// and meanwhile blocks every thread that opens a socket, for longest on a saturated machine.
+pub fn raise_file_descriptor_limit() -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let current = current.unwrap_or(u64::MAX);
     let target = maximum.unwrap_or(u64::MAX).min(MAX_FILE_DESCRIPTOR_COUNT);
     let is_limited = current < target
         && setrlimit(Resource::Nofile, Rlimit { current: Some(target), maximum }).is_err();
-    (if is_limited { current } else { target }) as usize
+    let limit = if is_limited { current } else { target };
+    // The duplicate is closed at once, and the table never shrinks. A failure costs only latency.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.saturating_sub(1) as i32);
+    limit as usize
 }

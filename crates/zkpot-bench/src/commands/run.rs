@@ -57,6 +57,7 @@ impl Arguments {
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        zkpot_node::raise_file_descriptor_limit();
 
         // The temporary directory of the system may be in memory, where fsync costs nothing.
         let temporary = tempfile::Builder::new().prefix("run-").tempdir_in(&cache_directory)?;
