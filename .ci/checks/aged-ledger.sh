@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Starts validators on 263,000 rounds, and lets an empty one catch up.
+# Compares a validator on 263,000 rounds with one on 144, and lets an empty one catch up.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-cargo test --release --workspace --lib aged_ledger -- --ignored --nocapture
+cargo test --release --workspace --lib aged_ledger::costs -- --ignored --nocapture
