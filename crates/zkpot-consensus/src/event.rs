@@ -59,6 +59,9 @@ pub enum Effect {
     Read(Read),
     /// Verify a proof, and report [`Event::ProofVerified`].
     Verify(VerificationJob),
+    /// This transaction is admitted, so no receipt waits for its verdict any more. The host may
+    /// verify other proofs first (rule A13).
+    DeferVerification(TransactionId),
     /// Answer a client.
     Respond(RequestId, Response),
     /// Show the rounds up to this one to readers. The value only grows, even across restarts.
@@ -87,7 +90,8 @@ pub struct VerificationJob {
 pub enum Priority {
     /// A client waits for a receipt.
     Receipt,
-    /// A client waits, but a quorum of other validators verifies this proof first (rule A12).
+    /// A client waits, but a quorum of other validators verifies this proof first (rule A12). The
+    /// host bounds the delay, because some of that quorum may fail.
     Redundant,
     /// A client waits, but its bank has sent an invalid proof or several proofs in this round.
     Demoted,

@@ -124,6 +124,7 @@ impl Driver {
             }
             Effect::Read(read) => self.services.storage.start_read(read),
             Effect::Verify(job) => self.services.verifiers.start_verification(job),
+            Effect::DeferVerification(id) => self.services.verifiers.defer_verification(id),
             Effect::Respond(request_id, response) => {
                 let responder = self.responders.remove(&request_id);
                 // The client may have disconnected.

@@ -95,6 +95,20 @@ impl<P: Ord + Send + 'static> ThreadPool<P> {
         });
         result.unwrap_or_else(|error| self.supervisor.report_failure(error));
     }
+
+    /// Moves the first queued job for which `get_new_priority` returns a priority, if there is one.
+    pub fn reprioritize_job(&self, get_new_priority: impl Fn(&P) -> Option<P>)
+    where
+        P: Copy,
+    {
+        let jobs = &mut self.queue.lock().jobs;
+        let update = jobs.keys().find_map(|key| Some((*key, get_new_priority(&key.0)?)));
+        if let Some((key @ (_, sequence_number), priority)) = update
+            && let Some(job) = jobs.remove(&key)
+        {
+            jobs.insert((priority, sequence_number), job);
+        }
+    }
 }
 
 impl<P> Drop for ThreadPool<P> {

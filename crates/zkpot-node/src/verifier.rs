@@ -5,10 +5,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Event, Priority, Verdict, VerificationJob};
-use zkpot_ledger::BenchmarkDigest;
+use zkpot_ledger::{BenchmarkDigest, TransactionId};
 
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
@@ -21,10 +21,34 @@ const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
 /// Where validators share cores, a short queue finishes sooner in order than in parallel. Elsewhere
 /// it costs at most three verifications of a small model. See `journal/receipt-latency.md`.
 const SMALL_JOBS_PER_THREAD: usize = 4;
+/// A redundant proof waits only behind those that arrive within this time after it. If it is not
+/// admitted by then, the selected validators may have failed. See `journal/scaling.md`.
+const REDUNDANT_DELAY: Duration = Duration::from_millis(250);
+
+/// The order of the proofs that an ordinary receipt has waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Preload,
+    /// By the time at which the job is due.
+    Awaited(Instant, TransactionId),
+    Admitted,
+}
+
+impl Rank {
+    fn from_job(id: TransactionId, priority: Priority, queue_time: Instant) -> Self {
+        let delay = if priority == Priority::Redundant { REDUNDANT_DELAY } else { Duration::ZERO };
+        Self::Awaited(queue_time + delay, id)
+    }
+
+    /// Returns the new rank after the admission of `admitted_id`, if that changes it.
+    fn apply_admission(&self, admitted_id: TransactionId) -> Option<Self> {
+        matches!(self, Self::Awaited(_, id) if *id == admitted_id).then_some(Self::Admitted)
+    }
+}
 
 pub(crate) struct VerifierPool {
-    small_models: ThreadPool<Priority>,
-    large_models: ThreadPool<Priority>,
+    small_models: ThreadPool<Rank>,
+    large_models: ThreadPool<Rank>,
     background: ThreadPool<Priority>,
     worker: Arc<Worker>,
 }
@@ -67,20 +91,29 @@ impl VerifierPool {
         let priority = job.priority;
         let hidden_unit_count = job.statement.architecture.get_hidden_unit_count();
         let (worker, queue_time) = (Arc::clone(&self.worker), Instant::now());
+        let rank = Rank::from_job(job.transaction_id, priority, queue_time);
         let run = move || worker.run_job(&job, queue_time);
-        let pool = match priority {
-            Priority::Demoted | Priority::Backfill => &self.background,
-            _ if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => &self.small_models,
-            _ => &self.large_models,
-        };
-        pool.spawn_job(priority, run);
+        match priority {
+            Priority::Demoted | Priority::Backfill => self.background.spawn_job(priority, run),
+            _ if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => {
+                self.small_models.spawn_job(rank, run);
+            }
+            _ => self.large_models.spawn_job(rank, run),
+        }
+    }
+
+    /// Moves the job of an admitted transaction behind those for which a receipt still waits.
+    pub fn defer_verification(&self, id: TransactionId) {
+        for pool in [&self.small_models, &self.large_models] {
+            pool.reprioritize_job(|rank| rank.apply_admission(id));
+        }
     }
 
     /// Loads a stored benchmark ahead of its first proof.
     pub fn start_preload(&self, digest: BenchmarkDigest) {
         let worker = Arc::clone(&self.worker);
         let load = move || drop(worker.benchmarks.load_verifier(digest));
-        self.large_models.spawn_job(Priority::Receipt, load);
+        self.large_models.spawn_job(Rank::Preload, load);
     }
 }
 
@@ -116,5 +149,36 @@ impl Worker {
         }
         self.metrics.invalid_proofs.inc();
         Verdict::Invalid
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn delays_a_redundant_proof_for_a_bounded_time_and_an_admitted_one_until_last() {
+        let settings = PoolSettings { max_thread_count: 1, jobs_per_thread: 1, niceness: 0 };
+        let pool = ThreadPool::new("test", settings, &Supervisor::default());
+        let all_queued = Arc::new(Barrier::new(2));
+        let barrier = Arc::clone(&all_queued);
+        pool.spawn_job(Rank::Preload, move || _ = barrier.wait());
+        let jobs = [
+            (Priority::Receipt, Duration::ZERO),
+            (Priority::Redundant, Duration::ZERO),
+            (Priority::Receipt, REDUNDANT_DELAY / 2),
+            (Priority::Receipt, REDUNDANT_DELAY * 2),
+        ];
+        let ((sender, receiver), start) = (mpsc::channel(), Instant::now());
+        for (index, (priority, offset)) in (0..).zip(jobs) {
+            let rank = Rank::from_job(TransactionId([index; 32]), priority, start + offset);
+            let sender = sender.clone();
+            pool.spawn_job(rank, move || sender.send(index).unwrap());
+        }
+        pool.reprioritize_job(|rank| rank.apply_admission(TransactionId([0; 32])));
+        all_queued.wait();
+        assert_eq!(Vec::from_iter(receiver.iter().take(jobs.len())), [2, 1, 3, 0]);
     }
 }

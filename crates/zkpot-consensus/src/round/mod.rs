@@ -32,8 +32,8 @@ use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
 use crate::storage::collect_reply;
 use crate::{
-    Admission, IdSet, JournalEntry, Message, Phase, RoundMessage, RoundStatus, RoundSummary,
-    Timestamp, Write,
+    Admission, Effect, IdSet, JournalEntry, Message, Phase, RoundMessage, RoundStatus,
+    RoundSummary, Timestamp, Write,
 };
 
 type Admissions = BTreeMap<TransactionId, Admission>;
@@ -349,6 +349,9 @@ impl OpenRound {
         self.write_journal(JournalEntry::Admission(admission.clone()), context);
         self.insert_admission(admission);
         self.voter.resolve_attempts(&id);
+        if context.verifications.is_pending(&id) {
+            context.outbox.emit(Effect::DeferVerification(id));
+        }
         self.handle_flight_admitted(id, context);
     }
 

@@ -133,6 +133,14 @@ fn more_than_a_quorum_verifies_first_unless_only_a_quorum_is_up() {
 }
 
 #[test]
+fn defers_only_a_verification_that_is_pending_at_admission() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[3].has_benchmark = false;
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    assert_eq!(cluster.deferring_indexes, [3]);
+}
+
+#[test]
 fn only_the_minority_side_has_an_overdue_quorum_before_any_suspicion() {
     let mut cluster = Cluster::start(7);
     let is_overdue =

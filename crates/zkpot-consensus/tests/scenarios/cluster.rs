@@ -61,6 +61,8 @@ pub struct Cluster {
     pub now: Duration,
     /// The priority of every verification so far.
     pub job_priorities: Vec<Priority>,
+    /// The validator of every deferred verification so far.
+    pub deferring_indexes: Vec<usize>,
     loss_filter: LossFilter,
     /// Each input's recipient and that one's boot count, by time and then in order of creation.
     queue: BTreeMap<(Duration, u64), (usize, u8, Input)>,
@@ -87,6 +89,7 @@ impl Cluster {
             counter: 0,
             responses: BTreeMap::new(),
             job_priorities: Vec::new(),
+            deferring_indexes: Vec::new(),
             consortium,
         };
         for key in cluster.consortium.validator_keys.clone() {
@@ -299,6 +302,7 @@ impl Cluster {
                     let event = Event::ReadCompleted(read.execute(&node.disk));
                     self.schedule(index, milliseconds(1), Input::Event(event));
                 }
+                Effect::DeferVerification(_) => self.deferring_indexes.push(index),
                 Effect::Verify(job) => {
                     self.job_priorities.push(job.priority);
                     let verdict = match (node.has_benchmark, job.proof == VALID_PROOF) {

@@ -214,6 +214,8 @@ impl Cluster {
                     self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
                 }
                 Effect::Verify(job) => self.start_verification(index, &job),
+                // Verdicts arrive in random order anyway.
+                Effect::DeferVerification(_) => {}
                 Effect::Respond(id, response) => self.handle_response(index, id, response)?,
                 Effect::Report(round) => self.handle_report(index, round)?,
                 Effect::SetPeers(validators) => {
