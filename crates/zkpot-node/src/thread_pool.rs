@@ -15,7 +15,23 @@ pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 /// saturated machine they must not delay the attempts that have to arrive before a deadline.
 const OVERFLOW_NICENESS: i32 = 15;
 
-type Job = Box<dyn FnOnce() + Send>;
+pub(crate) type Closure = Box<dyn FnOnce() + Send>;
+
+/// Blocking work for a [`ThreadPool`].
+pub(crate) trait Job: Sized + Send + 'static {
+    /// The most jobs that a thread takes at once from a backlog. It never waits for more.
+    const MAX_BATCH_SIZE: usize;
+
+    fn run_batch(jobs: Vec<Self>);
+}
+
+impl Job for Closure {
+    const MAX_BATCH_SIZE: usize = 1;
+
+    fn run_batch(jobs: Vec<Self>) {
+        jobs.into_iter().for_each(|job| job());
+    }
+}
 
 /// How many threads a [`ThreadPool`] runs, and at which priority.
 #[derive(Clone, Copy)]
@@ -29,15 +45,15 @@ pub(crate) struct PoolSettings {
 
 /// Runs jobs in ascending order of priority `P`, then in order of arrival. The callers bound the
 /// number of jobs. Dropping the pool discards those that have not started.
-pub(crate) struct ThreadPool<P> {
+pub(crate) struct ThreadPool<P, J = Closure> {
     name: &'static str,
     supervisor: Supervisor,
-    queue: Arc<Mutex<Queue<P>>>,
+    queue: Arc<Mutex<Queue<P, J>>>,
 }
 
-struct Queue<P> {
+struct Queue<P, J> {
     settings: PoolSettings,
-    jobs: BTreeMap<(P, u64), Job>,
+    jobs: BTreeMap<(P, u64), J>,
     next_sequence_number: u64,
     /// The jobs that are queued or running.
     unfinished_count: usize,
@@ -48,14 +64,26 @@ struct Queue<P> {
     is_closed: bool,
 }
 
-impl<P> Queue<P> {
+impl<P: Ord, J: Job> Queue<P, J> {
     fn get_needed_thread_count(&self) -> usize {
         let PoolSettings { max_thread_count, jobs_per_thread, .. } = self.settings;
         self.unfinished_count.div_ceil(jobs_per_thread).min(max_thread_count)
     }
+
+    /// Takes the first job, or more if that leaves as many for each of the other threads.
+    fn take_batch(&mut self) -> Vec<J> {
+        let size = (self.jobs.len() / self.settings.max_thread_count).clamp(1, J::MAX_BATCH_SIZE);
+        std::iter::from_fn(|| self.jobs.pop_first()).map(|(_, job)| job).take(size).collect()
+    }
 }
 
 impl<P: Ord + Send + 'static> ThreadPool<P> {
+    pub fn spawn_job(&self, priority: P, job: impl FnOnce() + Send + 'static) {
+        self.queue_job(priority, Box::new(job));
+    }
+}
+
+impl<P: Ord + Send + 'static, J: Job> ThreadPool<P, J> {
     pub fn new(name: &'static str, settings: PoolSettings, supervisor: &Supervisor) -> Self {
         let queue = Queue {
             settings,
@@ -69,11 +97,11 @@ impl<P: Ord + Send + 'static> ThreadPool<P> {
         Self { name, supervisor: supervisor.clone(), queue: Arc::new(Mutex::new(queue)) }
     }
 
-    pub fn spawn_job(&self, priority: P, job: impl FnOnce() + Send + 'static) {
+    pub fn queue_job(&self, priority: P, job: J) {
         let mut queue = self.queue.lock();
         let sequence_number = queue.next_sequence_number;
         queue.next_sequence_number += 1;
-        queue.jobs.insert((priority, sequence_number), Box::new(job));
+        queue.jobs.insert((priority, sequence_number), job);
         queue.unfinished_count += 1;
         if queue.active_count >= queue.get_needed_thread_count() {
             return;
@@ -111,7 +139,7 @@ impl<P: Ord + Send + 'static> ThreadPool<P> {
     }
 }
 
-impl<P> Drop for ThreadPool<P> {
+impl<P, J> Drop for ThreadPool<P, J> {
     fn drop(&mut self) {
         let mut queue = self.queue.lock();
         queue.is_closed = true;
@@ -121,15 +149,17 @@ impl<P> Drop for ThreadPool<P> {
     }
 }
 
-fn run_jobs<P: Ord>(queue: &Mutex<Queue<P>>, index: usize) {
+fn run_jobs<P: Ord, J: Job>(queue: &Mutex<Queue<P, J>>, index: usize) {
     let wakeup = Arc::new(Condvar::new());
     let mut queue = queue.lock();
     while !queue.is_closed {
         if (index == 0 || queue.active_count <= queue.get_needed_thread_count())
-            && let Some((_, job)) = queue.jobs.pop_first()
+            && !queue.jobs.is_empty()
         {
-            MutexGuard::unlocked(&mut queue, job);
-            queue.unfinished_count -= 1;
+            let jobs = queue.take_batch();
+            let job_count = jobs.len();
+            MutexGuard::unlocked(&mut queue, || J::run_batch(jobs));
+            queue.unfinished_count -= job_count;
         } else {
             queue.active_count -= 1;
             queue.idle_threads.insert(index, Arc::clone(&wakeup));
@@ -203,6 +233,28 @@ mod tests {
             pool.queue.lock().active_count
         });
         assert_eq!(active_counts, [1, 1, 1, 2, 2, 2, 3]);
+    }
+
+    #[test]
+    fn takes_a_backlog_in_ordered_batches_of_bounded_size() {
+        struct Report(u8, Arc<Mutex<mpsc::Sender<Vec<u8>>>>);
+        impl Job for Report {
+            const MAX_BATCH_SIZE: usize = 3;
+
+            fn run_batch(jobs: Vec<Self>) {
+                jobs[0].1.lock().send(jobs.iter().map(|job| job.0).collect()).unwrap();
+            }
+        }
+        let settings = PoolSettings { max_thread_count: 1, jobs_per_thread: 1, niceness: 0 };
+        let pool = ThreadPool::new("test", settings, &Supervisor::default());
+        let (sender, receiver) = mpsc::channel();
+        let sender = Arc::new(Mutex::new(sender));
+        let blocked_sender = sender.lock();
+        pool.queue_job(0, Report(0, Arc::clone(&sender)));
+        crate::tests::wait_until(|| pool.queue.lock().jobs.is_empty());
+        (1..=5).rev().for_each(|index| pool.queue_job(index, Report(index, Arc::clone(&sender))));
+        drop(blocked_sender);
+        assert_eq!(Vec::from_iter(receiver.iter().take(3)), [vec![0], vec![1, 2, 3], vec![4, 5]]);
     }
 
     #[test]

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Event, Priority, Verdict, VerificationJob};
 use zkpot_ledger::{BenchmarkDigest, TransactionId};
+use zkpot_proof::Verifier;
 
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::{BACKGROUND_NICENESS, PoolSettings, RECEIPT_NICENESS, ThreadPool};
+use crate::thread_pool::{BACKGROUND_NICENESS, Job, PoolSettings, RECEIPT_NICENESS, ThreadPool};
 
 /// A model with more hidden units is verified on the threads for large models.
 const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
@@ -47,7 +48,7 @@ impl Rank {
 }
 
 pub(crate) struct VerifierPool {
-    small_models: ThreadPool<Rank>,
+    small_models: ThreadPool<Rank, QueuedJob>,
     large_models: ThreadPool<Rank>,
     background: ThreadPool<Priority>,
     worker: Arc<Worker>,
@@ -57,6 +58,23 @@ struct Worker {
     benchmarks: Arc<BenchmarkStore>,
     inbox: Inbox,
     metrics: Arc<Metrics>,
+}
+
+struct QueuedJob {
+    worker: Arc<Worker>,
+    job: VerificationJob,
+    queue_time: Instant,
+}
+
+impl Job for QueuedJob {
+    /// Larger batches gain little, and delay their first proof. See `journal/batch-verification.md`.
+    const MAX_BATCH_SIZE: usize = 8;
+
+    fn run_batch(jobs: Vec<Self>) {
+        for jobs in jobs.chunk_by(|a, b| a.job.benchmark_digest == b.job.benchmark_digest) {
+            jobs[0].worker.run_jobs(jobs);
+        }
+    }
 }
 
 impl VerifierPool {
@@ -92,21 +110,23 @@ impl VerifierPool {
         let hidden_unit_count = job.statement.architecture.get_hidden_unit_count();
         let (worker, queue_time) = (Arc::clone(&self.worker), Instant::now());
         let rank = Rank::from_job(job.transaction_id, priority, queue_time);
-        let run = move || worker.run_job(&job, queue_time);
+        let job = QueuedJob { worker, job, queue_time };
+        let run_alone = |job| move || QueuedJob::run_batch(vec![job]);
         match priority {
-            Priority::Demoted | Priority::Backfill => self.background.spawn_job(priority, run),
-            _ if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => {
-                self.small_models.spawn_job(rank, run);
+            Priority::Demoted | Priority::Backfill => {
+                self.background.spawn_job(priority, run_alone(job))
             }
-            _ => self.large_models.spawn_job(rank, run),
+            _ if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => {
+                self.small_models.queue_job(rank, job)
+            }
+            _ => self.large_models.spawn_job(rank, run_alone(job)),
         }
     }
 
     /// Moves the job of an admitted transaction behind those for which a receipt still waits.
     pub fn defer_verification(&self, id: TransactionId) {
-        for pool in [&self.small_models, &self.large_models] {
-            pool.reprioritize_job(|rank| rank.apply_admission(id));
-        }
+        self.small_models.reprioritize_job(|rank| rank.apply_admission(id));
+        self.large_models.reprioritize_job(|rank| rank.apply_admission(id));
     }
 
     /// Loads a stored benchmark ahead of its first proof.
@@ -118,9 +138,20 @@ impl VerifierPool {
 }
 
 impl Worker {
-    fn run_job(&self, job: &VerificationJob, queue_time: Instant) {
-        self.metrics.verification_wait_seconds.observe(queue_time.elapsed().as_secs_f64());
-        let verdict = self.compute_verdict(job);
+    /// `jobs` is not empty, and has one benchmark.
+    fn run_jobs(&self, jobs: &[QueuedJob]) {
+        for QueuedJob { queue_time, .. } in jobs {
+            self.metrics.verification_wait_seconds.observe(queue_time.elapsed().as_secs_f64());
+        }
+        let jobs: Vec<_> = jobs.iter().map(|queued| &queued.job).collect();
+        let verdicts = match self.benchmarks.load_verifier(jobs[0].benchmark_digest) {
+            Some(verifier) => self.compute_verdicts(&verifier, &jobs),
+            None => vec![Verdict::BenchmarkUnavailable; jobs.len()],
+        };
+        jobs.into_iter().zip(verdicts).for_each(|(job, verdict)| self.send_verdict(job, verdict));
+    }
+
+    fn send_verdict(&self, job: &VerificationJob, verdict: Verdict) {
         self.inbox.send_event(Event::ProofVerified(job.transaction_id, verdict));
         if verdict == Verdict::BenchmarkUnavailable {
             if self.benchmarks.contains_benchmark(job.benchmark_digest) {
@@ -133,22 +164,27 @@ impl Worker {
         }
     }
 
-    fn compute_verdict(&self, job: &VerificationJob) -> Verdict {
-        let Some(verifier) = self.benchmarks.load_verifier(job.benchmark_digest) else {
-            return Verdict::BenchmarkUnavailable;
-        };
+    fn compute_verdicts(&self, verifier: &Verifier, jobs: &[&VerificationJob]) -> Vec<Verdict> {
+        let proofs: Vec<_> = jobs.iter().map(|job| (&job.statement, &job.proof[..])).collect();
         let start = Instant::now();
         // Every validator verifies every proof, so a panic on one must not stop the process.
-        let result = catch_unwind(AssertUnwindSafe(|| verifier.verify(&job.statement, &job.proof)));
-        self.metrics.verification_seconds.observe(start.elapsed().as_secs_f64());
-        let (transaction_id, bank_id) = (job.transaction_id, job.statement.context.bank_id);
-        match result {
-            Ok(Ok(())) => return Verdict::Valid,
-            Ok(Err(error)) => tracing::info!(%transaction_id, bank_id, %error, "invalid proof"),
-            Err(_) => tracing::error!(%transaction_id, bank_id, "the verifier panicked"),
+        let results = catch_unwind(AssertUnwindSafe(|| verifier.verify_batch(&proofs)));
+        let seconds_per_proof = start.elapsed().as_secs_f64() / jobs.len() as f64;
+        if results.is_err() && jobs.len() > 1 {
+            return jobs.chunks(1).flat_map(|job| self.compute_verdicts(verifier, job)).collect();
         }
-        self.metrics.invalid_proofs.inc();
-        Verdict::Invalid
+        let get_verdict = |(index, job): (usize, &&VerificationJob)| {
+            self.metrics.verification_seconds.observe(seconds_per_proof);
+            let (transaction_id, bank_id) = (job.transaction_id, job.statement.context.bank_id);
+            match results.as_ref().map(|results| &results[index]) {
+                Ok(Ok(())) => return Verdict::Valid,
+                Ok(Err(error)) => tracing::info!(%transaction_id, bank_id, %error, "invalid proof"),
+                Err(_) => tracing::error!(%transaction_id, bank_id, "the verifier panicked"),
+            }
+            self.metrics.invalid_proofs.inc();
+            Verdict::Invalid
+        };
+        jobs.iter().enumerate().map(get_verdict).collect()
     }
 }
 

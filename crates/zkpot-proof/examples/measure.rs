@@ -12,6 +12,7 @@ use zkpot_proof::{ProofContext, Prover, Verifier};
 const FEATURE_COUNT: usize = 30;
 const PROOF_COUNT: usize = 3;
 const VERIFICATIONS_PER_PROOF: usize = 33;
+const BATCH_SIZE: usize = 8;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments = std::env::args().skip(1).map(|argument| argument.parse());
@@ -24,11 +25,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     let context = ProofContext { chain_id: [0; 32], round: 1, bank_id: 0, bank_key: [0; 32] };
 
     let (mut prove_times, mut verify_times, mut proof_length) = (Vec::new(), Vec::new(), 0);
+    let mut batch_times = Vec::new();
     for seed in 0..=PROOF_COUNT as u64 {
         let model = generate_model(benchmark.get_schema(), hidden_widths, distribution, seed);
         let (statement, proof) = record_time(&mut prove_times, || prover.prove(&context, &model))?;
         for _ in 0..VERIFICATIONS_PER_PROOF {
             record_time(&mut verify_times, || verifier.verify(&statement, &proof))?;
+        }
+        for _ in 0..VERIFICATIONS_PER_PROOF / BATCH_SIZE {
+            let verify_batch = || verifier.verify_batch(&[(&statement, &proof[..]); BATCH_SIZE]);
+            record_time(&mut batch_times, verify_batch).into_iter().collect::<Result<(), _>>()?;
         }
         proof_length = proof.len();
     }
@@ -39,6 +45,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         times.sort_by(f64::total_cmp);
         println!("{name} first {first:.1} ms, {name} median {:.3} ms", times[times.len() / 2]);
     }
+    batch_times.sort_by(f64::total_cmp);
+    let median = batch_times[batch_times.len() / 2] / BATCH_SIZE as f64;
+    println!("verify in batches of {BATCH_SIZE}: median {median:.3} ms per proof");
     Ok(())
 }
 

@@ -45,8 +45,8 @@ impl HintKey {
     }
 
     /// Returns `K[index]`, which is computed on first use.
-    pub fn get_projection(&self, index: usize) -> RistrettoPoint {
-        *self.projections[index].get_or_init(|| {
+    pub fn get_projection(&self, index: usize) -> &RistrettoPoint {
+        self.projections[index].get_or_init(|| {
             let columns = index * HINT_LENGTH..(index + 1) * HINT_LENGTH;
             RistrettoPoint::multiscalar_mul(&self.secret, columns.map(derive_column_generator))
         })

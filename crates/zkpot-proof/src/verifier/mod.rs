@@ -1,6 +1,8 @@
 //! The verifier: [`reduction`] turns the proof's first part into one claim about an inner product,
 //! and [`opening`] checks that claim with one group equation.
 
+#[cfg(test)]
+mod batch_tests;
 mod hint;
 pub(crate) mod opening;
 pub(crate) mod reader;
@@ -14,7 +16,9 @@ use std::sync::Arc;
 use zkpot_model::{Architecture, Benchmark};
 
 use self::hint::HINT_KEY;
+use self::opening::{Equation, is_sum_satisfied};
 use self::reader::ProofReader;
+use crate::field::{Field, ONE, reduce_wide_bytes};
 use crate::layout::Layout;
 use crate::statement::{Instance, Statement, hash_model_rows};
 
@@ -73,6 +77,30 @@ impl Verifier {
 
     /// Checks `proof` on the calling thread.
     pub fn verify(&self, statement: &Statement, proof: &[u8]) -> Result<(), VerifyError> {
+        check_equation(&self.read_equation(statement, proof)?)
+    }
+
+    /// Returns what [`verify`](Self::verify) returns for each proof, in less time if all are valid.
+    ///
+    /// The equations are added with random factors that are drawn after the proofs are fixed, so
+    /// the errors of invalid proofs cancel with probability 2^-252. If the sum fails, each equation
+    /// is checked alone.
+    pub fn verify_batch(&self, proofs: &[(&Statement, &[u8])]) -> Vec<Result<(), VerifyError>> {
+        let equations: Vec<_> =
+            proofs.iter().map(|(statement, proof)| self.read_equation(statement, proof)).collect();
+        let are_all_satisfied = equations.iter().flatten().count() > 1
+            && is_sum_satisfied(
+                equations.iter().flatten().map(|equation| (equation, draw_factor())),
+            );
+        let get_result = |equation: Result<_, _>| match equation? {
+            _ if are_all_satisfied => Ok(()),
+            equation => check_equation(&equation),
+        };
+        equations.into_iter().map(get_result).collect()
+    }
+
+    /// Performs every check but the group equation, which it returns.
+    fn read_equation(&self, statement: &Statement, proof: &[u8]) -> Result<Equation, VerifyError> {
         self.check_statement(statement)?;
         let layout = Layout::new(&statement.architecture, self.benchmark.get_row_count());
         let (expected, actual) = (layout.get_proof_length(), proof.len());
@@ -91,7 +119,7 @@ impl Verifier {
         if commitment != statement.commitment {
             return Err(VerifyError::CommitmentMismatch);
         }
-        opening::check_opening(&claim, reader)
+        opening::read_equation(&claim, reader)
     }
 
     /// The proof covers the two counts of positive predictions; the class totals fix the others.
@@ -109,4 +137,14 @@ impl Verifier {
         }
         Ok(())
     }
+}
+
+fn check_equation(equation: &Equation) -> Result<(), VerifyError> {
+    is_sum_satisfied([(equation, ONE)]).then_some(()).ok_or(VerifyError::EquationFailed)
+}
+
+fn draw_factor() -> Field {
+    let mut bytes = [0; 64];
+    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
+    reduce_wide_bytes(&bytes)
 }

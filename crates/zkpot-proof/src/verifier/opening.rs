@@ -3,7 +3,7 @@
 
 use ark_ff::batch_inversion;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::{IsIdentity, MultiscalarMul, VartimeMultiscalarMul};
+use curve25519_dalek::traits::{Identity, IsIdentity, MultiscalarMul, VartimeMultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use zeroize::Zeroizing;
 
@@ -11,7 +11,8 @@ use super::VerifyError;
 use super::hint::HINT_KEY;
 use super::reader::ProofReader;
 use super::reduction::OpeningClaim;
-use crate::field::{Field, ONE, compute_inner_product, invert_challenge, to_scalar};
+use crate::constraints::add_scaled;
+use crate::field::{Field, ONE, ZERO, compute_inner_product, invert_challenge, to_scalar};
 use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR};
 use crate::layout::{HINT_BITS, HINT_LENGTH};
 use crate::multilinear::build_product_table;
@@ -24,12 +25,22 @@ struct Folding {
     hint: Vec<CompressedRistretto>,
 }
 
-/// Reads the rest of the proof and checks
+/// The last check of one proof: the sum of all its terms must be the identity.
+pub(super) struct Equation {
+    sum: PublicSum,
+    /// The weight of each projection `K[i]`.
+    projection_weights: Vec<Field>,
+    /// Hint point `j` has the weight `t[j] - hint_weights[j]`.
+    hint: Vec<RistrettoPoint>,
+    hint_weights: Vec<Field>,
+}
+
+/// Reads the rest of the proof and expands
 /// `zeta Q + Nonce = f1 (G_final + b_final xi U) + f2 H`, together with the hint.
-pub(super) fn check_opening(
+pub(super) fn read_equation(
     claim: &OpeningClaim,
     mut reader: ProofReader,
-) -> Result<(), VerifyError> {
+) -> Result<Equation, VerifyError> {
     let [row_cross_term, message_cross_term] = [reader.read_point(), reader.read_point()];
     let (x, xi) = (reader.draw_challenge(), reader.draw_challenge());
     let folding = read_folding(&mut reader, claim.column_point.len());
@@ -56,17 +67,41 @@ pub(super) fn check_opening(
     // `G_final` is a combination of the hint. The hint's own check, which is described in `hint`,
     // is added to the equation: its terms cancel if the hint is correct and are random otherwise.
     let (low_challenges, high_challenges) = folding.challenges.split_at(HINT_BITS);
-    for (index, weight) in build_folding_table(high_challenges).into_iter().enumerate() {
-        sum.add_point(HINT_KEY.get_projection(index), -weight);
+    let scale_table = |challenges, factor: Field| {
+        build_folding_table(challenges).into_iter().map(|weight| factor * weight).collect()
+    };
+    Ok(Equation {
+        sum,
+        projection_weights: scale_table(high_challenges, -ONE),
+        hint: folding.hint.iter().map(decode_point).collect::<Result<_, _>>()?,
+        hint_weights: scale_table(low_challenges, value_response),
+    })
+}
+
+/// Returns whether the equations hold when each is multiplied by its factor and all are added.
+/// They share the projections, and one multi-scalar multiplication of their public points.
+pub(super) fn is_sum_satisfied<'a>(
+    equations: impl IntoIterator<Item = (&'a Equation, Field)>,
+) -> bool {
+    let (mut weights, mut points) = (Vec::new(), Vec::<&RistrettoPoint>::new());
+    let mut projection_weights = Vec::new();
+    let mut hint_sum = RistrettoPoint::identity();
+    for (equation, factor) in equations {
+        weights.extend(equation.sum.weights.iter().map(|weight| factor * weight));
+        points.extend(&equation.sum.points);
+        projection_weights
+            .resize(projection_weights.len().max(equation.projection_weights.len()), ZERO);
+        add_scaled(&mut projection_weights, factor, equation.projection_weights.iter().copied());
+        let factor = to_scalar(factor);
+        let secret_weights = HINT_KEY.get_secret().iter().zip(&equation.hint_weights);
+        let secret_weights: Zeroizing<Vec<Scalar>> = Zeroizing::new(
+            secret_weights.map(|(t, weight)| factor * (t - to_scalar(*weight))).collect(),
+        );
+        hint_sum += RistrettoPoint::multiscalar_mul(secret_weights.iter(), &equation.hint);
     }
-    let hint: Vec<_> = folding.hint.iter().map(decode_point).collect::<Result<_, _>>()?;
-    let secret_weights = HINT_KEY.get_secret().iter().zip(build_folding_table(low_challenges));
-    let secret_weights: Zeroizing<Vec<Scalar>> = Zeroizing::new(
-        secret_weights.map(|(t, weight)| t - to_scalar(value_response * weight)).collect(),
-    );
-    let total = RistrettoPoint::multiscalar_mul(secret_weights.iter(), hint)
-        + RistrettoPoint::vartime_multiscalar_mul(sum.weights, sum.points);
-    if total.is_identity() { Ok(()) } else { Err(VerifyError::EquationFailed) }
+    points.extend((0..projection_weights.len()).map(|index| HINT_KEY.get_projection(index)));
+    let weights = weights.into_iter().chain(projection_weights).map(to_scalar);
+    (hint_sum + RistrettoPoint::vartime_multiscalar_mul(weights, points)).is_identity()
 }
 
 /// The first round folds the most significant column bit.
@@ -98,14 +133,14 @@ fn fold_public_vector(claim: &OpeningClaim, challenges: &[Field], x_inverse: Fie
 /// A sum of points with public weights. Its evaluation time depends on the weights alone.
 #[derive(Default)]
 struct PublicSum {
-    weights: Vec<Scalar>,
+    weights: Vec<Field>,
     points: Vec<RistrettoPoint>,
 }
 
 impl PublicSum {
     fn add_point(&mut self, point: RistrettoPoint, weight: Field) {
         self.points.push(point);
-        self.weights.push(to_scalar(weight));
+        self.weights.push(weight);
     }
 
     fn add_encoded(
