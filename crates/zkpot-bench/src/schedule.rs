@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 use zkpot_ledger::{Round, ValidatorIndex};
 
 use crate::scenario::{Scenario, ZipfSampler, assign_shares, create_rng};
@@ -15,7 +16,7 @@ const NON_MEMBER_COUNT: usize = 4;
 const MAX_DRAW_COUNT: usize = 100;
 
 /// Why a request is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// A bank's one honest submission of the round.
     Honest,
@@ -36,7 +37,7 @@ impl Purpose {
 }
 
 /// Identifies a real proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProofSpec {
     pub round: Round,
     pub bank: usize,
@@ -45,7 +46,7 @@ pub struct ProofSpec {
 }
 
 /// One request of one bank.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScheduledRequest {
     pub purpose: Purpose,
     pub round: Round,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Args;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
@@ -15,7 +15,9 @@ use zkpot_output::Output;
 use super::options::{CacheOptions, ClusterOptions, WorkloadOptions};
 use crate::faults::{FaultPlan, Injector, create_launcher};
 use crate::requests::{Request, prepare_requests};
-use crate::run::{RunRecord, Session, Summary, execute_workload, get_first_offset_us, write_trace};
+use crate::run::{
+    RunRecord, Session, Shard, Summary, execute_workload, get_first_offset_us, write_trace,
+};
 use crate::scenario::Scenario;
 
 #[derive(Args)]
@@ -38,6 +40,15 @@ pub struct Arguments {
     /// The time from the validators' start until the workload's first event.
     #[arg(long, value_name = "S", default_value_t = 10)]
     startup_seconds: u16,
+    /// Split the banks among this many load generators, each on its own machine.
+    #[arg(long, value_name = "N", default_value_t = 1, requires_all = ["hosts", "generator_directory"])]
+    generator_count: usize,
+    /// This load generator, from 0. Only generator 0 checks the run and prints its summary.
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    generator_index: usize,
+    /// Where the other generators write their results, and where generator 0 waits for them.
+    #[arg(long, value_name = "DIR")]
+    generator_directory: Option<PathBuf>,
     #[command(flatten)]
     cache: CacheOptions,
     #[command(flatten)]
@@ -51,9 +62,14 @@ impl Arguments {
             tempfile::tempfile_in(std::path::absolute(path)?.with_file_name(""))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
+        let (index, count) = (self.generator_index, self.generator_count);
+        ensure!(index < count, "--generator-index is {index}, expected 0..{count}");
+        let shard =
+            self.generator_directory.as_deref().map(|directory| Shard { index, count, directory });
         let scenario = self.workload.load_scenario()?;
         let cache_directory = self.cache.get_directory()?;
-        let requests = prepare_requests(&scenario, &cache_directory)?;
+        let mut requests = prepare_requests(&scenario, &cache_directory)?;
+        requests.retain(|request| shard.is_none_or(|shard| shard.is_sender(request)));
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
@@ -63,12 +79,17 @@ impl Arguments {
         let temporary = tempfile::Builder::new().prefix("run-").tempdir_in(&cache_directory)?;
         let directory = self.directory.as_deref().unwrap_or(temporary.path());
         let runtime = Runtime::new()?;
-        let record = if self.cluster.hosts.is_empty() {
+        if let Some(shard) = shard.filter(|shard| shard.index > 0) {
+            let session = self.create_remote_session(&scenario)?;
+            return runtime.block_on(shard.send_requests(&session, requests)).map(|()| true);
+        }
+        let mut record = if self.cluster.hosts.is_empty() {
             self.run_locally(&runtime, &scenario, requests, directory)?
         } else {
             self.run_remotely(&runtime, &scenario, requests, directory)?
         };
         runtime.shutdown_background();
+        shard.iter().try_for_each(|shard| shard.merge_files(&mut record))?;
 
         self.history.iter().try_for_each(|path| record.history.write_file(path))?;
         self.trace.iter().try_for_each(|path| write_trace(path, &record))?;
@@ -123,12 +144,16 @@ impl Arguments {
         requests: Vec<Request>,
         directory: &Path,
     ) -> anyhow::Result<RunRecord> {
-        let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
+        let session = self.create_remote_session(scenario)?;
         let mut supervisor =
             Supervisor::new(Layout::new(directory), create_launcher(&scenario.workload)?)?;
-        let plan = FaultPlan::start(runtime, scenario, &genesis);
+        let plan = FaultPlan::start(runtime, scenario, &session.genesis);
         let injector = Injector::start_validators(plan, &mut supervisor, [])?;
-        let session = Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true));
         execute_workload(runtime, &session, requests, injector, &mut supervisor)
+    }
+
+    fn create_remote_session(&self, scenario: &Arc<Scenario>) -> anyhow::Result<Arc<Session>> {
+        let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
+        Ok(Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true)))
     }
 }

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use zkpot_client::{Client, RequestError, SubmitOptions, SubmitOutcome};
@@ -19,7 +20,7 @@ use crate::workload::TrafficKind;
 const SAVED: &str = "saved";
 
 /// One finished request.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measurement {
     pub request: ScheduledRequest,
     pub scheduled_us: u64,
@@ -27,7 +28,7 @@ pub struct Measurement {
     pub start_us: u64,
     pub end_us: u64,
     /// `saved`, `answered`, `unknown`, `unreachable` or an error code.
-    pub outcome: &'static str,
+    pub outcome: String,
     pub is_refused: bool,
     /// The index in the history's submissions; `None` for a read.
     pub submission_index: Option<usize>,
@@ -81,13 +82,13 @@ async fn send_request(
         scheduled_us: session.get_time_us(scheduled.offset_us),
         start_us,
         end_us: start_us,
-        outcome: "answered",
+        outcome: "answered".into(),
         is_refused: false,
         submission_index: None,
     };
     let Some(transaction) = &request.transaction else {
         if let Err(error) = send_read(&session, &client, &scheduled).await {
-            measurement.outcome = error.get_code().map_or("unreachable", Into::into);
+            measurement.outcome = error.get_code().map_or("unreachable", Into::into).to_owned();
         }
         return Ok(Measurement { end_us: get_time_us(), ..measurement });
     };
@@ -107,7 +108,8 @@ async fn send_request(
         SubmitOutcome::Refused(error) => error.code.into(),
         SubmitOutcome::Unreachable(_) => "unreachable",
         SubmitOutcome::Unknown { .. } => "unknown",
-    };
+    }
+    .to_owned();
     Ok(Measurement { end_us, submission_index: Some(submission_index), ..measurement })
 }
 

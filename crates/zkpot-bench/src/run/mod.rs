@@ -4,6 +4,7 @@ mod governance;
 mod load;
 mod observer;
 mod session;
+mod shard;
 mod summary;
 mod trace;
 
@@ -19,6 +20,7 @@ use zkpot_history::History;
 
 pub use self::load::Measurement;
 pub use self::session::Session;
+pub use self::shard::Shard;
 pub use self::summary::{Summary, write_violations};
 pub use self::trace::write_trace;
 use crate::clock::{SECOND_US, get_duration_until, get_time_us};
@@ -68,8 +70,7 @@ pub fn execute_workload(
     mut injector: Injector,
     supervisor: &mut Supervisor,
 ) -> anyhow::Result<RunRecord> {
-    let first_us = session.get_time_us(requests.first().map_or(0, |r| r.scheduled.offset_us));
-    ensure!(get_time_us() < first_us, "the first request was due before the run could start");
+    check_start_time(session, &requests)?;
     let heal_us = session.get_time_us(get_heal_offset_us(&session.scenario.workload));
     let (heal_sender, heal_receiver) = mpsc::channel();
     let (measurements, download_ms) = thread::scope(|scope| {
@@ -90,6 +91,12 @@ pub fn execute_workload(
     history.faults.extend(injections.faults.values().map(|entry| entry.fault.clone()));
     history.failures.extend(injections.exits.iter().cloned());
     Ok(RunRecord { history, measurements, download_ms, injections })
+}
+
+fn check_start_time(session: &Session, requests: &[Request]) -> anyhow::Result<()> {
+    let first_us = session.get_time_us(requests.first().map_or(0, |r| r.scheduled.offset_us));
+    ensure!(get_time_us() < first_us, "the first request was due before the run could start");
+    Ok(())
 }
 
 /// Dropping `heal_sender` ends all faults.

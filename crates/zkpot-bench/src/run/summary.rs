@@ -35,13 +35,13 @@ pub struct Summary {
     over_limit: ClassCounts,
     receipt_ms: Percentiles,
     finality_ms: Percentiles,
-    refusals: BTreeMap<&'static str, usize>,
+    refusals: BTreeMap<String, usize>,
     validator_cpu_seconds: Option<f64>,
     validator_peak_rss_mib: Option<f64>,
     receipt_ms_by_group: BTreeMap<String, Percentiles>,
     send_lag_ms: Percentiles,
     holdout_download_ms: Option<Percentiles>,
-    outcomes: BTreeMap<&'static str, BTreeMap<&'static str, usize>>,
+    outcomes: BTreeMap<&'static str, BTreeMap<String, usize>>,
     rounds: Vec<RoundSummary>,
     faults: Vec<FaultSummary>,
 }
@@ -141,10 +141,10 @@ impl Summary {
             *outcomes
                 .entry(request.purpose.get_name())
                 .or_default()
-                .entry(*outcome)
+                .entry(outcome.clone())
                 .or_default() += 1;
             if *is_refused {
-                *refusals.entry(*outcome).or_default() += 1;
+                *refusals.entry(outcome.clone()).or_default() += 1;
             }
         }
         let on_time = sample.count_class(Class::OnTime);
@@ -229,7 +229,7 @@ fn summarize_fault(history: &History, injected: &InjectedFault) -> FaultSummary 
     FaultSummary { kind: *kind, round: *round, validators: fault.validators.clone(), catch_up_ms }
 }
 
-fn format_counts(counts: &BTreeMap<&str, usize>) -> String {
+fn format_counts(counts: &BTreeMap<String, usize>) -> String {
     let parts: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
     if parts.is_empty() { "none".to_owned() } else { parts.join(", ") }
 }
