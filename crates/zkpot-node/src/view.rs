@@ -28,8 +28,9 @@ pub(crate) struct View {
 impl View {
     pub fn new(ledger: &LedgerState, status: Status) -> Self {
         let ledger = Arc::new(ledger.clone());
-        let ledger =
-            watch::Sender::new(LedgerView { ledger, reported_round: None, balances: None });
+        // A validator without peers has recovered at once, and must not be ready but refuse reads.
+        let reported_round = (!status.is_recovering).then_some(status.reported_round);
+        let ledger = watch::Sender::new(LedgerView { ledger, reported_round, balances: None });
         Self { ledger, status: Mutex::new(Arc::new(status)) }
     }
 
