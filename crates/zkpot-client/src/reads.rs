@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
@@ -22,6 +23,8 @@ use crate::{Client, Endpoint, QuorumRead, ReadError, RequestError, RoundSelector
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for a benchmark, which is too large to download several times without need.
 const BENCHMARK_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Concurrent downloads share the client's link, so each further one waits twice as long.
+const SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(4);
 /// Validators report a round at slightly different times.
 const REPORT_WAIT: Duration = Duration::from_secs(2);
 const LONG_POLL_DURATION: Duration = Duration::from_secs(5);
@@ -165,12 +168,24 @@ impl Client {
 
     /// Returns the benchmark with the given digest.
     pub async fn fetch_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
+        let download_permits = &Semaphore::new(1);
         let fetch = |endpoint: Arc<Endpoint>| async move {
+            // A silent validator is passed over here, and holds no permit.
+            endpoint.fetch_gateway_status().await?;
+            let _permit = download_permits.acquire().await.expect("the semaphore stays open");
             let benchmark = endpoint.fetch_benchmark(digest).await?;
             check_answer(benchmark.get_digest() == digest.0, "another benchmark")?;
             Ok(benchmark)
         };
-        self.query_any(format!("benchmark {digest}"), BENCHMARK_HEDGE_DELAY, fetch).await
+        let query = self.query_any(format!("benchmark {digest}"), BENCHMARK_HEDGE_DELAY, fetch);
+        let (mut query, mut delay) = (std::pin::pin!(query), SECOND_DOWNLOAD_DELAY);
+        loop {
+            if let Ok(result) = tokio::time::timeout(delay, &mut query).await {
+                return result;
+            }
+            download_permits.add_permits(1);
+            delay *= 2;
+        }
     }
 
     /// Returns a record as one validator reports it, after verifying it.
