@@ -33,7 +33,7 @@ pub enum Behaviour {
     Honest,
     /// It answers nothing.
     Paused,
-    /// It answers probes, but no attempt.
+    /// It answers probes, but no attempt and no download of a benchmark.
     Swallowing,
     Refusing(ErrorCode),
     /// It reports only the rounds up to this one.
@@ -54,6 +54,7 @@ pub struct Ledger {
     /// The gateway and request of each attempt that arrived.
     pub attempts: Vec<(usize, AttemptRequest)>,
     pub upload_count: usize,
+    pub stalled_download_count: usize,
     transactions: HashMap<TransactionId, Transaction>,
 }
 
@@ -190,6 +191,7 @@ impl MockCluster {
             benchmark: None,
             attempts: Vec::new(),
             upload_count: 0,
+            stalled_download_count: 0,
             transactions: HashMap::new(),
         }));
         for (index, (listener, key)) in listeners.into_iter().enumerate() {
@@ -250,6 +252,10 @@ async fn handle_request(
                     (behaviour != Behaviour::Swallowing)
                         .then(|| ledger.answer_attempt(behaviour, header))
                 })
+            }
+            (Behaviour::Swallowing, Method::GET) if parts.uri.path().contains("/benchmarks/") => {
+                ledger.stalled_download_count += 1;
+                None
             }
             (Behaviour::Refusing(code), Method::PUT) => Some(encode_error(code)),
             (_, Method::PUT) => {

@@ -1,6 +1,7 @@
 //! Verified reads, the configuration chain and the release of a holdout benchmark.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_api::ErrorCode;
@@ -153,4 +154,23 @@ async fn releases_holdout_rows_only_after_the_cutoff_and_to_a_quorum() {
     assert!(matches!(result, Err(ReleaseError::NoQuorum { expected: 5, .. })));
     cluster.set_behaviours(&[Paused; 2]);
     assert_eq!(client.release_benchmark(&curator, &benchmark).await.unwrap().stored_count, 5);
+}
+
+#[tokio::test]
+async fn waits_for_a_slow_benchmark_download_before_it_starts_another() {
+    let benchmark =
+        SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]).unwrap();
+    let digest = BenchmarkDigest(benchmark.get_digest());
+    let cluster = MockCluster::start(1).await;
+    cluster.lock_ledger().benchmark = Some(Arc::new(benchmark));
+    cluster.set_behaviours(&[Swallowing; 7]);
+    let client = cluster.create_client();
+    let end_stall = async {
+        // By then the client has probed four validators.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.set_behaviours(&[]);
+    };
+    let (result, ()) = tokio::join!(client.fetch_benchmark(digest), end_stall);
+    assert_eq!(result.unwrap().get_digest(), digest.0);
+    assert!(cluster.lock_ledger().stalled_download_count <= 1);
 }
