@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs every kind of fault on 31 validator processes, and checks the history. At the same time it
-# runs a small workload as two hosts would, on two loopback addresses.
+# runs a small workload as two hosts and two load generators would, on loopback.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -19,6 +19,8 @@ for index in 0 1; do
     --directory "$directory/$index" &
   host_process_ids+=($!)
 done
+cluster+=(--generator-count 2 --generator-directory "$directory")
+$bench run "${cluster[@]}" --generator-index 1 &
 $bench run "${cluster[@]}" >"$directory/summary" &
 cluster_process_id=$!
 
