@@ -58,3 +58,8 @@ exactly a quorum is up. A new bug of that kind is what the random seeds are most
 The second model allows more behavior in a hundredth of the states, because it does not remember which certificates have arrived. It is
 not live, so liveness is checked on the first. A property of the first shows that a validator's state is a function of its ballots and
 certificates, which the second relies on.
+
+## Repeat on the release code
+
+After the speed work and the safety review, commit f131148 ran 1,020,000 new seeds at 4 to 7 validators and 10,200 at 31, from seed
+2,000,000, with no violation and no stall. All 24 rule removals were detected again. No later commit changed the consensus crate.
