@@ -97,6 +97,13 @@ the validator had started, and half in recovery, on a host where ten validators 
 
 The earlier failures did not recur: no late attempt was unanswered or got `outcome_unknown`.
 
+Eight more workloads ran once each on 00a152e, with seeds 400 to 407, and had no violation and none missing: `churn`, `churn-wan`,
+`lossy-wan`, `dead-proposers`, `rejoin`, `flood`, `mixed-models` and `last-seconds`.
+
+One defect from those runs is not fixed. In `churn`, a bank that had already sent 9 transactions in the round submitted while 10 validators
+were paused. Most gateways answered `no_quorum` instead of `submission_limit`: validators reach the limit at different times, and with
+exactly 21 running, one that declines leaves no quorum. The refusal is right, but its code is transient, so the client made 279 attempts until the deadline.
+
 ## 31 machines in three regions
 
 Each validator has its own 2-core machine: 11, 10 and 10 per region, with round trips of 80, 160 and 200 ms between the regions. All
@@ -113,6 +120,12 @@ their connections and drops unsynced writes. Partitions are in the network, and 
 | | | 2: none; the partition was scheduled wrongly and began after the round | | | 215 / 384 |
 | 766c934 | 2 of 90 s | 1: a 15/16 split from −22 to −12 s | 0 | 0 of 1,152 | 214 / 10,837 |
 | | | 2: a region cut off from −20 to +10 s | | | 209 / 233 |
+| **00a152e** | **2 of 600 s** | 1: power loss on all 31 at −24 s; a machine destroyed at −14 s, and an empty one started at +51 s | 0 | 0 of 1,152 | 256 / 3,475 |
+| | | 2: a region cut off from −19 to +11 s, so that the quorum needs the new machine | | | 212 / 242 |
+
+Every run ended with an audit from the genesis, which passed. Each history was checked without its faults, and all but the first again
+with `check --faults`. The last has 1,690 submit calls and 72,146 reads. All 1,188 honest submissions before the deadlines were saved, the 12
+after them got `late`, and none of the 160 forged proofs was recorded. The majority reported its round 2 about 0.5 s after the deadline.
 
 **Full disks.** Each of the 10 validators stopped with "cannot use the data directory: No space left on device (os error 28); free disk
 space or repair the disk, then start the validator again", and did so again when it was started on the full disk. While 11 disks were
@@ -120,5 +133,5 @@ full no receipt was issued, although the other 20 validators ran, so none of the
 had receipts 2 s after one disk had space again. The other 10 recovered within about 3 s of their start, after discarding a torn write.
 
 **Partitions.** Gateways on a minority side answered every attempt within 2.8 s. A duplicate of a transaction that was already admitted
-gets `outcome_unknown` there, which is true. The cut-off region showed the round 6 to 7 s after the partition ended, because a validator
-first fetches and verifies the proofs that it missed.
+gets `outcome_unknown` there, which is true. The cut-off region showed the round 5.7 to 7.1 s after the partition ended. It reconnected within about 1 s, and
+by rule P2 it then fetches and verifies the proofs that it missed.
