@@ -77,3 +77,6 @@ In the first of those two churn runs, 6 of the 243 submissions after the partiti
   another call's marker remains, a refusal is reported as `unknown`, until the final record settles it.
 - The first version decoded a newly announced configuration in the task that fails over. Validating 65,536 keys there would have let
   one gateway stall every submission that probed it. The certificate is now checked first, on another thread.
+
+[Receipt latency](receipt-latency.md) has the later measurements on real processes, and the two rules that they added: avoiding
+gateways with overdue heartbeats, and hedging sparingly during a backlog.

@@ -4,6 +4,7 @@ Usage: summarize_stages.py TRACE_FILE RUN_DIRECTORY QUORUM_SIZE
 """
 
 import collections
+import itertools
 import json
 import pathlib
 import statistics
@@ -57,7 +58,7 @@ def main() -> None:
                 ends.append((values[count - 1] - entry["scheduled_unix_us"]) / 1000)
         if len(ends) == len(STAGES) + 2:
             ends.append(entry["end_ms"])
-            rows.append([end - start for start, end in zip(ends, ends[1:])])
+            rows.append([end - start for start, end in itertools.pairwise(ends)])
     print(f"{attempt_count} attempts, {sum(sum(row) > 100 for row in rows)} receipts over 100 ms")
     rows.sort(key=sum)
     names = ["probe", *(name for name, _ in STAGES), "client"]
@@ -66,7 +67,7 @@ def main() -> None:
     groups = {"faster_half": rows[: count // 2], "slowest_10%": rows[-count // 10 :]}
     groups["slowest_1%"] = rows[-count // 100 :]
     for name, group in groups.items():
-        means = [statistics.mean(column) for column in zip(*group)]
+        means = [statistics.mean(column) for column in zip(*group, strict=True)]
         print(name, *(f"{mean:.1f}" for mean in [*means, sum(means)]))
 
 

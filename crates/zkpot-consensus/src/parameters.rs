@@ -37,8 +37,8 @@ pub struct Parameters {
     pub max_pending_proof_bytes: usize,
     /// Makes a gateway verify every proof before it forwards it, as it does for a demoted bank.
     /// That spares the other validators one invalid proof per bank and round, but adds a
-    /// verification to every receipt's latency, so it is off. Turn it on if validators are short
-    /// of CPU and many banks misbehave. See `journal/two-phase-admission.md`.
+    /// verification (12 ms measured) to every receipt's latency, so it is off. Turn it on if
+    /// validators are short of CPU and many banks misbehave. See `journal/receipt-latency.md`.
     pub verify_before_forwarding: bool,
 }
 

@@ -10,7 +10,9 @@ pub struct FailoverPolicy {
     /// The first-choice gateway is probed alone for this long, and four gateways for as long again,
     /// before the whole wave is. Each probe is a TLS handshake, which delays the others.
     pub probe_interval: Duration,
-    /// The attempts that are sent at once at the start.
+    /// The attempts that are sent at once at the start. Three nearly halve the p99 while partitions
+    /// begin, but triple the traffic at all times, so the default is one. Raise it if partitions are
+    /// frequent and bandwidth is ample. See `journal/receipt-latency.md`.
     pub initial_attempt_count: usize,
     /// The first hedge waits this long, plus twice the expected duration of an attempt. Each
     /// further hedge waits twice as long as the one before.
