@@ -14,4 +14,8 @@ The workloads are in `experiments/receipt-path/`. No run had a violation.
 | | 2 | 2,201 / 3,843 / 3,863 | 1,167 | 484 of 600 | 51 |
 | | 3 | 1,859 / 3,650 / 3,664 | 979 | 478 of 600 | 50 |
 
-The full-length workloads were not run on the baseline on a quiet machine. [Receipt latency](receipt-latency.md) has what changed since.
+On a Zen 5 machine with AVX-512, the same commit passed the demo at 600 banks (54 s), the tests, and the round on the card data with 31
+validators. One run of the full `churn` there, at a load average of about 8, had no violation and none of 1,744 on-time submissions
+missing, with a receipt p50 / p99 / max of 30 / 75 / 167 ms and finality within 56 ms.
+
+[Receipt latency](receipt-latency.md) has what changed since.

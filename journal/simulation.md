@@ -62,4 +62,4 @@ certificates, which the second relies on.
 ## Repeat on the release code
 
 After the speed work and the safety review, commit f131148 ran 1,020,000 new seeds at 4 to 7 validators and 10,200 at 31, from seed
-2,000,000, with no violation and no stall. All 24 rule removals were detected again. No later commit changed the consensus crate.
+2,000,000, with no violation and no stall. All 24 rule removals were detected again. Later commits changed only comments in the consensus crate.
