@@ -16,7 +16,7 @@ STORED_VECTOR = REPOSITORY / "crates/zkpot-proof/tests/vector"
 @pytest.fixture(scope="session")
 def vector_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("vectors")
-    command = "cargo run --quiet --release -p zkpot-proof --example write_test_vectors --"
+    command = "cargo run --quiet --release --example write_test_vectors --"
     subprocess.run([*command.split(), directory], cwd=REPOSITORY, check=True)
     return directory
 

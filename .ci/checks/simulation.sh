@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # Runs more seeds than the default tests do, and checks that every mutant still applies.
 set -euo pipefail
+cd "$(dirname "$0")/../.."
+
 for patch_file in crates/zkpot-simulator/mutants/*.patch; do
   patch --silent --dry-run --strip 1 --input "$patch_file"
 done
-cargo run --release -p zkpot-simulator -- run --seeds 50000
-cargo run --release -p zkpot-simulator -- run --seeds 200 --validators 31
+cargo run --release --bin zkpot-simulator -- run --seeds 50000
+cargo run --release --bin zkpot-simulator -- run --seeds 200 --validators 31
