@@ -10,7 +10,7 @@ tens of milliseconds, so the times here are not the headline figures. "Missing" 
 
 ## What the checker lacked
 
-A fresh list of the promises in the brief, the README and `docs/` was compared with the checks. Each addition has a planted violation.
+A fresh list of the promises in the requirements, the README and `docs/` was compared with the checks. Each addition has a planted violation.
 
 | Promise | Gap | Added |
 | --- | --- | --- |

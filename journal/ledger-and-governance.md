@@ -27,7 +27,7 @@ them, with no further message. The cost is that the ledger does not record when 
 
 ## A change takes effect exactly two rounds later
 
-The design allowed "r + 2 or later". A far activation round would either block other changes or need a queue of pending
+The first design allowed "r + 2 or later". A far activation round would either block other changes or need a queue of pending
 configurations, each approved by operators who are not yet in office. With a fixed delay there is at most one pending
 configuration. A change is a list of edits and not a whole configuration, because 12,000 banks take about 1 MB.
 
