@@ -23,18 +23,13 @@ use zkpot_output::Output;
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
-    /// Print results and errors as JSON.
-    #[arg(long, global = true)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
     #[command(subcommand)]
     command: commands::Command,
 }
 
 fn main() -> ExitCode {
-    let Arguments { json, command } = Arguments::parse();
-    let output = Output::new(json);
-    command.run(output).unwrap_or_else(|error| {
-        output.print_error(&error);
-        ExitCode::FAILURE
-    })
+    let Arguments { output, command } = Arguments::parse();
+    output.run_command(|output| command.run(output))
 }

@@ -208,7 +208,8 @@ impl Workload {
 
     /// Returns the number of validator processes: those of the genesis, then their replacements.
     pub fn get_process_count(&self) -> usize {
-        self.validator_count + self.changes.iter().map(|c| c.replace_validators).sum::<usize>()
+        self.validator_count
+            + self.changes.iter().map(|change| change.replace_validators).sum::<usize>()
     }
 
     /// Iterates over the changes that are in effect in `round`.
@@ -220,7 +221,8 @@ impl Workload {
     /// members in ascending order of index.
     pub fn get_committee_processes(&self, round: Round) -> Vec<usize> {
         let mut processes = Vec::from_iter(0..self.validator_count);
-        let replaced_count = self.iterate_active_changes(round).map(|c| c.replace_validators).sum();
+        let replaced_count =
+            self.iterate_active_changes(round).map(|change| change.replace_validators).sum();
         for replacement in 0..replaced_count {
             processes[replacement % self.validator_count] = self.validator_count + replacement;
         }

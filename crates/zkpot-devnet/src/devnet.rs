@@ -78,47 +78,47 @@ impl Devnet {
         let directory_lock = lock_directory(&layout)?;
         check_absent(&layout.get_genesis_path())?;
         layout.write_benchmark(consortium)?;
-        let validators = genesis.validators.clone();
         for (index, (keys, validator)) in
-            consortium.validator_keys.iter().zip(&validators).enumerate()
+            consortium.validator_keys.iter().zip(&genesis.validators).enumerate()
         {
             layout.write_validator(index, keys, validator, Ipv4Addr::LOCALHOST.into())?;
         }
         write_clients(&layout, consortium)?;
         layout.write_genesis(&genesis)?;
-        let supervisor = Supervisor::new(layout, launcher)?;
-        Ok(Self {
-            supervisor,
-            genesis,
-            validators,
-            api_scheme,
-            port_leases,
-            _directory_lock: directory_lock,
-        })
+        Ok(Self { port_leases, ..Self::open(layout, launcher, genesis, directory_lock)? })
     }
 
     /// Reopens a devnet on its earlier ports, with the validators that were added to it.
     pub fn resume(layout: Layout, launcher: Launcher) -> Result<Self, DevnetError> {
         let directory_lock = lock_directory(&layout)?;
         let genesis = Arc::new(Configuration::read_file(&layout.get_genesis_path())?);
-        let is_https = genesis.validators[0].api_url.starts_with("https:");
-        let api_scheme = if is_https { ApiScheme::Https } else { ApiScheme::Http };
-        let mut validators = genesis.validators.clone();
+        let mut devnet = Self::open(layout, launcher, genesis, directory_lock)?;
+        let (layout, validators) = (devnet.supervisor.get_layout(), &mut devnet.validators);
         while layout.get_validator_config_path(validators.len()).exists() {
-            validators.push(read_validator(&layout, validators.len(), api_scheme)?);
+            validators.push(read_validator(layout, validators.len(), devnet.api_scheme)?);
         }
-        let port_leases = validators
+        devnet.port_leases = validators
             .iter()
             .flat_map(|validator| [&validator.peer_address, &validator.api_url])
             .map(|address| PortLease::acquire_port(parse_port(address)?))
             .collect::<Result<_, _>>()?;
-        let supervisor = Supervisor::new(layout, launcher)?;
+        Ok(devnet)
+    }
+
+    /// Returns a devnet of the validators in `genesis`. The caller leases their ports.
+    fn open(
+        layout: Layout,
+        launcher: Launcher,
+        genesis: Arc<Configuration>,
+        directory_lock: File,
+    ) -> Result<Self, DevnetError> {
+        let is_https = genesis.validators[0].api_url.starts_with("https:");
         Ok(Self {
-            supervisor,
+            supervisor: Supervisor::new(layout, launcher)?,
+            validators: genesis.validators.clone(),
             genesis,
-            validators,
-            api_scheme,
-            port_leases,
+            api_scheme: if is_https { ApiScheme::Https } else { ApiScheme::Http },
+            port_leases: Vec::new(),
             _directory_lock: directory_lock,
         })
     }

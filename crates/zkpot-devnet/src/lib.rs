@@ -11,7 +11,9 @@ mod error;
 mod layout;
 mod parallel;
 mod ports;
+mod signal;
 mod supervisor;
+pub mod testing;
 
 pub use consortium::{Consortium, KeySource, ValidatorKeys};
 pub use devnet::{ApiScheme, Devnet};
@@ -19,4 +21,5 @@ pub use error::DevnetError;
 pub use layout::Layout;
 pub use parallel::map_on_each_core;
 pub use ports::PortLease;
+pub use signal::run_until_signal;
 pub use supervisor::{Launcher, Supervisor};

@@ -6,9 +6,10 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::time::Duration;
+use std::{env, fs};
 
+use zkpot_devnet::testing::wait_for_value;
 use zkpot_devnet::{
     ApiScheme, Consortium, Devnet, DevnetError, KeySource, Launcher, Layout, PortLease,
 };
@@ -37,18 +38,6 @@ fn is_process_alive(process_id: &str) -> bool {
     output.status.success() && !output.stdout.trim_ascii().starts_with(b"Z")
 }
 
-/// Retries, because a child that another test is spawning briefly inherits the locks and leases.
-fn wait_until<T>(mut get_value: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = get_value() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
-        thread::sleep(Duration::from_millis(10));
-    }
-}
-
 #[test]
 fn kills_running_and_paused_validators_when_the_parent_is_killed() {
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
@@ -73,7 +62,9 @@ fn kills_running_and_paused_validators_when_the_parent_is_killed() {
     assert_eq!(line.split(' ').filter(|id| is_process_alive(id)).count(), 4);
     parent.kill().unwrap();
     parent.wait().unwrap();
-    wait_until(|| (!line.split(' ').any(is_process_alive)).then_some(()));
+    wait_for_value("every validator has ended", TIMEOUT, || {
+        (!line.split(' ').any(is_process_alive)).then_some(())
+    });
 }
 
 #[test]
@@ -96,7 +87,8 @@ fn resumes_with_the_same_and_the_added_validators() {
     let resume = || Devnet::resume(Layout::new(directory.path()), create_launcher(IDLE_SCRIPT));
     assert!(matches!(resume(), Err(DevnetError::DirectoryInUse(_))));
     drop(devnet);
-    let devnet = wait_until(|| resume().ok());
+    // A child that another test is spawning briefly inherits the lock and the leases.
+    let devnet = wait_for_value("the devnet resumes", TIMEOUT, || resume().ok());
     assert_eq!((devnet.get_genesis(), devnet.get_validators()), (&genesis, &validators[..]));
 }
 
@@ -138,5 +130,5 @@ fn leases_distinct_ports_that_accept_a_listener() {
     assert_eq!(leases.iter().map(PortLease::get_port).collect::<BTreeSet<_>>().len(), 200);
     let port = leases[0].get_port();
     assert!(matches!(PortLease::acquire_port(port), Err(DevnetError::PortInUse(_))));
-    wait_until(|| TcpListener::bind(("127.0.0.1", port)).ok());
+    wait_for_value("the port is free", TIMEOUT, || TcpListener::bind(("127.0.0.1", port)).ok());
 }

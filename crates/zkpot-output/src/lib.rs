@@ -7,15 +7,20 @@ use std::process::ExitCode;
 use serde::Serialize;
 
 /// The output format that the user selected.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Output {
+    /// Print results and errors as JSON.
+    #[arg(long = "json", global = true)]
     is_json: bool,
 }
 
 impl Output {
-    /// Selects JSON or text.
-    pub fn new(is_json: bool) -> Self {
-        Self { is_json }
+    /// Runs `command` and returns its exit code. An error is printed, and the exit code is then 1.
+    pub fn run_command(self, command: impl FnOnce(Self) -> anyhow::Result<ExitCode>) -> ExitCode {
+        command(self).unwrap_or_else(|error| {
+            self.print_error(&error);
+            ExitCode::FAILURE
+        })
     }
 
     /// Returns whether the user selected JSON.
@@ -30,7 +35,7 @@ impl Output {
     }
 
     /// Prints the error that ended the command, with its causes.
-    pub fn print_error(self, error: &anyhow::Error) {
+    fn print_error(self, error: &anyhow::Error) {
         let message = format!("{error:#}");
         eprintln!("error: {message}");
         if self.is_json {

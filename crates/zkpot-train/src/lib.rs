@@ -19,7 +19,7 @@ pub use float_model::{FloatLayer, FloatModel, FloatModelError, Threshold};
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
 pub use quantizer::quantize_model;
 pub use synthetic::SyntheticPopulation;
-pub use trainer::{ClassWeight, TrainError, TrainingOptions, train_model};
+pub use trainer::{ClassWeight, TrainError, TrainingOptions, parse_hidden_widths, train_model};
 
 /// Returns a blinding seed or a holdout salt.
 ///

@@ -1,7 +1,7 @@
 //! Minimizes the weighted cross-entropy of a multilayer perceptron with AdamW.
 
 use std::f32::consts::PI;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, ParseIntError};
 use std::str::FromStr;
 
 use ndarray::{Array, Array1, Array2, Axis, Dimension, Zip};
@@ -33,6 +33,11 @@ pub enum TrainError {
     SingleClass { positive_count: usize, negative_count: usize },
     #[error("training diverged: {0}")]
     Diverged(#[from] FloatModelError),
+}
+
+/// Parses a list of hidden layer widths, such as `32,16`. The empty list is logistic regression.
+pub fn parse_hidden_widths(text: &str) -> Result<Box<[usize]>, ParseIntError> {
+    text.split_terminator(',').map(|width| width.trim().parse()).collect()
 }
 
 /// The weight of a positive row in the loss, relative to a negative row.

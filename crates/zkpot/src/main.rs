@@ -22,18 +22,13 @@ use crate::commands::Command;
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
-    /// Print results and errors as JSON.
-    #[arg(long, global = true)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
     #[command(subcommand)]
     command: Command,
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    let output = Output::new(arguments.json);
-    arguments.command.run(output).unwrap_or_else(|error| {
-        output.print_error(&error);
-        ExitCode::FAILURE
-    })
+    let Arguments { output, command } = Arguments::parse();
+    output.run_command(|output| command.run(output))
 }

@@ -1,8 +1,4 @@
-//! The asynchronous runtime of a command, and its termination by a signal.
-
-use std::io;
-
-use tokio::signal::unix::{SignalKind, signal};
+//! The asynchronous runtime of a command.
 
 /// Runs a command's asynchronous part.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
@@ -15,15 +11,4 @@ pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::R
     // A name look-up for an unreachable validator must not delay the exit.
     runtime.shutdown_background();
     result
-}
-
-/// Returns the output of `future`, or drops it and returns `None` on SIGINT or SIGTERM.
-pub async fn run_until_signal<T>(future: impl Future<Output = T>) -> io::Result<Option<T>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(tokio::select! {
-        output = future => Some(output),
-        _ = interrupt.recv() => None,
-        _ = terminate.recv() => None,
-    })
 }

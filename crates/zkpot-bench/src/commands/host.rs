@@ -13,8 +13,7 @@ use anyhow::ensure;
 use clap::Args;
 use serde::Serialize;
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
-use zkpot_devnet::{Layout, Supervisor};
+use zkpot_devnet::{Layout, Supervisor, run_until_signal};
 use zkpot_files::FileFormat;
 use zkpot_output::Output;
 
@@ -75,21 +74,17 @@ impl Arguments {
             .saturating_add_signed(get_heal_offset_us(&scenario.workload));
         let end_us = heal_us + u64::from(self.linger_seconds) * SECOND_US;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let mut terminate = runtime.block_on(async { signal(SignalKind::terminate()) })?;
         let (stop_sender, stop_receiver) = mpsc::channel();
-        let lifetime = runtime.spawn(async move {
-            tokio::select! {
-                () = tokio::time::sleep(get_duration_until(end_us)) => {}
-                _ = terminate.recv() => {}
-                _ = tokio::signal::ctrl_c() => {}
-            }
+        let lifetime = runtime.spawn(run_until_signal(async move {
+            tokio::time::sleep(get_duration_until(end_us)).await;
+            // A signal drops this future, and so the sender too.
             drop(stop_sender);
-        });
+        }));
         let mut supervisor = Supervisor::new(layout, create_launcher(&scenario.workload)?)?;
         let plan = FaultPlan::start(&runtime, &scenario, &genesis);
         let mut injector = Injector::start_validators(plan, &mut supervisor, indexes)?;
         injector.inject_faults(&mut supervisor, heal_us, &stop_receiver)?;
-        runtime.block_on(lifetime)?;
+        runtime.block_on(lifetime)??;
         let log = injector.finish(&mut supervisor)?;
         let report = Report { usage: log.usage, exits: log.exits };
         output.print_report(&report)?;

@@ -38,9 +38,10 @@ pub struct CacheOptions {
 impl CacheOptions {
     pub fn get_directory(&self) -> anyhow::Result<PathBuf> {
         let user_cache =
-            env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|p| p.is_absolute());
+            env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
         let user_cache = user_cache.or_else(|| Some(env::home_dir()?.join(".cache")));
-        let directory = self.cache_directory.clone().or(user_cache.map(|p| p.join("zkpot-bench")));
+        let directory =
+            self.cache_directory.clone().or(user_cache.map(|path| path.join("zkpot-bench")));
         directory.context("there is no home directory; pass --cache-directory")
     }
 }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
 use zkpot_proof::{ProofContext, Prover, Verifier};
-use zkpot_train::SyntheticPopulation;
+use zkpot_train::{SyntheticPopulation, parse_hidden_widths};
 
 use crate::statistics::{Percentiles, format_value};
 use crate::usage::Usage;
@@ -55,7 +55,11 @@ struct Report {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<bool> {
-        let widths = parse_widths(&self.hidden)?;
+        let widths = match self.hidden.trim() {
+            "0" | "none" => Box::default(),
+            text => parse_hidden_widths(text)
+                .with_context(|| format!("--hidden is {text:?}, expected widths such as 32,16"))?,
+        };
         let thread_count = self.threads.map_or(0, NonZeroUsize::get);
         rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
         let population = SyntheticPopulation::new(self.seed, self.features)?;
@@ -94,14 +98,6 @@ impl Arguments {
         })?;
         Ok(true)
     }
-}
-
-fn parse_widths(text: &str) -> anyhow::Result<Vec<usize>> {
-    if matches!(text.trim(), "" | "0" | "none") {
-        return Ok(Vec::new());
-    }
-    let widths = text.split(',').map(|width| width.trim().parse()).collect::<Result<_, _>>();
-    widths.with_context(|| format!("--hidden is {text:?}, expected widths such as 32,16"))
 }
 
 fn get_cpu_seconds() -> f64 {

@@ -1,6 +1,6 @@
 //! `zkpot-bench run`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use clap::Args;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use zkpot_client::get_time_ms;
-use zkpot_devnet::{ApiScheme, Devnet, Layout, Supervisor};
+use zkpot_devnet::{ApiScheme, Devnet, Launcher, Layout, Supervisor};
 use zkpot_output::Output;
 
 use super::options::{CacheOptions, ClusterOptions, WorkloadOptions};
@@ -73,6 +73,7 @@ impl Arguments {
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        // This call grows the descriptor table before the burst.
         zkpot_node::raise_file_descriptor_limit();
 
         // The temporary directory of the system may be in memory, where fsync costs nothing.
@@ -83,10 +84,12 @@ impl Arguments {
             let session = self.create_remote_session(&scenario)?;
             return runtime.block_on(shard.send_requests(&session, requests)).map(|()| true);
         }
+        let (layout, launcher) = (Layout::new(directory), create_launcher(&scenario.workload)?);
+        let runner = Runner { runtime: &runtime, scenario: &scenario, requests, layout, launcher };
         let mut record = if self.cluster.hosts.is_empty() {
-            self.run_locally(&runtime, &scenario, requests, directory)?
+            runner.run_locally(Duration::from_secs(self.startup_seconds.into()))?
         } else {
-            self.run_remotely(&runtime, &scenario, requests, directory)?
+            runner.run_remotely(&self.create_remote_session(&scenario)?)?
         };
         runtime.shutdown_background();
         shard.iter().try_for_each(|shard| shard.merge_files(&mut record))?;
@@ -105,21 +108,30 @@ impl Arguments {
         Ok(is_success)
     }
 
-    fn run_locally(
-        &self,
-        runtime: &Runtime,
-        scenario: &Arc<Scenario>,
-        requests: Vec<Request>,
-        directory: &Path,
-    ) -> anyhow::Result<RunRecord> {
+    fn create_remote_session(&self, scenario: &Arc<Scenario>) -> anyhow::Result<Arc<Session>> {
+        let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
+        Ok(Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true)))
+    }
+}
+
+/// Sends `requests` to validators on this machine or on other hosts, and records the run.
+struct Runner<'a> {
+    runtime: &'a Runtime,
+    scenario: &'a Arc<Scenario>,
+    requests: Vec<Request>,
+    layout: Layout,
+    launcher: Launcher,
+}
+
+impl Runner<'_> {
+    fn run_locally(self, startup_time: Duration) -> anyhow::Result<RunRecord> {
+        let Self { runtime, scenario, requests, layout, launcher } = self;
         let workload = &scenario.workload;
-        let startup_time = Duration::from_secs(self.startup_seconds.into());
         let mut consortium = scenario.consortium.clone();
         // Round 1 may have opened already, which skips its idle part.
         consortium.settings.timing.start_time_ms = (get_time_ms()
             + startup_time.as_millis() as u64)
             .saturating_add_signed(-get_first_offset_us(workload) / 1000);
-        let (layout, launcher) = (Layout::new(directory), create_launcher(workload)?);
         let mut devnet =
             Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher)?;
         for index in workload.validator_count..workload.get_process_count() {
@@ -137,23 +149,11 @@ impl Arguments {
     }
 
     /// Each host injects its own faults. The injector here has no process, and only logs the plan.
-    fn run_remotely(
-        &self,
-        runtime: &Runtime,
-        scenario: &Arc<Scenario>,
-        requests: Vec<Request>,
-        directory: &Path,
-    ) -> anyhow::Result<RunRecord> {
-        let session = self.create_remote_session(scenario)?;
-        let mut supervisor =
-            Supervisor::new(Layout::new(directory), create_launcher(&scenario.workload)?)?;
+    fn run_remotely(self, session: &Arc<Session>) -> anyhow::Result<RunRecord> {
+        let Self { runtime, scenario, requests, layout, launcher } = self;
+        let mut supervisor = Supervisor::new(layout, launcher)?;
         let plan = FaultPlan::start(runtime, scenario, &session.genesis);
         let injector = Injector::start_validators(plan, &mut supervisor, [])?;
-        execute_workload(runtime, &session, requests, injector, &mut supervisor)
-    }
-
-    fn create_remote_session(&self, scenario: &Arc<Scenario>) -> anyhow::Result<Arc<Session>> {
-        let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
-        Ok(Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true)))
+        execute_workload(runtime, session, requests, injector, &mut supervisor)
     }
 }

@@ -28,7 +28,8 @@ impl ProposerOrders {
     /// Learns the orders that the faults of `scenario` select from, through verified reads.
     async fn follow_records(self, scenario: Arc<Scenario>, genesis: Arc<Configuration>) {
         let client = Client::new(genesis, Some(&scenario.consortium.auditor_key));
-        let faults = scenario.workload.faults.iter().filter(|f| f.select == Selection::Proposers);
+        let faults =
+            scenario.workload.faults.iter().filter(|fault| fault.select == Selection::Proposers);
         for round in 2..=faults.map(|fault| fault.round).max().unwrap_or(0) {
             if let Ok(previous) = client.wait_for_round(round - 1).await {
                 let order = previous.header.proposer_order.clone();

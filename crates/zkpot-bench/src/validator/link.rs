@@ -217,7 +217,7 @@ mod tests {
 
     const PEER: PublicKey = PublicKey([1; 32]);
 
-    fn connect(conditions: LinkConditions) -> (Network, DuplexStream, Box<dyn ByteStream>) {
+    fn connect_streams(conditions: LinkConditions) -> (Network, DuplexStream, Box<dyn ByteStream>) {
         let network = Network::default();
         network.set_conditions([(PEER, conditions)].into());
         let (sender, receiver) = tokio::io::duplex(1 << 16);
@@ -227,7 +227,7 @@ mod tests {
 
     /// Returns the time that one megabyte takes to arrive intact.
     async fn measure_transfer(conditions: LinkConditions) -> Duration {
-        let (_network, mut sender, mut receiver) = connect(conditions);
+        let (_network, mut sender, mut receiver) = connect_streams(conditions);
         let expected: Vec<_> = (0..1 << 20).map(|index| (index % 251) as u8).collect();
         let (start_time, bytes, mut actual) = (Instant::now(), expected.clone(), Vec::new());
         tokio::spawn(async move { sender.write_all(&bytes).await });
@@ -252,7 +252,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn holds_bytes_and_the_end_of_the_stream_until_a_cut_ends() {
         let (network, mut sender, mut receiver) =
-            connect(LinkConditions { is_cut: true, ..Default::default() });
+            connect_streams(LinkConditions { is_cut: true, ..Default::default() });
         sender.write_all(b"vote").await.unwrap();
         drop(sender);
         let mut reader = tokio::spawn(async move { receiver.read_to_end(&mut Vec::new()).await });

@@ -11,16 +11,14 @@ mod holdout;
 mod limits;
 mod reads;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use zkpot_devnet::testing::wait_for_value;
 
 /// The limit on every wait. A passing test never reaches it.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[track_caller]
 pub(crate) fn wait_until(mut is_met: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !is_met() {
-        assert!(start.elapsed() < TIMEOUT, "the condition was not met within {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    wait_for_value("the condition is met", TIMEOUT, || is_met().then_some(()));
 }

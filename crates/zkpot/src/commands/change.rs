@@ -23,14 +23,8 @@ use crate::format::{format_benchmark, format_reward_rule};
 use crate::runtime::block_on;
 use crate::send::{OutcomeName, SendArguments, SendReport};
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Turn a TOML file of edits into a change of the newest configuration.
     Propose {
         /// The edits; see docs/governance.md.
@@ -83,8 +77,8 @@ enum Command {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let (signed_change, path, session) = match self.command {
-            Command::Propose { edits, config, output } => {
+        let (signed_change, path, session) = match self {
+            Self::Propose { edits, config, output } => {
                 let session = block_on(config.connect_session())?;
                 let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
                 let parent = chain.get_newest();
@@ -92,14 +86,14 @@ impl Arguments {
                 let change = create_change(&edits, parent, activation_round)?;
                 (SignedChange { change, approvals: Vec::new() }, Some(output), Some(session))
             }
-            Command::Inspect { files, config } => {
+            Self::Inspect { files, config } => {
                 (files.read_change(None)?, None, Some(block_on(config.connect_session())?))
             }
-            Command::Sign { files, key, output } => {
+            Self::Sign { files, key, output } => {
                 (files.read_change(Some(&SecretKey::read_file(&key)?))?, Some(output), None)
             }
-            Command::Merge { files, output } => (files.read_change(None)?, Some(output), None),
-            Command::Submit { files, config, send, wait } => {
+            Self::Merge { files, output } => (files.read_change(None)?, Some(output), None),
+            Self::Submit { files, config, send, wait } => {
                 return block_on(submit_change(
                     files.read_change(None)?,
                     &config,
@@ -119,7 +113,7 @@ impl Arguments {
 }
 
 #[derive(Args)]
-struct ChangeFiles {
+pub struct ChangeFiles {
     /// The change. The approvals of several files of the same change are combined.
     #[arg(required = true, value_name = "CHANGE")]
     paths: Vec<PathBuf>,

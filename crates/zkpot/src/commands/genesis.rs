@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use zkpot_client::governance::create_genesis;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
@@ -12,14 +12,8 @@ use zkpot_output::Output;
 
 use crate::configuration_report::ConfigurationReport;
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Create a genesis from a TOML file of public keys, addresses and rules.
     Create {
         /// The description; see docs/governance.md.
@@ -37,14 +31,14 @@ enum Command {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let configuration = match self.command {
-            Command::Create { description, output } => {
+        let configuration = match self {
+            Self::Create { description, output } => {
                 let genesis = create_genesis(&description)?;
                 prepare_output_path(&output)?;
                 genesis.write_file(&output, IfExists::Fail)?;
                 genesis
             }
-            Command::Show { file } => Configuration::read_file(&file)?,
+            Self::Show { file } => Configuration::read_file(&file)?,
         };
         output.print_report(&ConfigurationReport::new(&configuration))?;
         Ok(ExitCode::SUCCESS)

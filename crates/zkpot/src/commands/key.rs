@@ -4,21 +4,15 @@ use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use serde::Serialize;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_ledger::{PublicKey, SecretKey, Signer};
 use zkpot_output::Output;
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Create a secret key, and print its public key.
     Generate {
         /// The key file to create. It is secret, and has mode 0600.
@@ -42,15 +36,15 @@ enum Command {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let key = match self.command {
-            Command::Generate { output } => {
+        let key = match self {
+            Self::Generate { output } => {
                 let key = SecretKey::generate();
                 prepare_output_path(&output)?;
                 key.write_file(&output, IfExists::Fail)?;
                 key
             }
-            Command::Show { key } => SecretKey::read_file(&key)?,
-            Command::ExportPem { key, output } => {
+            Self::Show { key } => SecretKey::read_file(&key)?,
+            Self::ExportPem { key, output } => {
                 let key = SecretKey::read_file(&key)?;
                 let pem = zkpot_tls::encode_identity_pem(key.expose_seed());
                 prepare_output_path(&output)?;

@@ -28,8 +28,10 @@ pub enum Command {
     /// Settle a round on this machine, with generated data, cheating banks and failing validators.
     Demo(demo::Arguments),
     /// Create, release or fetch the labelled rows on which models are scored.
+    #[command(subcommand)]
     Benchmark(benchmark::Arguments),
     /// Train, import, evaluate or register a bank's model.
+    #[command(subcommand)]
     Model(model::Arguments),
     /// Run a validator until SIGTERM or SIGINT.
     Validator(validator::Arguments),
@@ -42,8 +44,10 @@ pub enum Command {
     /// Check a submission's signature and proof, offline.
     Verify(verify::Arguments),
     /// Explain a receipt.
+    #[command(subcommand)]
     Receipt(receipt::Arguments),
     /// Read or export verified records, balances and payouts.
+    #[command(subcommand)]
     Ledger(ledger::Arguments),
     /// Replay the ledger: every certificate, hash link, signature, proof, rank and reward.
     Audit(audit::Arguments),
@@ -52,10 +56,13 @@ pub enum Command {
     /// Serve a local, read-only page with the leaderboard, histories and validator health.
     Explorer(explorer::Arguments),
     /// Create or show a key.
+    #[command(subcommand)]
     Key(key::Arguments),
     /// Create or show a consortium's first configuration.
+    #[command(subcommand)]
     Genesis(genesis::Arguments),
     /// Propose, approve and submit a configuration change.
+    #[command(subcommand)]
     Change(change::Arguments),
     /// Run a consortium on this machine, one process per validator.
     Devnet(devnet::Arguments),

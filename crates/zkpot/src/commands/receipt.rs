@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use serde::Serialize;
 use zkpot_client::{StoredReceipt, verify_admission};
 use zkpot_files::FileFormat;
@@ -16,14 +16,8 @@ use crate::bank::explanation::{Explanation, Status, explain_transaction};
 use crate::runtime::block_on;
 use crate::send::count_signatures;
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Verify a receipt, and explain its inclusion, rank and reward.
     Explain {
         /// A receipt file from the state directory.
@@ -38,7 +32,7 @@ enum Command {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let Command::Explain { receipt, config, wait } = self.command;
+        let Self::Explain { receipt, config, wait } = self;
         let StoredReceipt(proof) = StoredReceipt::read_file(&receipt)?;
         let report = block_on(async {
             let session = config.connect_session().await?;

@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
 use zkpot_client::get_time_ms;
+use zkpot_devnet::testing::wait_for_value;
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::Round;
@@ -26,12 +26,9 @@ pub fn select_bank(index: usize) -> String {
     format!("--config bank-{index}/bank.toml")
 }
 
-pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
-    let end_time = Instant::now() + TIMEOUT;
-    while !is_done() {
-        assert!(Instant::now() < end_time, "timeout while waiting until {description}");
-        sleep(Duration::from_millis(20));
-    }
+#[track_caller]
+pub fn wait_until(condition: &str, mut is_met: impl FnMut() -> bool) {
+    wait_for_value(condition, TIMEOUT, || is_met().then_some(()));
 }
 
 /// A running command. Dropping it kills the process.

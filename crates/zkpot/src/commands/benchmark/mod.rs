@@ -17,14 +17,8 @@ use zkpot_train::generate_secret;
 
 use crate::arguments::{CsvArguments, CsvReport};
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Quantize a labelled CSV file into a benchmark.
     Create(CreateArguments),
     /// Publish a scheduled benchmark to the validators; a holdout once its cut-off round is final.
@@ -35,17 +29,17 @@ enum Command {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        match self.command {
-            Command::Create(arguments) => output.print_report(&arguments.create_benchmark()?)?,
-            Command::Release(arguments) => return arguments.run(output),
-            Command::Fetch(arguments) => return arguments.run(output),
+        match self {
+            Self::Create(arguments) => output.print_report(&arguments.create_benchmark()?)?,
+            Self::Release(arguments) => return arguments.run(output),
+            Self::Fetch(arguments) => return arguments.run(output),
         }
         Ok(ExitCode::SUCCESS)
     }
 }
 
 #[derive(Args)]
-struct CreateArguments {
+pub struct CreateArguments {
     /// The labelled rows, as CSV or gzipped CSV.
     csv: PathBuf,
     /// The column that holds the labels [default with --schema-from: that benchmark's].

@@ -9,11 +9,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
+use zkpot_devnet::run_until_signal;
 use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 use zkpot_model::MAX_ROW_COUNT;
 use zkpot_output::Output;
-
-use crate::runtime::run_until_signal;
 
 /// The cheats need a victim and three cheating banks.
 const MIN_BANK_COUNT: u32 = 4;

@@ -6,20 +6,14 @@ mod show;
 
 use std::process::ExitCode;
 
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use zkpot_client::treasury::ReportKind;
 use zkpot_output::Output;
 
 use crate::runtime::block_on;
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Show the ranks and rewards of a final round.
     Show(show::Arguments),
     /// Show every bank's cumulative rewards.
@@ -37,13 +31,13 @@ enum Command {
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         block_on(async {
-            match self.command {
-                Command::Show(arguments) => arguments.run(output).await,
-                Command::Balances(arguments) => arguments.run(output).await,
-                Command::Statement(arguments) => arguments.run(ReportKind::Statement, output).await,
-                Command::Payouts(arguments) => arguments.run(ReportKind::Payouts, output).await,
-                Command::Export(arguments) => arguments.run(output).await,
-                Command::Checkpoint(arguments) => arguments.run(output).await,
+            match self {
+                Self::Show(arguments) => arguments.run(output).await,
+                Self::Balances(arguments) => arguments.run(output).await,
+                Self::Statement(arguments) => arguments.run(ReportKind::Statement, output).await,
+                Self::Payouts(arguments) => arguments.run(ReportKind::Payouts, output).await,
+                Self::Export(arguments) => arguments.run(output).await,
+                Self::Checkpoint(arguments) => arguments.run(output).await,
             }
         })?;
         Ok(ExitCode::SUCCESS)

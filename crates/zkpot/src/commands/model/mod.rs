@@ -3,7 +3,7 @@
 mod register;
 mod report;
 
-use std::num::{NonZeroU32, ParseIntError};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -15,7 +15,10 @@ use zkpot_model::{Architecture, Benchmark};
 use zkpot_output::Output;
 use zkpot_train::csv::read_quantized_dataset;
 use zkpot_train::onnx::{ImportOptions, import_model};
-use zkpot_train::{ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, train_model};
+use zkpot_train::{
+    ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, parse_hidden_widths,
+    train_model,
+};
 
 use self::report::ModelReport;
 use crate::arguments::{CsvArguments, CsvReport};
@@ -24,14 +27,8 @@ use crate::bank::model::read_model_file;
 /// With 128 features, this many rows take 4 GiB.
 const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;
 
-#[derive(Args)]
-pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
 #[derive(Subcommand)]
-enum Command {
+pub enum Arguments {
     /// Train and quantize a model on a labelled CSV file.
     Train(TrainArguments),
     /// Quantize a linear or ReLU classifier that was exported to ONNX.
@@ -44,11 +41,11 @@ enum Command {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        output.print_report(&match self.command {
-            Command::Train(arguments) => arguments.train_model()?,
-            Command::Import(arguments) => arguments.import_model()?,
-            Command::Evaluate(arguments) => arguments.evaluate_model()?,
-            Command::Register(arguments) => return arguments.run(output),
+        output.print_report(&match self {
+            Self::Train(arguments) => arguments.train_model()?,
+            Self::Import(arguments) => arguments.import_model()?,
+            Self::Evaluate(arguments) => arguments.evaluate_model()?,
+            Self::Register(arguments) => return arguments.run(output),
         })?;
         Ok(ExitCode::SUCCESS)
     }
@@ -56,7 +53,7 @@ impl Arguments {
 
 /// The options of the commands that create a model file.
 #[derive(Args)]
-struct CreateArguments {
+pub struct CreateArguments {
     /// A benchmark with the consortium's feature schema.
     #[arg(long, value_name = "FILE")]
     benchmark: PathBuf,
@@ -85,13 +82,13 @@ impl CreateArguments {
 }
 
 #[derive(Args)]
-struct TrainArguments {
+pub struct TrainArguments {
     /// The bank's labelled rows, as CSV or gzipped CSV. Columns are matched by name.
     csv: PathBuf,
     #[command(flatten)]
     create: CreateArguments,
     /// The units in each hidden layer, such as 32,16. An empty list is logistic regression.
-    #[arg(long, value_name = "WIDTHS", default_value = "", value_parser = parse_widths)]
+    #[arg(long, value_name = "WIDTHS", default_value = "", value_parser = parse_hidden_widths)]
     hidden: Box<[usize]>,
     /// The weight of a positive row relative to a negative one, or "balanced".
     #[arg(long, value_name = "WEIGHT", default_value = "1")]
@@ -107,10 +104,6 @@ struct TrainArguments {
     label_column: Option<String>,
     #[command(flatten)]
     csv_arguments: CsvArguments,
-}
-
-fn parse_widths(text: &str) -> Result<Box<[usize]>, ParseIntError> {
-    text.split_terminator(',').map(|width| width.trim().parse()).collect()
 }
 
 impl TrainArguments {
@@ -135,7 +128,7 @@ impl TrainArguments {
 }
 
 #[derive(Args)]
-struct ImportArguments {
+pub struct ImportArguments {
     /// The model, with its preprocessing. It takes the benchmark's columns in their original units.
     onnx: PathBuf,
     #[command(flatten)]
@@ -164,7 +157,7 @@ impl ImportArguments {
 }
 
 #[derive(Args)]
-struct EvaluateArguments {
+pub struct EvaluateArguments {
     /// A file from `model train` or `model import`.
     model: PathBuf,
     /// The benchmark to score the model on.
