@@ -139,6 +139,34 @@ fn reports_a_damaged_log_and_rebuilds_the_ledger_from_peers() {
 }
 
 #[test]
+fn reports_damage_to_an_old_round_keeps_voting_and_is_rebuilt_from_peers() {
+    let mut cluster = TestCluster::start(4);
+    let transaction = cluster.prove_score(0, 1);
+    cluster.submit_to(0, &transaction).unwrap();
+    cluster.finalize_round(1);
+    cluster.stop_node(0);
+    let path = cluster.get_path("data-0/log/000000.log");
+    let mut log = std::fs::read(&path).unwrap();
+    let offset = log.windows(64).position(|bytes| *bytes == transaction.proof[..64]).unwrap();
+    log[offset] ^= 1;
+    std::fs::write(&path, log).unwrap();
+
+    cluster.start_nodes([0]);
+    let (endpoint, id) = (cluster.connect_to(0), transaction.get_header().compute_id());
+    assert_eq!(cluster.expect_code(endpoint.fetch_transaction(1, id)), ErrorCode::Internal);
+    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_storage_read_errors_total 1\n"));
+    cluster.stop_node(3);
+    cluster.finalize_round(2);
+
+    cluster.start_nodes([3]);
+    cluster.stop_node(0);
+    std::fs::rename(cluster.get_path("data-0"), cluster.get_path("damaged")).unwrap();
+    cluster.start_nodes([0]);
+    let fetch_transaction = || cluster.runtime.block_on(endpoint.fetch_transaction(1, id));
+    wait_until(|| fetch_transaction().as_ref() == Ok(&transaction));
+}
+
+#[test]
 fn refuses_a_second_start_and_an_occupied_port() {
     let mut cluster = TestCluster::start(1);
     let error = Node::start(&cluster.configs[0], cluster.prepare_start()).err();
