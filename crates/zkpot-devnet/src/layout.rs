@@ -130,8 +130,10 @@ impl Layout {
         config.benchmarks = self.find_benchmark_paths();
         // On loopback the default follows the `api_url` in the ledger, which a validator that has
         // yet to join cannot know.
-        if listen_address.is_loopback() && validator.api_url.starts_with("https:") {
-            config.api_access = Some(ApiAccess::Public);
+        if listen_address.is_loopback() {
+            let is_https = validator.api_url.starts_with("https:");
+            config.api_access =
+                Some(if is_https { ApiAccess::Public } else { ApiAccess::Plaintext });
         }
         write_party(&self.get_validator_config_path(index), &keys.validator_key, &config)?;
         self.write_client(&self.get_operator_config_path(index), &keys.operator_key)

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
+use crate::NodeError;
+
 /// The content of `validator.toml`. Relative paths start at the directory of that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,7 +32,7 @@ pub struct ValidatorConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub benchmarks: Vec<PathBuf>,
     /// The protection of the API. By default it is `members`, or `plaintext` if
-    /// `api_listen_address` is a loopback address and the validator's `api_url` is not HTTPS.
+    /// `api_listen_address` is a loopback address and the validator's `api_url` is known to be HTTP.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_access: Option<ApiAccess>,
     /// The number of threads that verify proofs. By default it is the core count, at most 8.
@@ -99,16 +101,25 @@ impl ValidatorConfig {
     }
 
     /// Returns the protection of the API, given the validator's `api_url` in the configuration.
-    pub(crate) fn resolve_api_access(&self, api_url: Option<&str>) -> ApiAccess {
-        let is_https = api_url.map(|url| url.to_ascii_lowercase().starts_with("https:"));
-        let is_local = self.api_listen_address.ip().is_loopback() && is_https != Some(true);
-        let default = if is_local { ApiAccess::Plaintext } else { ApiAccess::Members };
-        let access = self.api_access.unwrap_or(default);
-        // Not an error: after the loss of a disk, the known configuration is an old one.
-        if is_https == Some(access == ApiAccess::Plaintext) {
-            tracing::warn!(api_url, ?access, "the scheme of api_url does not match api_access");
+    pub(crate) fn resolve_api_access(&self, api_url: Option<&str>) -> Result<ApiAccess, NodeError> {
+        let http_url = api_url.filter(|url| !url.to_ascii_lowercase().starts_with("https:"));
+        let listen_address = self.api_listen_address;
+        match (self.api_access, http_url) {
+            (None, None) => Ok(ApiAccess::Members),
+            (None, Some(_)) if listen_address.ip().is_loopback() => Ok(ApiAccess::Plaintext),
+            (None, Some(url)) => Err(NodeError::HttpUrl { api_url: url.into(), listen_address }),
+            (Some(access), _) => {
+                // Not an error: after the loss of a disk, the known configuration is an old one.
+                if api_url.is_some() && http_url.is_some() != (access == ApiAccess::Plaintext) {
+                    tracing::warn!(
+                        api_url,
+                        ?access,
+                        "the scheme of api_url differs from api_access"
+                    );
+                }
+                Ok(access)
+            }
         }
-        access
     }
 }
 
@@ -130,9 +141,9 @@ mod tests {
         (directory.path().to_owned(), ValidatorConfig::read_file(&path))
     }
 
-    fn resolve_access(listen_address: &str, api_url: &str) -> ApiAccess {
+    fn resolve_access(listen_address: &str, api_url: &str) -> Option<ApiAccess> {
         let (_, config) = read_config(&format!("api_listen_address = {listen_address:?}"));
-        config.unwrap().resolve_api_access(Some(api_url))
+        config.unwrap().resolve_api_access(Some(api_url)).ok()
     }
 
     #[test]
@@ -154,9 +165,13 @@ mod tests {
 
     #[test]
     fn restricts_the_api_to_members_unless_it_is_plain_http_on_loopback() {
-        assert_eq!(resolve_access("0.0.0.0:7001", "http://validator.invalid"), ApiAccess::Members);
-        assert_eq!(resolve_access("[::]:7001", "https://validator.invalid"), ApiAccess::Members);
-        assert_eq!(resolve_access("[::1]:7001", "https://[::1]:7001"), ApiAccess::Members);
-        assert_eq!(resolve_access("127.0.0.1:7001", "http://127.0.0.1:7001"), ApiAccess::Plaintext);
+        for (listen_address, api_url, expected) in [
+            ("0.0.0.0:7001", "http://127.0.0.1:7001", None),
+            ("[::]:7001", "https://validator.invalid", Some(ApiAccess::Members)),
+            ("[::1]:7001", "https://[::1]:7001", Some(ApiAccess::Members)),
+            ("127.0.0.1:7001", "http://127.0.0.1:7001", Some(ApiAccess::Plaintext)),
+        ] {
+            assert_eq!(resolve_access(listen_address, api_url), expected, "{api_url}");
+        }
     }
 }

@@ -24,6 +24,11 @@ pub enum NodeError {
         path.display()
     )]
     HoldoutImport { path: PathBuf },
+    #[error(
+        "api_url {api_url} is plain HTTP, but api_listen_address {listen_address} is not a loopback \
+         address; listen on loopback, or set api_access"
+    )]
+    HttpUrl { api_url: String, listen_address: SocketAddr },
     #[error("cannot use the data directory: {0}")]
     Storage(StorageError),
     #[error("cannot listen on {setting} {address}: {cause}")]

@@ -135,10 +135,6 @@ impl Node {
         let store = Arc::clone(writer.get_store());
         let durable_state = store.load_state()?;
         let benchmarks = self.open_benchmarks(config, &durable_state.ledger)?;
-        let peer_listener =
-            register_listener(&runtimes[0], "peer_listen_address", config.peer_listen_address)?;
-        let api_listener =
-            register_listener(&runtimes[1], "api_listen_address", config.api_listen_address)?;
 
         let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
         let tls_identity = zkpot_tls::Identity::from_seed(secret_key.expose_seed());
@@ -148,6 +144,12 @@ impl Node {
         let replica = Replica::new(identity, Parameters::default(), durable_state, now);
         let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
         let metrics = Arc::new(Metrics::new());
+        let own_entry = view.get_ledger_view().find_validator(&public_key);
+        let access = config.resolve_api_access(own_entry.as_ref().map(|v| v.api_url.as_str()))?;
+        let peer_listener =
+            register_listener(&runtimes[0], "peer_listen_address", config.peer_listen_address)?;
+        let api_listener =
+            register_listener(&runtimes[1], "api_listen_address", config.api_listen_address)?;
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
         let settings = TransportSettings {
@@ -164,8 +166,6 @@ impl Node {
             exchange_benchmarks(Arc::clone(&benchmarks), transport.clone(), benchmark_deliveries);
         supervisor.spawn_task(peer_runtime, "benchmark exchange", exchange);
 
-        let own_entry = view.get_ledger_view().find_validator(&public_key);
-        let access = config.resolve_api_access(own_entry.as_ref().map(|v| v.api_url.as_str()));
         let settings = ApiSettings {
             access,
             identity: tls_identity,

@@ -112,3 +112,22 @@ fn catches_up_from_a_bootstrap_peer_when_no_genesis_validator_runs() {
     cluster.start_node(0);
     super::wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_final_round 3\n"));
 }
+
+/// Such a validator may be behind a proxy that passes TCP through.
+#[test]
+fn serves_tls_to_members_on_loopback_while_its_api_url_is_unknown() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.configs[1].api_access = None;
+    cluster.start_node(1);
+    let anonymous = cluster.connect_as(1, None);
+    assert_eq!(cluster.expect_code(anonymous.fetch_status()), ErrorCode::Unauthorized);
+}
+
+#[test]
+fn refuses_to_serve_tls_by_default_behind_an_http_api_url() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].api_access = None;
+    cluster.configs[0].api_listen_address.set_ip([0; 4].into());
+    let error = crate::Node::start(&cluster.configs[0], cluster.prepare_start()).err().unwrap();
+    assert!(error.to_string().contains("set api_access"), "{error}");
+}
