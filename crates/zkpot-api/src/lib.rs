@@ -12,7 +12,8 @@ mod status;
 pub use admission::{AdmissionProof, AttemptRequest, BenchmarkRelease};
 pub use error::{ApiError, ErrorCode};
 pub use reads::{
-    BalancesResponse, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery,
+    BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS,
+    PageQuery, WaitQuery, get_max_configuration_page_length,
 };
 pub use status::{Availability, GatewayStatus, PeerStatus, Status};
 

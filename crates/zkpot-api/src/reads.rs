@@ -4,12 +4,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::ToSchema;
-use zkpot_ledger::{Balances, FinalHeader, Round};
+use zkpot_ledger::{Balances, Configuration, FinalHeader, MAX_HEADER_LENGTH, Round};
 
 /// The most record headers in one response.
 pub const MAX_PAGE_LENGTH: u32 = 256;
 /// The longest that a request waits for a round.
 pub const MAX_WAIT_MS: u64 = 60_000;
+/// A page of configurations stops growing at this many bytes.
+pub const CONFIGURATION_PAGE_LENGTH: usize = 256 << 10;
+
+/// Returns the most bytes in a Borsh page of the configurations that follow `parent`.
+pub fn get_max_configuration_page_length(parent: &Configuration) -> usize {
+    let parent_length = borsh::object_length(parent).expect("a configuration has a Borsh encoding");
+    // The last configuration's parent is `parent` or lies within the page. A change adds no more
+    // than its own length, and a record's header with its certificate is shorter still.
+    let last_length = parent_length.max(CONFIGURATION_PAGE_LENGTH) + 2 * MAX_HEADER_LENGTH;
+    CONFIGURATION_PAGE_LENGTH + last_length
+}
 
 /// A range of rounds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

@@ -19,6 +19,8 @@ pub enum Availability {
     NoQuorum,
     /// It is not in the open round's committee.
     NotMember,
+    /// It lacks the open round's benchmark, so it admits only registrations and changes.
+    NoBenchmark,
 }
 
 /// What a client needs to choose a gateway and to sign an attempt.

@@ -156,7 +156,7 @@ impl Client {
             }
             let newest = chain.get_newest();
             let is_extended = || self.get_chain().get_newest().get_hash() != newest.get_hash();
-            let encoding = endpoint.fetch_encoded_transitions(newest.activation_round).await?;
+            let encoding = endpoint.fetch_encoded_transitions(newest).await?;
             if is_extended() {
                 continue;
             }

@@ -12,12 +12,13 @@ use reqwest::{Method, RequestBuilder, Response, redirect};
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdmissionProof, ApiError, AttemptRequest, BORSH_MEDIA_TYPE, BalancesResponse, BenchmarkRelease,
-    ConfigurationQuery, ErrorCode, GatewayStatus, Status, WaitQuery, paths,
+    ConfigurationQuery, ErrorCode, GatewayStatus, Status, WaitQuery,
+    get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BenchmarkDigest, FinalHeader, FinalRecord, InclusionProof, MAX_HEADER_LENGTH, Round,
-    Transaction, TransactionId, Validator,
+    BenchmarkDigest, Configuration, FinalHeader, FinalRecord, InclusionProof, MAX_HEADER_LENGTH,
+    Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_tls::{Identity, create_client_config};
@@ -35,10 +36,16 @@ struct Limits {
     max_length: usize,
 }
 
+/// A receipt, a record's header, an entry, a status or an error, which may quote a transaction.
 const SMALL_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(5), max_length: 2 * MAX_HEADER_LENGTH };
+/// Its Borsh encoding has a fixed length, and no padding.
+const GATEWAY_RESPONSE: Limits =
+    Limits { max_length: size_of::<GatewayStatus>(), ..SMALL_RESPONSE };
+/// A transaction, or the balances of the most banks.
 const MEDIUM_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(30), max_length: 2 * Transaction::MAX_ENCODED_LENGTH };
+/// A benchmark, or a record, which fits a frame between validators and so is no longer.
 const LARGE_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(300), max_length: Benchmark::MAX_LENGTH as usize };
 
@@ -135,7 +142,7 @@ impl Endpoint {
 
     /// Returns what an attempt needs to know about this gateway.
     pub async fn fetch_gateway_status(&self) -> Result<GatewayStatus, RequestError> {
-        self.fetch_value(self.build_get(paths::GATEWAY, &[]), SMALL_RESPONSE).await
+        self.fetch_value(self.build_get(paths::GATEWAY, &[]), GATEWAY_RESPONSE).await
     }
 
     /// Returns the validator's own account of its state.
@@ -228,16 +235,16 @@ impl Endpoint {
             .await
     }
 
-    /// Returns the encoded transitions to configurations that activate after `after_round`.
+    /// Returns the encoded transitions to configurations that follow `parent`.
     /// Decoding validates every key, so the caller decodes only those that it still lacks.
     pub(crate) async fn fetch_encoded_transitions(
         &self,
-        after_round: Round,
+        parent: &Configuration,
     ) -> Result<Vec<u8>, RequestError> {
-        let query = ConfigurationQuery { after_round: Some(after_round) };
+        let query = ConfigurationQuery { after_round: Some(parent.activation_round) };
         let request = self.build_get(paths::CONFIGURATIONS, &[]).query(&query);
-        self.fetch_bytes(request, Limits { timeout: MEDIUM_RESPONSE.timeout, ..LARGE_RESPONSE })
-            .await
+        let max_length = get_max_configuration_page_length(parent);
+        self.fetch_bytes(request, Limits { max_length, ..MEDIUM_RESPONSE }).await
     }
 
     /// Returns how long the last read took, or `None` if it failed or there has been none.
@@ -307,10 +314,10 @@ impl Endpoint {
             let _permit = self.request_permits.acquire().await;
             let response = request.send().await?;
             let status = response.status();
-            let body = read_body(response, max_length).await?;
             if status.is_success() {
-                return Ok(body);
+                return read_body(response, max_length).await;
             }
+            let body = read_body(response, SMALL_RESPONSE.max_length).await?;
             let error: ApiError = serde_json::from_slice(&body)
                 .map_err(|_| RequestError::from_invalid(format_args!("HTTP status {status}")))?;
             Err(ApiError { message: sanitize_text(&error.message), ..error }.into())
@@ -336,12 +343,16 @@ impl Drop for Measurement<'_> {
 }
 
 async fn read_body(mut response: Response, max_length: usize) -> Result<Vec<u8>, RequestError> {
+    let check_length = |length: u64| {
+        let describe_excess = || format!("the body exceeds the limit of {max_length} bytes");
+        (length <= max_length as u64)
+            .then_some(())
+            .ok_or_else(|| RequestError::InvalidAnswer(describe_excess()))
+    };
+    check_length(response.content_length().unwrap_or(0))?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > max_length {
-            let cause = format!("the body exceeds the limit of {max_length} bytes");
-            return Err(RequestError::InvalidAnswer(cause));
-        }
+        check_length((body.len() + chunk.len()) as u64)?;
         body.extend_from_slice(&chunk);
     }
     Ok(body)

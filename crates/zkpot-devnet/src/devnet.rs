@@ -163,7 +163,10 @@ impl Devnet {
         let deadline = Instant::now() + timeout;
         for index in indexes {
             let endpoint = Endpoint::new(self.validators[index].clone(), None);
-            let is_ready = |status: GatewayStatus| status.availability == Availability::Ready;
+            let is_ready = |status: GatewayStatus| {
+                // Only the curator can supply a holdout benchmark, once the devnet runs.
+                matches!(status.availability, Availability::Ready | Availability::NoBenchmark)
+            };
             while !endpoint.fetch_gateway_status().await.is_ok_and(is_ready) {
                 self.supervisor.check_processes()?;
                 if Instant::now() >= deadline {

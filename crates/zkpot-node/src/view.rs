@@ -6,7 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::Status;
-use zkpot_ledger::{Balances, Configuration, LedgerState, PublicKey, Round, Validator};
+use zkpot_ledger::{
+    Balances, BenchmarkDigest, Configuration, LedgerState, PublicKey, Round, Validator,
+};
 
 /// The part that changes about once per round.
 #[derive(Clone, Debug)]
@@ -61,6 +63,13 @@ impl LedgerView {
     /// Returns the configurations of the two open rounds, the newer one first.
     pub fn get_configurations(&self) -> [&Arc<Configuration>; 2] {
         [self.ledger.get_newest_configuration(), self.ledger.get_configuration()]
+    }
+
+    /// Returns the benchmark that is scheduled for `round`, which is not final yet.
+    pub fn find_benchmark(&self, round: Round) -> Option<BenchmarkDigest> {
+        let mut configurations = self.get_configurations().into_iter();
+        let configuration = configurations.find(|c| c.activation_round <= round)?;
+        configuration.get_benchmark(round).map(|entry| entry.digest)
     }
 
     /// Returns the entry of the validator that holds `key` in one of the open rounds.

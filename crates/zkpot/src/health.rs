@@ -94,6 +94,12 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
 }
 
 impl Report {
+    /// Returns whether a quorum would be ready if it held the open round's benchmark.
+    fn lacks_only_benchmark(&self) -> bool {
+        let is_lacking = |row: &&ValidatorRow| row.availability == Some(Availability::NoBenchmark);
+        self.ready_count + self.validators.iter().filter(is_lacking).count() >= self.quorum_size
+    }
+
     /// Writes each distinct statement once, with the validators that make it.
     fn write_statements(
         &self,
@@ -151,6 +157,11 @@ impl fmt::Display for Report {
             None if self.final_round.is_none() => {
                 writeln!(formatter, "Unhealthy: no validator served the ledger to this client")
             }
+            None if self.lacks_only_benchmark() => writeln!(
+                formatter,
+                "Unhealthy: validators lack the benchmark of round {}; run `zkpot benchmark release`",
+                self.open_round.max(1)
+            ),
             None => writeln!(formatter, "Unhealthy: fewer than a quorum are ready"),
         }
     }

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use zkpot_api::{AdmissionProof, AttemptRequest, GatewayStatus};
+use zkpot_api::{AdmissionProof, AttemptRequest, Availability, GatewayStatus};
 use zkpot_ledger::{
     Attempt, BootId, ChainError, Committee, Header, Nonce, Signer, Transaction, ValidatorIndex,
 };
@@ -206,6 +206,17 @@ impl<'a> Submission<'a> {
         exchange.map(move |result| Event::Attempt { gateway, record_index, result }).boxed()
     }
 
+    /// A gateway without the open round's benchmark is ready for any transaction that needs none.
+    fn adjust_availability(&self, status: GatewayStatus) -> GatewayStatus {
+        let header = self.transaction.get_header();
+        let needs_benchmark =
+            header.get_submission().is_some() && header.round >= status.open_round;
+        if status.availability == Availability::NoBenchmark && !needs_benchmark {
+            return GatewayStatus { availability: Availability::Ready, ..status };
+        }
+        status
+    }
+
     /// Records `event`, and returns the evidence if it shows the transaction to be saved.
     fn handle_event(
         &mut self,
@@ -215,7 +226,8 @@ impl<'a> Submission<'a> {
     ) -> Option<AdmissionProof> {
         match event {
             Event::Probe { gateway, result } => {
-                failover.handle_probe(gateway, result.as_ref().ok().copied(), now);
+                let status = result.as_ref().ok().map(|status| self.adjust_availability(*status));
+                failover.handle_probe(gateway, status, now);
                 self.connect_error = result.err().or(self.connect_error.take());
                 None
             }

@@ -1,6 +1,7 @@
 //! Validators that serve one shared ledger, each with a behaviour that a test sets.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::body::{Body, to_bytes};
@@ -13,20 +14,21 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 use zkpot_api::{
     AdmissionProof, ApiError, AttemptRequest, Availability, BalancesResponse, ErrorCode,
-    GatewayStatus,
+    GatewayStatus, paths,
 };
 use zkpot_client::{Client, ClientConfig, Session, get_time_ms};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BootId, Committee, Configuration, ConfigurationTransition, Ed25519,
-    FinalRecord, Header, LedgerState, PublicKey, Receipt, Record, Round, Transaction,
+    ACTIVATION_DELAY, BootId, Committee, Configuration, ConfigurationHash, ConfigurationTransition,
+    Ed25519, FinalRecord, Header, LedgerState, PublicKey, Receipt, Record, Round, Transaction,
     TransactionId,
 };
 use zkpot_model::Benchmark;
 
 pub const ROUND_DURATION_MS: u64 = 3_600_000;
+pub const PADDING_LENGTH: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
@@ -42,6 +44,11 @@ pub enum Behaviour {
     Forging,
     /// It serves authentic evidence, but for another round.
     Substituting,
+    /// It reports that it lacks the round's benchmark, and refuses submissions.
+    LackingBenchmark,
+    /// It announces an unknown configuration, and answers the request for it with [`PADDING_LENGTH`]
+    /// bytes.
+    Padding,
 }
 
 pub struct Ledger {
@@ -55,6 +62,8 @@ pub struct Ledger {
     pub attempts: Vec<(usize, AttemptRequest)>,
     pub upload_count: usize,
     pub stalled_download_count: usize,
+    /// The bytes of padding that validators have written to their sockets.
+    pub padding_length: usize,
     transactions: HashMap<TransactionId, Transaction>,
 }
 
@@ -87,6 +96,9 @@ impl Ledger {
         if let Behaviour::Refusing(code) = behaviour {
             return encode_error(code);
         }
+        if behaviour == Behaviour::LackingBenchmark && header.get_submission().is_some() {
+            return encode_error(ErrorCode::BenchmarkUnavailable);
+        }
         header.round += u64::from(behaviour == Behaviour::Substituting);
         let claim = Ack { transaction_id: header.compute_id() };
         let mut certificate =
@@ -113,12 +125,16 @@ impl Ledger {
             ["gateway"] => encode_value(GatewayStatus {
                 public_key: key,
                 boot_id: BootId([index as u8; 16]),
-                availability: Availability::Ready,
+                availability: match behaviour {
+                    Behaviour::LackingBenchmark => Availability::NoBenchmark,
+                    _ => Availability::Ready,
+                },
                 open_round: 0,
                 reported_round: last_round as Round,
-                newest_configuration_hash: self.states[last_round]
-                    .get_newest_configuration()
-                    .get_hash(),
+                newest_configuration_hash: match behaviour {
+                    Behaviour::Padding => ConfigurationHash([1; 32]),
+                    _ => self.states[last_round].get_newest_configuration().get_hash(),
+                },
                 quorum_round_trip_us: 0,
                 is_quorum_overdue: false,
                 has_backlog: false,
@@ -192,6 +208,7 @@ impl MockCluster {
             attempts: Vec::new(),
             upload_count: 0,
             stalled_download_count: 0,
+            padding_length: 0,
             transactions: HashMap::new(),
         }));
         for (index, (listener, key)) in listeners.into_iter().enumerate() {
@@ -241,6 +258,7 @@ async fn handle_request(
 ) -> Response {
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let shared_ledger = Arc::clone(&ledger);
     let response = {
         let mut ledger = ledger.lock().unwrap();
         match (ledger.behaviours[index], parts.method) {
@@ -256,6 +274,9 @@ async fn handle_request(
             (Behaviour::Swallowing, Method::GET) if parts.uri.path().contains("/benchmarks/") => {
                 ledger.stalled_download_count += 1;
                 None
+            }
+            (Behaviour::Padding, Method::GET) if parts.uri.path() == paths::CONFIGURATIONS => {
+                Some(stream_padding(shared_ledger))
             }
             (Behaviour::Refusing(code), Method::PUT) => Some(encode_error(code)),
             (_, Method::PUT) => {
@@ -273,6 +294,14 @@ async fn handle_request(
         Some(response) => response,
         None => std::future::pending().await,
     }
+}
+
+fn stream_padding(ledger: Arc<Mutex<Ledger>>) -> Response {
+    let chunks = (0..PADDING_LENGTH >> 16).map(move |_| {
+        ledger.lock().unwrap().padding_length += 1 << 16;
+        Ok::<_, Infallible>(vec![0; 1 << 16])
+    });
+    Body::from_stream(futures::stream::iter(chunks)).into_response()
 }
 
 fn encode_value(value: impl BorshSerialize) -> Response {

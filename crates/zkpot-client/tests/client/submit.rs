@@ -9,10 +9,10 @@ use zkpot_client::{
     Answer, FailoverPolicy, SubmitError, SubmitOptions, SubmitOutcome, SubmitReport,
     TransactionKind,
 };
-use zkpot_ledger::{BootId, Ed25519, Transaction};
+use zkpot_ledger::{Body, BootId, Ed25519, Registration, Transaction};
 
 use crate::mock::Behaviour::*;
-use crate::mock::MockCluster;
+use crate::mock::{MockCluster, PADDING_LENGTH};
 
 fn create_submission(cluster: &MockCluster) -> Transaction {
     cluster.get_consortium().sign_submission(0, 1, 90, Bytes::from_static(b"proof"))
@@ -53,6 +53,31 @@ async fn signs_the_attempt_for_the_preferred_gateway_and_its_boot_id() {
         request.attempt.verify(header.compute_id(), &header.sender, &Ed25519).unwrap().attempt;
     assert_eq!(attempt.gateway, cluster.genesis.validators[3].public_key);
     assert_eq!(attempt.boot_id, BootId([3; 16]));
+}
+
+#[tokio::test]
+async fn passes_over_a_gateway_without_the_benchmark_only_for_a_submission() {
+    let cluster = MockCluster::start(1).await;
+    cluster.set_behaviours(&[LackingBenchmark]);
+    let options = create_options(&[]);
+    assert_ne!(submit(&cluster, &options).await.attempts[0].gateway, 0);
+
+    let key = &cluster.get_consortium().bank_keys[0];
+    let body = Body::Registration(Registration { sequence_number: 1, commitment: [1; 32].into() });
+    let registration = Transaction::sign(key, cluster.genesis.chain_id, 1, body, Bytes::new());
+    let report = cluster.create_client().submit(key, &registration, &options).await.unwrap();
+    assert_eq!(report.attempts[0].gateway, 0);
+}
+
+#[tokio::test]
+async fn abandons_an_oversized_list_of_configurations_and_is_saved() {
+    let cluster = MockCluster::start(1).await;
+    cluster.set_behaviours(&[Padding]);
+    let report = submit(&cluster, &create_options(&[0])).await;
+    assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
+    // The sockets buffer several MiB that the client does not read.
+    let padding_length = cluster.lock_ledger().padding_length;
+    assert!((1..PADDING_LENGTH / 2).contains(&padding_length), "{padding_length}");
 }
 
 #[tokio::test]

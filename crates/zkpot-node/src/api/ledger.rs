@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::response::Response;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::Deserialize;
+use utoipa::IntoParams;
 use zkpot_api::{
-    ApiError, BalancesResponse, ConfigurationQuery, ErrorCode, MAX_PAGE_LENGTH, MAX_WAIT_MS,
-    PageQuery, WaitQuery, paths,
+    ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode,
+    MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery, paths,
 };
 use zkpot_ledger::{
     ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round, Settings,
@@ -19,9 +22,6 @@ use zkpot_ledger::{
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::{Api, ApiState, check_recovered};
-
-/// A page of configurations stops growing at this many bytes.
-const TARGET_PAGE_LENGTH: usize = 1 << 20;
 
 /// The newest record that was read. Every bank asks for it at the same moment.
 #[derive(Default)]
@@ -99,6 +99,34 @@ impl Api {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct RoundPath {
+    /// A round number or `latest`.
+    round: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct TransactionPath {
+    /// The transaction's id.
+    id: TransactionId,
+}
+
+/// The round of a [`RoundPath`], once it is reported within the time of the [`WaitQuery`].
+pub(super) struct ReportedRound(Round);
+
+impl FromRequestParts<Arc<Api>> for ReportedRound {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+        let PathParameters(RoundPath { round }) =
+            PathParameters::from_request_parts(parts, api).await?;
+        let QueryParameters(query) = QueryParameters::from_request_parts(parts, api).await?;
+        api.resolve_round(&round, query).await.map(Self)
+    }
+}
+
 fn refuse_round(round: Round) -> Failure {
     Failure::new(ErrorCode::NotFound, format!("round {round} has no record"))
 }
@@ -132,16 +160,14 @@ pub(super) async fn list_headers(
 #[utoipa::path(
     get,
     path = paths::RECORD,
-    params(("round" = String, Path, description = "A round number or `latest`"), WaitQuery),
+    params(RoundPath, WaitQuery),
     responses((status = 200, body = FinalRecord), (status = "default", body = ApiError))
 )]
 pub(super) async fn get_record(
     State(api): ApiState,
-    PathParameters(round): PathParameters<String>,
-    QueryParameters(query): QueryParameters<WaitQuery>,
+    ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let round = api.resolve_round(&round, query).await?;
     api.run_read(move |api| {
         let (record, is_cached) = api.load_record(round)?;
         if !is_cached {
@@ -159,16 +185,14 @@ pub(super) async fn get_record(
 #[utoipa::path(
     get,
     path = paths::RECORD_HEADER,
-    params(("round" = String, Path, description = "A round number or `latest`"), WaitQuery),
+    params(RoundPath, WaitQuery),
     responses((status = 200, body = FinalHeader), (status = "default", body = ApiError))
 )]
 pub(super) async fn get_header(
     State(api): ApiState,
-    PathParameters(round): PathParameters<String>,
-    QueryParameters(query): QueryParameters<WaitQuery>,
+    ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let round = api.resolve_round(&round, query).await?;
     api.run_read(move |api| Ok(responder.build_response(&api.load_header(round)?))).await
 }
 
@@ -176,16 +200,15 @@ pub(super) async fn get_header(
 #[utoipa::path(
     get,
     path = paths::INCLUSION_PROOF,
-    params(("round" = String, Path), ("id" = TransactionId, Path), WaitQuery),
+    params(RoundPath, TransactionPath, WaitQuery),
     responses((status = 200, body = InclusionProof), (status = "default", body = ApiError))
 )]
 pub(super) async fn get_inclusion_proof(
     State(api): ApiState,
-    PathParameters((round, id)): PathParameters<(String, TransactionId)>,
-    QueryParameters(query): QueryParameters<WaitQuery>,
+    PathParameters(TransactionPath { id }): PathParameters<TransactionPath>,
+    ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let round = api.resolve_round(&round, query).await?;
     let proof = api.run_read(move |api| api.prove_inclusion(round, id)).await?;
     Ok(responder.build_response(&proof.ok_or_else(|| refuse_transaction(round, id))?))
 }
@@ -194,7 +217,7 @@ pub(super) async fn get_inclusion_proof(
 #[utoipa::path(
     get,
     path = paths::TRANSACTION,
-    params(("round" = String, Path), ("id" = TransactionId, Path)),
+    params(RoundPath, TransactionPath, WaitQuery),
     responses(
         (status = 200, content_type = "application/octet-stream"),
         (status = "default", body = ApiError)
@@ -202,10 +225,10 @@ pub(super) async fn get_inclusion_proof(
 )]
 pub(super) async fn get_transaction(
     State(api): ApiState,
-    PathParameters((round, id)): PathParameters<(String, TransactionId)>,
+    PathParameters(TransactionPath { id }): PathParameters<TransactionPath>,
+    ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let round = api.resolve_round(&round, WaitQuery::default()).await?;
     let transaction =
         api.run_read(move |api| api.check_read(api.store.read_transaction(round, id))).await?;
     let transaction = transaction.ok_or_else(|| {
@@ -271,11 +294,11 @@ pub(super) async fn list_transitions(
             let transition = api.store.read_transition::<StoredTransition>(activation_round);
             let transition = api.check_read(transition)?;
             if transition.final_header.header.round > reported_round
-                || page_length >= TARGET_PAGE_LENGTH
+                || page_length >= CONFIGURATION_PAGE_LENGTH
             {
                 break;
             }
-            page_length += borsh::object_length(&transition).unwrap_or(TARGET_PAGE_LENGTH);
+            page_length += borsh::object_length(&transition).unwrap_or(CONFIGURATION_PAGE_LENGTH);
             transitions.push(transition);
         }
         Ok(responder.build_response(&transitions))

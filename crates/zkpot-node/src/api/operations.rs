@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::gauge::Gauge;
 use zkpot_api::{ApiError, Availability, ErrorCode, GatewayStatus, PeerStatus, Status, paths};
 
-use super::response::{ApiResult, Failure, Responder};
+use super::response::{Failure, Responder};
 use super::{Api, ApiState};
 
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -23,8 +23,11 @@ impl Api {
         let now = self.inbox.get_clock().get_timestamp();
         let open_round = newest.timing.get_round_at(now.wall_ms);
         let round_status = status.open_rounds.iter().find(|round| round.round == open_round.max(1));
+        let lacks_benchmark = (view.find_benchmark(open_round.max(1)))
+            .is_some_and(|digest| !self.benchmarks.contains_benchmark(digest));
         let availability = match round_status {
             _ if status.is_recovering => Availability::Recovering,
+            _ if status.has_quorum && lacks_benchmark => Availability::NoBenchmark,
             _ if status.has_quorum => Availability::Ready,
             Some(round) if !round.is_member => Availability::NotMember,
             _ => Availability::NoQuorum,
@@ -121,14 +124,18 @@ pub(super) async fn get_health() -> &'static str {
     path = paths::READINESS,
     responses((status = 200, body = str), (status = 503, body = ApiError))
 )]
-pub(super) async fn get_readiness(State(api): ApiState) -> ApiResult<&'static str> {
+pub(super) async fn get_readiness(State(api): ApiState) -> Response {
     let (code, message) = match api.build_gateway_status(&api.view.get_status()).availability {
-        Availability::Ready => return Ok("ready\n"),
+        Availability::Ready => return "ready\n".into_response(),
         Availability::Recovering => (ErrorCode::Recovering, "the validator is recovering"),
         Availability::NoQuorum => (ErrorCode::NoQuorum, "the validator cannot reach a quorum"),
         Availability::NotMember => (ErrorCode::NoQuorum, "the validator is not in the committee"),
+        Availability::NoBenchmark => (
+            ErrorCode::BenchmarkUnavailable,
+            "the validator lacks the open round's benchmark; run `zkpot benchmark release`",
+        ),
     };
-    Err(Failure::new(code, message))
+    (StatusCode::SERVICE_UNAVAILABLE, Failure::new(code, message)).into_response()
 }
 
 /// Returns the metrics in the OpenMetrics text format.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zkpot_api::{BenchmarkRelease, ErrorCode};
+use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
 use zkpot_client::RequestError;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
@@ -70,6 +70,7 @@ fn admits_a_registered_model_once_one_validator_got_the_rows() {
     let submission = cluster.prove_on(&fixture.holdout, 0, 3);
     let code = cluster.submit_to(0, &submission).unwrap_err().get_code();
     assert_eq!(code, Some(ErrorCode::BenchmarkUnavailable));
+    cluster.wait_for_availability(0, Availability::NoBenchmark);
     cluster.runtime.block_on(fixture.release_file(&fixture.curator, &fixture.holdout)).unwrap();
     cluster.submit_to(0, &submission).unwrap();
     assert_recorded(&cluster.finalize_round(3), &[&submission]);
@@ -114,4 +115,20 @@ fn refuses_to_import_a_holdout_benchmark_from_the_configuration_file() {
     cluster.configs[0].benchmarks = vec![cluster.get_path("holdout")];
     let error = Node::start(&cluster.configs[0], cluster.prepare_start()).err();
     assert!(matches!(error, Some(NodeError::HoldoutImport { .. })), "{error:?}");
+}
+
+#[test]
+fn is_not_ready_until_it_holds_the_benchmark_of_the_open_round() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].benchmarks.clear();
+    cluster.start_node(0);
+    cluster.wait_for_availability(0, Availability::NoBenchmark);
+    let (status, error) = cluster.fetch_json("/ready");
+    assert_eq!((status, error["code"].as_str()), (503, Some("benchmark_unavailable")));
+
+    let (endpoint, file) = (cluster.connect_to(0), cluster.benchmark.encode_file().into());
+    let (digest, release) =
+        (cluster.benchmark.get_digest().into(), BenchmarkRelease { signature: None });
+    cluster.runtime.block_on(endpoint.store_benchmark(digest, release, file)).unwrap();
+    assert_eq!(cluster.fetch_text("/ready").0, 200);
 }
