@@ -20,7 +20,7 @@ pub enum Promise {
     TimelyFinality,
     /// A record holds only transactions that members sent, once each and with valid proofs.
     ValidProofs,
-    /// Ranks, rewards and balances follow from the scores.
+    /// Ranks, rewards, balances and the order of proposers follow from the scores.
     CorrectRewards,
     /// A validator's reads show a prefix of the final rounds, and that prefix never shrinks.
     PrefixReads,
@@ -30,8 +30,7 @@ pub enum Promise {
     MinorityIsRefused,
     /// A transaction of which correct gateways refused every attempt is not recorded.
     RefusedIsAbsent,
-    /// A correct gateway does not call a valid proof invalid, a member unknown or an open round
-    /// closed.
+    /// A correct gateway gives no false reason for a refusal that the client does not retry.
     TruthfulRefusals,
     /// The ledger serves the proof that a bank sent, and none of its weights.
     PublicDataOnly,

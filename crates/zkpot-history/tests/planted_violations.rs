@@ -8,8 +8,9 @@ use zkpot_history::*;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    Balances, BenchmarkDigest, Body, Committee, Digest, Ed25519, Evaluation, Header, LedgerState,
-    Outcome, Receipt, Record, Registration, Round, ScheduledBenchmark, Signer, Transaction,
+    Balances, BenchmarkDigest, Body, Commitment, Committee, Digest, Ed25519, Evaluation, Header,
+    LedgerState, Outcome, Receipt, Record, Registration, Round, ScheduledBenchmark, Signer,
+    Transaction,
 };
 
 const SECOND_US: u64 = 1_000_000;
@@ -134,6 +135,12 @@ impl Fixture {
         let actual: BTreeSet<_> = violations.iter().map(|violation| violation.promise).collect();
         assert_eq!(actual, expected.iter().copied().collect(), "{violations:#?}");
     }
+
+    #[track_caller]
+    fn assert_reported(&self, expected: &str) {
+        let violations = check_history(&self.history);
+        assert!(violations.iter().any(|v| v.message.contains(expected)), "{violations:#?}");
+    }
 }
 
 #[test]
@@ -233,12 +240,114 @@ fn detects_a_valid_proof_refused_as_invalid() {
 }
 
 #[test]
-fn detects_a_member_refused_as_unknown_or_an_open_round_as_closed() {
-    for code in [ErrorCode::UnknownBank, ErrorCode::Late] {
+fn detects_each_false_reason_for_a_permanent_refusal() {
+    use ErrorCode::*;
+    for code in [
+        UnknownBank,
+        Late,
+        InvalidSignature,
+        WrongChain,
+        WrongBenchmark,
+        TooLarge,
+        UnregisteredCommitment,
+        SubmissionLimit,
+    ] {
         let mut fixture = Fixture::new().finalize_rounds();
         fixture.submit(2, 1, 40, AttemptAnswer::Error(code));
         fixture.assert_broken(&[Promise::TruthfulRefusals]);
     }
+}
+
+#[test]
+fn accepts_submission_limit_only_beyond_eight_transactions() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    for count in 1..=9 {
+        let transaction = fixture.consortium.sign_submission(2, 1, count, "proof".into());
+        let answer = AttemptAnswer::Error(ErrorCode::SubmissionLimit);
+        fixture.add_call(transaction.get_header().clone(), 40, answer);
+        fixture.assert_broken(if count <= 8 { &[Promise::TruthfulRefusals] } else { &[] });
+    }
+}
+
+#[test]
+fn accepts_unregistered_commitment_only_for_another_model() {
+    for (bank, expected) in [(1, &[][..]), (0, &[Promise::TruthfulRefusals])] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.submit(bank, 3, 160, AttemptAnswer::Error(ErrorCode::UnregisteredCommitment));
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_a_recorded_transaction_refused_by_a_gateway_that_showed_its_round() {
+    for (second, expected) in [(61, &[][..]), (71, &[Promise::TruthfulRefusals])] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.submit(0, 1, second, AttemptAnswer::Error(ErrorCode::Late));
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_each_wrong_field_of_a_record_without_the_validators_code() {
+    type Mutation = fn(&mut Record);
+    fn set_outcome(record: &mut Record, bank: u32, rank: Option<u32>) {
+        record.entries[0].outcome = Outcome::Scored { bank, rank, reward: 0 };
+    }
+    let cases: [(Mutation, &str); 8] = [
+        (|record| record.header.proposer_order.reverse(), "the proposers are not in the order"),
+        (|record| record.header.proposer_order.truncate(3), "the proposers are not in the order"),
+        (|record| record.header.reward_pool += 1, "the terms are"),
+        (|record| record.header.unallocated += 1, "is accounted for"),
+        (|record| record.entries.push(record.entries[0].clone()), "is ranked twice"),
+        (|record| set_outcome(record, 0, None), "has a score but no rank"),
+        (|record| set_outcome(record, 1, Some(1)), "does not hold that bank's key"),
+        (|record| record.entries[0].header.round = 2, "no client sent it"),
+    ];
+    for (mutate, expected) in cases {
+        let mut fixture = Fixture::new();
+        let mut records = fixture.build_records();
+        mutate(&mut records[2]);
+        fixture.serve_records(&records);
+        fixture.assert_reported(expected);
+    }
+}
+
+#[test]
+fn detects_an_entry_of_an_earlier_round() {
+    let mut fixture = Fixture::new();
+    let mut records = fixture.build_records();
+    records[1].entries = records[0].entries.clone();
+    fixture.serve_records(&records);
+    fixture.assert_reported("it is signed for another round");
+}
+
+#[test]
+fn detects_the_record_or_the_certificate_of_another_round() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.reads[0].round = Some(2);
+    fixture.assert_reported("served round 1 as round 2");
+
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.final_headers[2].header.unallocated += 1;
+    fixture.assert_reported("the certificate is for another record");
+}
+
+#[test]
+fn detects_a_model_whose_registration_was_replaced_before_the_cutoff() {
+    let mut fixture = Fixture::new();
+    let commitment = Commitment([9; 32]);
+    let body = Body::Registration(Registration { sequence_number: 2, commitment });
+    let (key, chain_id) = (&fixture.consortium.bank_keys[0], fixture.history.genesis.chain_id);
+    let registration = Transaction::sign(key, chain_id, 1, body, Bytes::new());
+    fixture.add_call(registration.get_header().clone(), 25, AttemptAnswer::Saved);
+    fixture.finalize_rounds().assert_broken(&[Promise::HoldoutCutoff]);
+}
+
+#[test]
+fn reports_a_failure_that_the_runner_recorded() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.history.failures.push("the audit failed".to_owned());
+    fixture.assert_broken(&[Promise::Recovery]);
 }
 
 #[test]
@@ -270,8 +379,7 @@ fn detects_a_wrong_reward_without_the_validators_code() {
     }
     records[2].header.unallocated -= 1;
     fixture.serve_records(&records);
-    let violations = check_history(&fixture.history);
-    assert!(violations.iter().any(|v| v.message.contains("bank 0 is paid")), "{violations:?}");
+    fixture.assert_reported("bank 0 is paid");
 }
 
 #[test]
@@ -309,8 +417,7 @@ fn detects_a_wrong_rank_without_the_validators_code() {
     }
     fixture.serve_records(&records);
     fixture.assert_broken(&[Promise::CorrectRewards]);
-    let violations = check_history(&fixture.history);
-    assert!(violations.iter().any(|v| v.message.ends_with("bank 1 has rank 2, expected 1")));
+    fixture.assert_reported("bank 1 has rank 2, expected 1");
 }
 
 #[test]

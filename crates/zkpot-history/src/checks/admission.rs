@@ -1,11 +1,11 @@
 //! What gateways and clients said about each transaction agrees with the records.
 
-use std::collections::BTreeSet;
+use zkpot_api::AdmissionProof;
+use zkpot_ledger::{
+    Committee, ConfigurationChain, Ed25519, Header, TransactionId, ValidatorSignature,
+};
 
-use zkpot_api::{AdmissionProof, ErrorCode};
-use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header, TransactionId};
-
-use super::{Ledger, Transactions, Violations};
+use super::{Ledger, Transactions, Violations, has_quorum};
 use crate::{
     AttemptAnswer, AttemptEvent, FaultEffect, History, Promise, SubmissionEvent, SubmissionOutcome,
     TimeRange,
@@ -25,8 +25,6 @@ pub(super) fn check_admission(
     transactions: &Transactions,
     violations: &mut Violations,
 ) {
-    let entries = ledger.records.values().flat_map(|record| &record.entries);
-    let recorded_ids: BTreeSet<_> = entries.map(|entry| entry.header.compute_id()).collect();
     for (&id, calls) in transactions {
         let header = &calls[0].header;
         let evidence = Evidence {
@@ -34,7 +32,7 @@ pub(super) fn check_admission(
             id,
             committee: ledger.get_committee(header.round),
             attempts: calls.iter().flat_map(|call| &call.attempts).collect(),
-            is_recorded: recorded_ids.contains(&id),
+            is_recorded: ledger.recorded_ids.contains(&id),
         };
         calls.iter().for_each(|call| evidence.check_outcome(call, violations));
         let is_saved = calls.iter().any(|call| matches!(call.outcome, SubmissionOutcome::Saved(_)));
@@ -45,14 +43,32 @@ pub(super) fn check_admission(
                 "is saved but not recorded",
             );
         }
-        evidence.check_refusals(calls[0], violations);
+        evidence.check_absence(violations);
         evidence.check_lateness(violations);
         evidence.check_minority(violations);
     }
 }
 
+fn get_signatures(proof: &AdmissionProof) -> &[ValidatorSignature] {
+    match proof {
+        AdmissionProof::Receipt(receipt) => &receipt.certificate.signatures,
+        AdmissionProof::Inclusion(proof) => &proof.final_header.certificate.signatures,
+    }
+}
+
 fn can_move_deadline(effect: FaultEffect) -> bool {
     matches!(effect, FaultEffect::Byzantine | FaultEffect::ClockSkew)
+}
+
+/// Returns whether more than f validators could move a deadline during `time`.
+pub(super) fn has_too_many_faulty_clocks(
+    history: &History,
+    committee: &Committee,
+    time: TimeRange,
+) -> bool {
+    let faulty_validators = (0..history.validator_keys.len())
+        .filter(|&index| history.iterate_effects(index, time).any(can_move_deadline));
+    faulty_validators.count() > committee.get_fault_limit()
 }
 
 /// All that the history holds about one transaction.
@@ -77,6 +93,9 @@ impl Evidence<'_> {
     fn check_outcome(&self, call: &SubmissionEvent, violations: &mut Violations) {
         let finding = match &call.outcome {
             SubmissionOutcome::Saved(proof) => match self.verify_proof(proof) {
+                Ok(_) if !has_quorum(&self.committee, get_signatures(proof)) => {
+                    "is reported as saved with too few signers".to_owned()
+                }
                 Ok(header) if header == call.header => return,
                 Ok(_) => "is reported as saved with another transaction's evidence".to_owned(),
                 Err(error) => format!("is reported as saved, but: {error}"),
@@ -99,7 +118,7 @@ impl Evidence<'_> {
         })
     }
 
-    fn check_refusals(&self, call: &SubmissionEvent, violations: &mut Violations) {
+    fn check_absence(&self, violations: &mut Violations) {
         let is_correct = |attempt| !self.has_fault(attempt, FaultEffect::Byzantine);
         if self.is_recorded && self.attempts.iter().all(|a| a.answer.is_refusal() && is_correct(a))
         {
@@ -109,40 +128,6 @@ impl Evidence<'_> {
                 "was refused but is recorded",
             );
         }
-        for attempt in self.attempts.iter().filter(|attempt| is_correct(attempt)) {
-            let AttemptAnswer::Error(code) = attempt.answer else { continue };
-            let configuration = self.committee.get_configuration();
-            let is_false = match code {
-                ErrorCode::InvalidProof => call.is_authentic,
-                ErrorCode::UnknownBank => configuration.find_bank_id(&call.header.sender).is_some(),
-                ErrorCode::Late => self.is_answered_in_open_round(attempt),
-                _ => false,
-            };
-            if is_false {
-                let finding = format!("wrongly got {code:?} from validator {}", attempt.gateway);
-                self.report_violation(violations, Promise::TruthfulRefusals, &finding);
-            }
-        }
-    }
-
-    /// Returns whether the answer came before the deadline, and no clock can excuse the gateway.
-    fn is_answered_in_open_round(&self, attempt: &AttemptEvent) -> bool {
-        let deadline_us = self.history.get_deadline_us(self.committee.get_round());
-        // A clock that has passed the deadline closes the round, even if it is then corrected.
-        let time = TimeRange { start_us: 0, ..attempt.time };
-        let has_wrong_clock = self
-            .history
-            .iterate_effects(attempt.gateway, time)
-            .any(|e| e == FaultEffect::ClockSkew);
-        attempt.time.end_us + self.history.clock_tolerance_us < deadline_us
-            && !has_wrong_clock
-            && !self.has_too_many_faulty_clocks(attempt.time)
-    }
-
-    fn has_too_many_faulty_clocks(&self, time: TimeRange) -> bool {
-        let faulty_validators = (0..self.history.validator_keys.len())
-            .filter(|&index| self.history.iterate_effects(index, time).any(can_move_deadline));
-        faulty_validators.count() > self.committee.get_fault_limit()
     }
 
     fn check_lateness(&self, violations: &mut Violations) {
@@ -156,7 +141,7 @@ impl Evidence<'_> {
         });
         if has_faulty_gateway {
             let time = TimeRange { start_us: cutoff_us, end_us: first_send_us.max(cutoff_us) };
-            if self.has_too_many_faulty_clocks(time) {
+            if has_too_many_faulty_clocks(self.history, &self.committee, time) {
                 return;
             }
             cutoff_us += FAULTY_GATEWAY_GRACE_US;

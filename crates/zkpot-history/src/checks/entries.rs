@@ -3,6 +3,7 @@
 //! The replay in `records` shares its code with the validators. The rules here are written again
 //! from the specification, so that a bug in that code does not hide itself.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{BankId, Body, Commitment, Entry, Outcome, Record, Round};
@@ -54,15 +55,21 @@ fn check_provenance(
     }
 }
 
-fn collect_registrations(ledger: &Ledger, cutoff_round: Round) -> BTreeMap<BankId, Commitment> {
+/// Returns the commitment of each bank's registration with the highest sequence number, then the
+/// lowest id.
+pub(super) fn collect_registrations(
+    ledger: &Ledger,
+    cutoff_round: Round,
+) -> BTreeMap<BankId, Commitment> {
     let entries = ledger.records.range(..=cutoff_round).flat_map(|(_, record)| &record.entries);
     let registrations = entries.filter_map(|entry| match (&entry.header.body, entry.outcome) {
-        (Body::Registration(registration), Outcome::Registered { bank, is_current: true }) => {
-            Some((bank, registration.commitment))
+        (Body::Registration(registration), Outcome::Registered { bank, .. }) => {
+            let precedence = (registration.sequence_number, Reverse(entry.header.compute_id()));
+            Some((precedence, (bank, registration.commitment)))
         }
         _ => None,
     });
-    registrations.collect()
+    BTreeMap::from_iter(registrations).into_values().collect()
 }
 
 fn check_registrations(ledger: &Ledger, record: &Record, violations: &mut Violations) {

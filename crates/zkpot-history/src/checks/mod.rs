@@ -4,12 +4,15 @@ mod admission;
 mod entries;
 mod reads;
 mod records;
+mod refusals;
 mod rewards;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use zkpot_ledger::{Committee, Configuration, Ed25519, Record, Round, TransactionId};
+use zkpot_ledger::{
+    Committee, Configuration, Ed25519, Record, Round, TransactionId, ValidatorSignature,
+};
 
 use crate::{History, Promise, SubmissionEvent, Violation};
 
@@ -25,11 +28,20 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     entries::check_entries(history, &ledger, &transactions, &mut violations);
     rewards::check_rewards(history, &ledger, &mut violations);
     admission::check_admission(history, &ledger, &transactions, &mut violations);
+    refusals::check_refusals(history, &ledger, &transactions, &mut violations);
     for failure in &history.failures {
         violations.add(Promise::Recovery, failure.clone());
     }
     violations.0.sort_by_key(|violation| violation.promise);
     violations.0
+}
+
+/// Returns whether n - f distinct members signed. The validators' own quorum size is not used, so
+/// that an error in it does not hide itself.
+fn has_quorum(committee: &Committee, signatures: &[ValidatorSignature]) -> bool {
+    let member_count = committee.get_configuration().validators.len();
+    let signers: BTreeSet<_> = signatures.iter().map(|signature| signature.signer).collect();
+    3 * signers.len() > 2 * member_count
 }
 
 /// The submit calls of each distinct transaction.
@@ -48,6 +60,8 @@ impl Violations {
 struct Ledger {
     /// The first complete record that was read for each round.
     records: BTreeMap<Round, Record>,
+    /// The transactions in those records.
+    recorded_ids: BTreeSet<TransactionId>,
     /// The configurations that those records activated.
     configurations: Vec<Arc<Configuration>>,
 }

@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{FinalHeader, LedgerState, Record, RecordHash, Round};
 
-use super::{Ledger, Violations};
+use super::{Ledger, Violations, has_quorum};
 use crate::{History, Promise, ReadAnswer};
 
 /// Returns the ledger that the reads showed, and checks that they showed only one.
 pub(super) fn reconstruct_ledger(history: &History, violations: &mut Violations) -> Ledger {
     let records = collect_records(history, violations);
-    let mut ledger = Ledger { records, configurations: vec![history.genesis.clone()] };
+    let entries = records.values().flat_map(|record| &record.entries);
+    let recorded_ids = entries.map(|entry| entry.header.compute_id()).collect();
+    let mut ledger =
+        Ledger { records, recorded_ids, configurations: vec![history.genesis.clone()] };
     replay_records(history, &mut ledger, violations);
     check_headers(history, &ledger, violations);
     ledger
@@ -71,7 +74,11 @@ fn check_headers(history: &History, ledger: &Ledger, violations: &mut Violations
             let message = format!("round {round} was served as {first_hash:.16} and as {hash:.16}");
             violations.add(Promise::IdenticalRecords, message);
         }
-        let cause = match ledger.get_committee(round).verify_certificate(certificate.clone()) {
+        let committee = ledger.get_committee(round);
+        let cause = match committee.verify_certificate(certificate.clone()) {
+            Ok(_) if !has_quorum(&committee, &certificate.signatures) => {
+                "the certificate has too few signers".to_owned()
+            }
             Ok(certificate) if certificate.claim.record_hash == hash => continue,
             Ok(_) => "the certificate is for another record".to_owned(),
             Err(error) => error.to_string(),

@@ -1,5 +1,6 @@
-//! Ranks, rewards and balances, computed from `docs/ledger.md` without the validators' code.
+//! Ranks, rewards, balances and proposers, computed from `docs/ledger.md` without the validators' code.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zkpot_ledger::{
@@ -11,7 +12,11 @@ use crate::{History, Promise};
 
 pub(super) fn check_rewards(history: &History, ledger: &Ledger, violations: &mut Violations) {
     for (&round, record) in &ledger.records {
-        for finding in audit_record(record, ledger.get_committee(round).get_configuration()) {
+        let mut findings = audit_record(record, ledger.get_committee(round).get_configuration());
+        if !is_proposer_order_correct(record, ledger.get_committee(round + 1).get_configuration()) {
+            findings.push("the proposers are not in the order of their banks' scores".to_owned());
+        }
+        for finding in findings {
             violations.add(Promise::CorrectRewards, format!("in round {round}, {finding}"));
         }
     }
@@ -65,6 +70,27 @@ fn compute_award(configuration: &Configuration, merits: &[u128], merit: u128) ->
     let reward = u128::from(*reward_pool) * sum_weights(better_count, tie_count)
         / (sum_weights(0, usize::MAX) * tie_count as u128);
     (better_count + 1, reward)
+}
+
+/// Returns whether `record` lists each validator of the next round once, in descending order of the
+/// best score among the banks that delegate to it.
+fn is_proposer_order_correct(record: &Record, next_configuration: &Configuration) -> bool {
+    let (validators, banks) = (&next_configuration.validators, &next_configuration.banks);
+    let mut best_merits = vec![None; validators.len()];
+    for Entry { header, outcome } in &record.entries {
+        if let (Body::Submission(submission), &Outcome::Scored { bank, .. }) =
+            (&header.body, outcome)
+            && let Some(name) = banks.get(bank as usize).and_then(|bank| bank.delegate.as_ref())
+            && let Some(index) = validators.iter().position(|validator| validator.name == *name)
+        {
+            let (merit, _) = compute_merit(record.header.metric, submission);
+            best_merits[index] = best_merits[index].max(Some(merit));
+        }
+    }
+    let mut indexes = Vec::from_iter(record.header.proposer_order.iter().map(|&i| usize::from(i)));
+    let is_descending = indexes.is_sorted_by_key(|&index| Reverse(best_merits.get(index)));
+    indexes.sort_unstable();
+    is_descending && indexes.into_iter().eq(0..validators.len())
 }
 
 /// Returns what is wrong with the terms, ranks and rewards of `record`.
