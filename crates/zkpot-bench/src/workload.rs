@@ -192,7 +192,7 @@ impl Workload {
             data.benchmark = directory.join(&data.benchmark);
             data.training = directory.join(&data.training);
         }
-        workload.validate().with_context(|| path.display().to_string())?;
+        workload.validate_settings().with_context(|| path.display().to_string())?;
         Ok(workload)
     }
 
@@ -229,7 +229,7 @@ impl Workload {
         processes
     }
 
-    fn validate(&self) -> anyhow::Result<()> {
+    fn validate_settings(&self) -> anyhow::Result<()> {
         check_range("validators", self.validator_count, 1..=MAX_VALIDATOR_COUNT)?;
         check_range("banks", self.bank_count, 1..=MAX_BANK_COUNT)?;
         check_range("rounds", self.last_round, 1..=MAX_ROUND_COUNT)?;
@@ -351,7 +351,7 @@ pub mod tests {
     /// Parses a small workload followed by `more_keys`.
     pub fn parse_workload(more_keys: &str) -> anyhow::Result<Workload> {
         let workload: Workload = toml::from_str(&format!("{BASE}\n{more_keys}"))?;
-        workload.validate().map(|()| workload)
+        workload.validate_settings().map(|()| workload)
     }
 
     #[test]

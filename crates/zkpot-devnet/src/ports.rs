@@ -11,7 +11,7 @@ const PORT_RANGE: Range<u16> = 10_000..16_000;
 
 /// A TCP port that no other devnet on this machine selects until the lease is dropped.
 ///
-/// The lease is a UDP socket with the same number. It does not hinder the TCP listener, and the
+/// The lease is a UDP socket with the same number. It does not block the TCP listener, and the
 /// kernel releases it however the process ends.
 #[derive(Debug)]
 pub struct PortLease {
