@@ -152,8 +152,10 @@ pub enum Refusal {
     InvalidProof,
     #[error("this validator does not hold the round's benchmark yet")]
     BenchmarkUnavailable,
-    #[error("the sender has reached its limit of transactions or attempts in this round")]
+    #[error("the sender has reached its limit of transactions in this round")]
     SubmissionLimit,
+    #[error("this gateway has forwarded {max} attempts of the sender in this round; use another")]
+    AttemptLimit { max: usize },
     #[error("the validators are overloaded")]
     Overloaded,
 }

@@ -4,13 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
 use zkpot_ledger::{
     AttemptId, BootId, Certificate, Digest, FinalRecord, Header, PublicKey, RecordHash, Round,
-    Signature, Signed, SignedAttempt, Transaction, TransactionId,
+    Signature, Signed, SignedAttempt, SignedHeader, Transaction, TransactionId,
 };
 
 use crate::IdSet;
 
 /// The version of the encoding of [`Message`], which the host checks when a link opens.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 
 /// The connection that a message travels on. Each class is delivered in order, and never waits
 /// behind a later class.
@@ -146,6 +146,7 @@ impl RoundMessage {
     fn get_class(&self) -> TrafficClass {
         match self {
             Self::Attempt(..) | Self::IdSet(_) | Self::Admissions(_) => TrafficClass::Bulk,
+            Self::Decline(.., DeclineReason::SubmissionLimit(_)) => TrafficClass::Bulk,
             Self::Inventory(_) => TrafficClass::CatchUp,
             _ => TrafficClass::Control,
         }
@@ -153,12 +154,12 @@ impl RoundMessage {
 }
 
 /// Why a validator will not vote for an attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DeclineReason {
     /// The attempt arrived after the deadline and the clock skew, or after sealing.
     Late,
-    /// The sender has used up its transactions of the round.
-    SubmissionLimit,
+    /// The sender has used up its transactions of the round, as these headers prove.
+    SubmissionLimit(Vec<SignedHeader>),
     /// Too many proofs await verification.
     Overloaded,
 }

@@ -15,6 +15,7 @@ use zkpot_ledger::{
 };
 
 use super::OpenRound;
+use super::declines::Declines;
 use super::voter::Validity;
 use crate::context::{Context, InvalidMessage};
 use crate::{
@@ -61,7 +62,7 @@ struct VotePhase {
     transaction: Transaction,
     is_forwarded: bool,
     votes: QuorumCollector<Vote>,
-    declines: BTreeMap<PublicKey, DeclineReason>,
+    declines: Declines,
 }
 
 #[derive(Debug)]
@@ -123,7 +124,8 @@ impl OpenRound {
             let used_attempts = self.gateway.used_attempts.entry(sender).or_default();
             let is_used = used_attempts.contains(&request.attempt_id);
             if !is_used && used_attempts.len() >= MAX_ATTEMPTS_PER_SENDER {
-                return Err(Refusal::SubmissionLimit);
+                // Faulty validators can make attempts fail, so this refusal is not permanent.
+                return Err(Refusal::AttemptLimit { max: MAX_ATTEMPTS_PER_SENDER });
             }
             if !self.gateway.vote_phases.contains_key(&id) {
                 // Rule A2: a flight that ended without an admission has refused its attempts.
@@ -188,7 +190,7 @@ impl OpenRound {
         if let Some(phase) = self.gateway.vote_phases.get_mut(&id)
             && phase.request.attempt_id == attempt_id
         {
-            phase.declines.insert(peer, reason);
+            phase.declines.add_decline(peer, reason, phase.transaction.get_header(), context);
             self.check_vote_phase(id, context);
         }
     }
@@ -332,7 +334,7 @@ impl OpenRound {
             transaction: transaction.into_inner(),
             is_forwarded: false,
             votes: QuorumCollector::default(),
-            declines: BTreeMap::new(),
+            declines: Declines::default(),
         };
         self.gateway.vote_phases.insert(id, phase);
         // Rule A3: normally all validators, the gateway included, verify the proof at once.
@@ -358,15 +360,13 @@ impl OpenRound {
         let Some(phase) = self.gateway.vote_phases.get(&id) else { return };
         let possible_count = self.count_signers(|index, key| {
             phase.votes.get_claim(index).is_some()
-                || (may_answer(key, context) && !phase.declines.contains_key(key))
+                || (may_answer(key, context) && !phase.declines.keys.contains(key))
         });
         let expected = self.get_committee().get_quorum_size();
         if possible_count < expected {
-            let refusal = match (self.check_quorum(context), self.find_reason(phase, context)) {
-                (Err(refusal), _) => refusal,
-                (Ok(()), Some(reason)) => self.build_refusal(reason),
-                (Ok(()), None) => Refusal::NoQuorum { expected, actual: possible_count },
-            };
+            let refusal = (self.check_quorum(context).err())
+                .or_else(|| self.find_refusal(&phase.declines, context))
+                .unwrap_or(Refusal::NoQuorum { expected, actual: possible_count });
             self.refuse_flight(id, refusal, context);
         } else if context.clock.get_time() >= phase.waiters.timeout_at {
             let actual = phase.votes.get_signer_count();
@@ -378,15 +378,16 @@ impl OpenRound {
 
     /// Returns a reason of the declines that faulty validators cannot have invented, or that lets
     /// the client retry. A false permanent reason would make it abandon an on-time transaction.
-    fn find_reason(&self, phase: &VotePhase, context: &Context) -> Option<DeclineReason> {
-        phase.declines.values().copied().find(|reason| match reason {
-            DeclineReason::Overloaded => true,
-            DeclineReason::Late if context.clock.get_wall_ms() >= self.get_deadline_ms() => true,
-            DeclineReason::Late | DeclineReason::SubmissionLimit => {
-                let count = phase.declines.values().filter(|other| *other == reason).count();
-                count > self.get_committee().get_fault_limit()
-            }
-        })
+    fn find_refusal(&self, declines: &Declines, context: &Context) -> Option<Refusal> {
+        let is_late = declines.late_count > self.get_committee().get_fault_limit()
+            || (declines.late_count > 0 && context.clock.get_wall_ms() >= self.get_deadline_ms());
+        if is_late {
+            Some(self.build_late_refusal())
+        } else if declines.is_limit_proven {
+            Some(Refusal::SubmissionLimit)
+        } else {
+            declines.is_overloaded.then_some(Refusal::Overloaded)
+        }
     }
 
     fn refuse_flight(&mut self, id: TransactionId, refusal: Refusal, context: &mut Context) {
@@ -431,7 +432,7 @@ impl OpenRound {
     fn build_refusal(&self, reason: DeclineReason) -> Refusal {
         match reason {
             DeclineReason::Late => self.build_late_refusal(),
-            DeclineReason::SubmissionLimit => Refusal::SubmissionLimit,
+            DeclineReason::SubmissionLimit(_) => Refusal::SubmissionLimit,
             DeclineReason::Overloaded => Refusal::Overloaded,
         }
     }

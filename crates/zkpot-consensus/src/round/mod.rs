@@ -3,6 +3,7 @@
 //! Each submodule owns one part of [`OpenRound`]'s state, and the methods that change that part.
 
 mod contents;
+mod declines;
 mod gateway;
 mod proposals;
 mod sealing;

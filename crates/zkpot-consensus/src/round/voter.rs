@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::claims::Vote;
-use zkpot_ledger::{AttemptId, PublicKey, SignedAttempt, Transaction, TransactionId, Verified};
+use zkpot_ledger::{
+    AttemptId, PublicKey, SignedAttempt, SignedHeader, Transaction, TransactionId, Verified,
+};
 
 use super::OpenRound;
 use crate::clock::convert_to_ms;
@@ -33,7 +35,8 @@ struct ExaminedTransaction {
 
 #[derive(Debug, Default)]
 struct Sender {
-    transaction_count: usize,
+    /// The headers of its examined transactions, which prove to a gateway that it is at its limit.
+    headers: Vec<SignedHeader>,
     has_sent_invalid_proof: bool,
 }
 
@@ -123,16 +126,16 @@ impl OpenRound {
         let (header, proof) = (transaction.get_header(), &transaction.proof);
         let bank_id = self.find_bank_id(header);
         let sender = self.voter.senders.entry(header.sender).or_default();
-        if sender.transaction_count >= context.parameters.max_transactions_per_sender {
-            return Err(DeclineReason::SubmissionLimit);
+        if sender.headers.len() >= context.parameters.max_transactions_per_sender {
+            return Err(DeclineReason::SubmissionLimit(sender.headers.clone()));
         }
-        let is_demoted = sender.has_sent_invalid_proof
-            || sender.transaction_count >= UNDEMOTED_TRANSACTION_COUNT;
+        let is_demoted =
+            sender.has_sent_invalid_proof || sender.headers.len() >= UNDEMOTED_TRANSACTION_COUNT;
         let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
         if !context.has_proof_capacity(proof.len(), priority) {
             return Err(DeclineReason::Overloaded);
         }
-        sender.transaction_count += 1;
+        sender.headers.push(transaction.signed_header.clone());
         let Context { verifications, outbox, .. } = context;
         let validity = if self.stored_transactions.contains(&id) {
             Validity::Valid

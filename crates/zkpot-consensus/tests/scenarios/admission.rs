@@ -7,12 +7,26 @@ use zkpot_consensus::{
     DeclineReason, Event, History, Message, Priority, Refusal, Response, RoundMessage,
 };
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{Body, Commitment, HeaderError, Registration, Transaction};
+use zkpot_ledger::{Body, Commitment, HeaderError, Registration, SignedHeader, Transaction};
 
 use crate::cluster::{
     Cluster, INVALID_PROOF, ROUND_DURATION, VALID_PROOF, VERIFICATION_TIME, WRITE_TIME,
     milliseconds, seconds,
 };
+
+/// Submits `transaction` to validator 0, which receives a decline for `reason` from validator 3.
+fn submit_with_decline(
+    cluster: &mut Cluster,
+    transaction: &Transaction,
+    reason: DeclineReason,
+) -> Response {
+    let signed = cluster.sign_attempt(0, transaction);
+    let request_id = cluster.send_attempt(0, signed, transaction);
+    let (id, attempt_id) = (signed.attempt.transaction_id, signed.attempt.compute_id());
+    let decline = Message::Round(1, RoundMessage::Decline(id, attempt_id, reason));
+    cluster.deliver(0, Event::Message(cluster.get_key(3), decline));
+    cluster.wait_for_response(request_id)
+}
 
 #[test]
 fn a_receipt_takes_two_round_trips_one_verification_and_two_writes() {
@@ -114,6 +128,35 @@ fn a_bank_that_exhausts_its_limit_at_other_validators_does_not_delay_the_round()
     let response = cluster.submit(0, &cluster.sign_submission(0, 1));
     assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), []);
+}
+
+#[test]
+fn refuses_a_bank_over_its_limit_permanently_while_only_a_quorum_is_up() {
+    // A demoted bank's invalid proofs count only at their gateways.
+    for gateways in [1..2, 1..5] {
+        let mut cluster = Cluster::start(7);
+        (5..7).for_each(|index| cluster.stop(index));
+        cluster.run_for(seconds(5));
+        for (gateway, score) in gateways.flat_map(|index| (0..8).map(move |score| (index, score))) {
+            let transaction = cluster.consortium.sign_submission(0, 1, score, INVALID_PROOF);
+            cluster.submit(gateway, &transaction);
+        }
+        let response = cluster.submit(0, &cluster.sign_submission(0, 1));
+        assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
+    }
+}
+
+#[test]
+fn false_declines_do_not_make_the_refusal_of_many_retries_permanent() {
+    let mut cluster = Cluster::start(4);
+    cluster.stop(2);
+    let transaction = cluster.sign_submission(0, 1);
+    cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
+    cluster.run_for(seconds(5));
+    for _ in 0..100 {
+        let response = submit_with_decline(&mut cluster, &transaction, DeclineReason::Late);
+        assert_ne!(response, Response::Refused(Refusal::SubmissionLimit));
+    }
 }
 
 #[test]
@@ -274,20 +317,31 @@ fn verifying_before_forwarding_adds_a_verification_and_keeps_invalid_proofs_loca
 
 #[test]
 fn a_false_decline_does_not_make_an_on_time_refusal_permanent() {
-    for reason in [DeclineReason::Late, DeclineReason::SubmissionLimit] {
+    let consortium = Cluster::start(4).consortium;
+    let sign_header = |bank_index, round, score| {
+        consortium.sign_submission(bank_index, round, score, VALID_PROOF).signed_header
+    };
+    let headers: Vec<_> = (0..7).map(|score| sign_header(0, 1, score)).collect();
+    let forged = SignedHeader { signature: headers[0].signature, ..sign_header(0, 1, 7) };
+    // A forgery, a repetition, the declined transaction, another bank's and another round's.
+    let false_headers = [
+        forged,
+        headers[0].clone(),
+        sign_header(0, 1, 50),
+        sign_header(1, 1, 7),
+        sign_header(0, 2, 7),
+    ];
+    let false_evidence = false_headers.map(|last| [&headers[..], &[last]].concat());
+    let reasons = false_evidence.into_iter().chain([headers]).map(DeclineReason::SubmissionLimit);
+    for reason in reasons.chain([DeclineReason::Late]) {
         let mut cluster = Cluster::start(4);
         cluster.stop(2);
         cluster.drop_messages(|from, _, message| {
             from == 3 && matches!(message, Message::Round(_, RoundMessage::Vote(_)))
         });
         let transaction = cluster.sign_submission(0, 1);
-        let signed = cluster.sign_attempt(0, &transaction);
-        let request_id = cluster.send_attempt(0, signed, &transaction);
-        let (id, attempt_id) = (signed.attempt.transaction_id, signed.attempt.compute_id());
-        let decline = Message::Round(1, RoundMessage::Decline(id, attempt_id, reason));
-        cluster.deliver(0, Event::Message(cluster.get_key(3), decline));
         let expected = Response::Refused(Refusal::NoQuorum { expected: 3, actual: 2 });
-        assert_eq!(cluster.wait_for_response(request_id), expected);
+        assert_eq!(submit_with_decline(&mut cluster, &transaction, reason), expected);
     }
 }
 

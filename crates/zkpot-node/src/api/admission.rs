@@ -102,7 +102,7 @@ fn describe_refusal(refusal: Refusal) -> ApiError {
         Refusal::InvalidProof => ErrorCode::InvalidProof,
         Refusal::BenchmarkUnavailable => ErrorCode::BenchmarkUnavailable,
         Refusal::SubmissionLimit => ErrorCode::SubmissionLimit,
-        Refusal::Overloaded => ErrorCode::Overloaded,
+        Refusal::AttemptLimit { .. } | Refusal::Overloaded => ErrorCode::Overloaded,
     };
     ApiError::new(code, refusal)
 }
