@@ -35,11 +35,11 @@ pub enum ErrorCode {
     UnknownBank,
     /// The sender of a configuration change is not an operator.
     UnknownOperator,
-    /// The sender has used up its transactions or attempts for the round.
+    /// The sender has used up its transactions for the round.
     SubmissionLimit,
     /// The request or the model exceeds a size limit.
     TooLarge,
-    /// The gateway's queues are full.
+    /// The gateway's queues are full, or the client exceeds a limit of attempts at this gateway.
     Overloaded,
     /// The transaction is for another ledger.
     WrongChain,

@@ -30,6 +30,7 @@ mod replica;
 mod round;
 mod status;
 mod storage;
+mod token_bucket;
 mod verification;
 
 pub use agreement::{Agreement, Ballot, Justification};
@@ -47,3 +48,4 @@ pub use status::{PeerStatus, Phase, RoundStatus, Status};
 pub use storage::{
     Checkpoint, DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, Write,
 };
+pub use token_bucket::TokenBucket;

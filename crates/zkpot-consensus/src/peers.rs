@@ -9,7 +9,7 @@ use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
 
 use crate::clock::{Clock, LatencyEstimate};
 use crate::outbox::Outbox;
-use crate::{Heartbeat, Message, Parameters, PeerStatus};
+use crate::{Heartbeat, Message, Parameters, PeerStatus, TokenBucket};
 
 /// Above this many peers, the heartbeat interval grows in proportion.
 const FULL_RATE_PEER_COUNT: u32 = 50;
@@ -40,8 +40,7 @@ pub(crate) struct Peer {
     is_heartbeat_due: bool,
     needs_resend: bool,
     next_resend_at: Duration,
-    /// When its requests so far will have been paid off at the permitted rate.
-    requests_paid_at: Duration,
+    requests: TokenBucket,
     pending_read_count: usize,
 }
 
@@ -244,13 +243,9 @@ impl Peers {
     }
 
     pub fn charge_request(&mut self, key: PublicKey, now: Duration) -> bool {
-        let Some(peer) = self.peers.get_mut(&key) else { return false };
-        let paid_at = peer.requests_paid_at.max(now) + REQUEST_INTERVAL;
-        let is_allowed = paid_at <= now + REQUEST_INTERVAL * REQUEST_BURST;
-        if is_allowed {
-            peer.requests_paid_at = paid_at;
-        }
-        is_allowed
+        let capacity = REQUEST_INTERVAL * REQUEST_BURST;
+        let peer = self.peers.get_mut(&key);
+        peer.is_some_and(|peer| peer.requests.try_charge(REQUEST_INTERVAL, capacity, now))
     }
 
     /// Returns whether `key` may have another read outstanding, and if so counts it.

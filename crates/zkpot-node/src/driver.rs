@@ -101,7 +101,7 @@ impl Driver {
     ) -> ControlFlow<()> {
         let event = match input {
             Input::Event(event) => event,
-            Input::Attempt(AttemptRequest { attempt, transaction }, responder) => {
+            Input::Attempt(AttemptRequest { attempt, transaction }, responder, _client_slot) => {
                 self.next_request_id += 1;
                 self.responders.insert(self.next_request_id, responder);
                 Event::Submit { request_id: self.next_request_id, attempt, transaction }

@@ -34,7 +34,8 @@ impl Clock {
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
     Event(Event),
-    Attempt(AttemptRequest, oneshot::Sender<Response>),
+    /// The permit is its client's slot in the queue.
+    Attempt(AttemptRequest, oneshot::Sender<Response>, OwnedSemaphorePermit),
     Stop,
 }
 

@@ -52,6 +52,8 @@ define_metrics! {
     api_connections: Gauge = Gauge::default(),
     /// The answered attempts, by outcome: saved or an error code.
     attempts: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// The requests past their client's quota, which were served at a low priority.
+    requests_past_quota: Counter = Counter::default(),
     /// The proofs that failed verification.
     invalid_proofs: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.

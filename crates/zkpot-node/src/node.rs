@@ -22,16 +22,17 @@ use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
 use crate::supervisor::Supervisor;
+use crate::thread_pool::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::{Transport, TransportSettings};
 use crate::verifier::VerifierPool;
 use crate::view::View;
 use crate::{Environment, NodeError, StorageError, ValidatorConfig};
 
 const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 8;
-const WORKER_THREAD_COUNT: usize = 2;
-/// Names are resolved on these threads, so one peer's slow name server must not occupy them all.
-const MAX_PEER_BLOCKING_THREAD_COUNT: usize = 64;
-const MAX_API_BLOCKING_THREAD_COUNT: usize = 8;
+/// Names are resolved on the blocking threads, and one slow name server must not occupy them all.
+const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking: 64 };
+const API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking: 8 };
+const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
@@ -59,6 +60,12 @@ pub struct Node {
     supervisor: Supervisor,
     /// Unlocked last.
     directory: DataDirectory,
+}
+
+/// The threads of a runtime.
+struct ThreadCounts {
+    workers: usize,
+    max_blocking: usize,
 }
 
 /// What a validator reads before it opens its data directory.
@@ -89,9 +96,12 @@ impl Node {
         let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
         // Clients have their own threads, so a flood of requests delays no peer's message.
         let runtimes = vec![
-            create_runtime("peer-network", MAX_PEER_BLOCKING_THREAD_COUNT)?,
-            create_runtime("api", MAX_API_BLOCKING_THREAD_COUNT)?,
+            create_runtime("peer-network", PEER_THREAD_COUNTS)?,
+            create_runtime("api", API_THREAD_COUNTS)?,
+            create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS)?,
         ];
+        // The only worker starts the blocking threads, which inherit its priority.
+        runtimes[2].spawn(async { lower_thread_priority(BACKGROUND_NICENESS) });
         let (inbox, envelopes) = Inbox::new(Clock::new(Arc::clone(&environment.clock)));
         let node = Self { runtimes, inbox, supervisor: Supervisor::default(), directory };
         let driver = node.assemble_driver(config, environment, credentials, writer)?;
@@ -170,6 +180,7 @@ impl Node {
             access,
             identity: tls_identity,
             file_descriptor_limit,
+            background_runtime: runtimes[2].handle().clone(),
             inbox: inbox.clone(),
             view: Arc::clone(&view),
             store,
@@ -198,7 +209,7 @@ impl Node {
         Ok(Driver::new(replica, inbox.get_clock().clone(), services))
     }
 
-    /// Imports the configured benchmarks, and builds the tables that the first proof needs.
+    /// Imports the configured benchmarks, and starts to build the tables that the first proof needs.
     fn open_benchmarks(
         &self,
         config: &ValidatorConfig,
@@ -269,11 +280,11 @@ fn log_start(
     }
 }
 
-fn create_runtime(name: &str, max_blocking_thread_count: usize) -> Result<Runtime, NodeError> {
+fn create_runtime(name: &str, thread_counts: ThreadCounts) -> Result<Runtime, NodeError> {
     tokio::runtime::Builder::new_multi_thread()
         .thread_name(name)
-        .worker_threads(WORKER_THREAD_COUNT)
-        .max_blocking_threads(max_blocking_thread_count)
+        .worker_threads(thread_counts.workers)
+        .max_blocking_threads(thread_counts.max_blocking)
         .enable_all()
         .build()
         .map_err(NodeError::Resources)

@@ -72,6 +72,11 @@ impl LedgerView {
         configuration.get_benchmark(round).map(|entry| entry.digest)
     }
 
+    /// Returns whether `key` is in the configuration of one of the open rounds.
+    pub fn is_participant(&self, key: &PublicKey) -> bool {
+        self.get_configurations().iter().any(|configuration| configuration.is_participant(key))
+    }
+
     /// Returns the entry of the validator that holds `key` in one of the open rounds.
     pub fn find_validator(&self, key: &PublicKey) -> Option<Validator> {
         let mut validators = self.get_configurations().into_iter().flat_map(|c| &c.validators);

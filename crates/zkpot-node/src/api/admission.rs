@@ -44,6 +44,8 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
     let max_length = AttemptRequest::MAX_ENCODED_LENGTH;
     let (bytes, lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
     let arrival_time = api.inbox.get_clock().get_timestamp();
+    // A refusal before the body is read would close the connection, and a new one costs more.
+    let client_slot = client.quota.acquire_attempt_slot().await?;
     let pending = api.admission_time.start_attempt();
     let permit = Arc::clone(&api.attempt_slots).acquire_owned().await.ok();
     let request: AttemptRequest = borsh::from_slice(&bytes)
@@ -52,7 +54,7 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
 
     let header = request.transaction.get_header().clone();
     let (sender, response) = oneshot::channel();
-    let input = Input::Attempt(request, sender);
+    let input = Input::Attempt(request, sender, client_slot);
     api.inbox.send_envelope(Envelope { arrival_time, input, permit });
     match response.await.unwrap_or(Response::Unknown) {
         Response::Saved(certificate) => {
@@ -60,7 +62,7 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
             Ok(AdmissionProof::Receipt(Box::new(Receipt { header, certificate })))
         }
         Response::Refused(refusal) => Err(describe_refusal(refusal).into()),
-        Response::RoundFinal(round) => consult_record(api, round, &header).await,
+        Response::RoundFinal(round) => consult_record(api, client, round, &header).await,
         Response::Unknown => Err(describe_unknown_outcome()),
     }
 }
@@ -68,6 +70,7 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
 /// Settles an attempt from its round's final record.
 async fn consult_record(
     api: &Arc<Api>,
+    client: &Client,
     round: Round,
     header: &Header,
 ) -> ApiResult<AdmissionProof> {
@@ -75,7 +78,7 @@ async fn consult_record(
         return Err(describe_unknown_outcome());
     }
     let id = header.compute_id();
-    let proof = api.run_read(move |api| api.prove_inclusion(round, id)).await?;
+    let proof = api.run_read(client, move |api| api.prove_inclusion(round, id)).await?;
     proof.map(|proof| AdmissionProof::Inclusion(Box::new(proof))).ok_or_else(|| {
         Failure::new(ErrorCode::Late, format!("round {round} is final without this transaction"))
     })

@@ -21,6 +21,8 @@ use crate::StorageError;
 use crate::benchmarks::ImportError;
 
 const DOWNLOAD_CHUNK_LENGTH: usize = 32 << 10;
+/// An estimate of the time to read, encrypt and send.
+const DOWNLOAD_NANOSECONDS_PER_BYTE: u64 = 2;
 /// The curator may have seen the cut-off round on a validator that reported it a moment earlier.
 const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -49,6 +51,7 @@ pub(super) async fn get_benchmark(
         Ok((file.metadata().await?.len(), file))
     };
     let (length, file) = api.check_read(open.await.map_err(StorageError::Io))?;
+    client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
     // The file and the stream each buffer one chunk.
     let lease = api.response_bytes.acquire_lease(&client.holder, 2 * DOWNLOAD_CHUNK_LENGTH);
     let chunks = ReaderStream::with_capacity(file, DOWNLOAD_CHUNK_LENGTH);
@@ -78,7 +81,7 @@ pub(super) async fn put_benchmark(
     check_release(&api, digest, release).await?;
     let max_length = Benchmark::MAX_LENGTH as usize;
     let (bytes, lease) = read_body(body, max_length, &api.upload_bytes, &client).await?;
-    api.run_read(move |api: &Arc<Api>| {
+    api.run_read(&client, move |api: &Arc<Api>| {
         let result = api.benchmarks.import_bytes(digest, &bytes);
         drop(lease);
         result.map(|()| StatusCode::NO_CONTENT).map_err(|error| {

@@ -21,6 +21,7 @@ use zkpot_ledger::{
 
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
+use super::server::Client;
 use super::{Api, ApiState, check_recovered};
 
 /// The newest record that was read. Every bank asks for it at the same moment.
@@ -144,12 +145,13 @@ fn refuse_transaction(round: Round, id: TransactionId) -> Failure {
 )]
 pub(super) async fn list_headers(
     State(api): ApiState,
+    client: Client,
     QueryParameters(query): QueryParameters<PageQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
     let rounds = query.first_round.unwrap_or(1).max(1)..=api.get_reported_round()?;
     let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).min(MAX_PAGE_LENGTH) as usize;
-    api.run_read(move |api| {
+    api.run_read(&client, move |api| {
         let headers = rounds.take(limit).map(|round| api.load_header(round));
         Ok(responder.build_response(&headers.collect::<ApiResult<Vec<_>>>()?))
     })
@@ -165,10 +167,11 @@ pub(super) async fn list_headers(
 )]
 pub(super) async fn get_record(
     State(api): ApiState,
+    client: Client,
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    api.run_read(move |api| {
+    api.run_read(&client, move |api| {
         let (record, is_cached) = api.load_record(round)?;
         if !is_cached {
             return Ok(responder.build_response(&record.final_record));
@@ -190,10 +193,11 @@ pub(super) async fn get_record(
 )]
 pub(super) async fn get_header(
     State(api): ApiState,
+    client: Client,
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    api.run_read(move |api| Ok(responder.build_response(&api.load_header(round)?))).await
+    api.run_read(&client, move |api| Ok(responder.build_response(&api.load_header(round)?))).await
 }
 
 /// Returns the proof that a round's record contains a transaction.
@@ -205,11 +209,12 @@ pub(super) async fn get_header(
 )]
 pub(super) async fn get_inclusion_proof(
     State(api): ApiState,
+    client: Client,
     PathParameters(TransactionPath { id }): PathParameters<TransactionPath>,
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let proof = api.run_read(move |api| api.prove_inclusion(round, id)).await?;
+    let proof = api.run_read(&client, move |api| api.prove_inclusion(round, id)).await?;
     Ok(responder.build_response(&proof.ok_or_else(|| refuse_transaction(round, id))?))
 }
 
@@ -225,12 +230,14 @@ pub(super) async fn get_inclusion_proof(
 )]
 pub(super) async fn get_transaction(
     State(api): ApiState,
+    client: Client,
     PathParameters(TransactionPath { id }): PathParameters<TransactionPath>,
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let transaction =
-        api.run_read(move |api| api.check_read(api.store.read_transaction(round, id))).await?;
+    let transaction = api
+        .run_read(&client, move |api| api.check_read(api.store.read_transaction(round, id)))
+        .await?;
     let transaction = transaction.ok_or_else(|| {
         let message = format!("this validator does not hold transaction {id} of round {round}");
         Failure::new(ErrorCode::NotFound, message)
@@ -249,6 +256,7 @@ pub(super) async fn get_transaction(
 )]
 pub(super) async fn get_balances(
     State(api): ApiState,
+    client: Client,
     responder: Responder,
 ) -> ApiResult<Response> {
     let view = api.view.get_ledger_view();
@@ -256,7 +264,7 @@ pub(super) async fn get_balances(
     let Some((round @ 1.., balances)) = view.balances else {
         return Err(Failure::new(ErrorCode::NotFinal, "no balances are final here yet"));
     };
-    api.run_read(move |api| {
+    api.run_read(&client, move |api| {
         let (final_header, balances) = (api.load_header(round)?, Arc::unwrap_or_clone(balances));
         Ok(responder.build_response(&BalancesResponse { final_header, balances }))
     })
@@ -282,13 +290,14 @@ struct StoredTransition {
 )]
 pub(super) async fn list_transitions(
     State(api): ApiState,
+    client: Client,
     QueryParameters(query): QueryParameters<ConfigurationQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
     let reported_round = api.get_reported_round()?;
     let mut activation_rounds = api.store.get_activation_rounds();
     activation_rounds.retain(|round| Some(*round) > query.after_round);
-    api.run_read(move |api| {
+    api.run_read(&client, move |api| {
         let (mut transitions, mut page_length) = (Vec::new(), 0);
         for activation_round in activation_rounds {
             let transition = api.store.read_transition::<StoredTransition>(activation_round);

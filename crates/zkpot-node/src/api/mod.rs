@@ -5,11 +5,13 @@ mod admission_time;
 mod benchmarks;
 mod ledger;
 mod operations;
+mod quota;
 mod request;
 mod response;
 mod server;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::middleware::{self, Next};
@@ -17,6 +19,7 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -27,6 +30,7 @@ use zkpot_tls::Identity;
 
 use self::admission_time::AdmissionTime;
 use self::ledger::RecordCache;
+use self::quota::MemberQuotas;
 use self::response::{ApiResult, Failure};
 use self::server::Client;
 use crate::benchmarks::BenchmarkStore;
@@ -47,12 +51,15 @@ const RESPONSE_BUDGET: usize = 64 << 20;
 /// The attempts in front of a peer's message in the consensus thread's queue.
 const MAX_QUEUED_ATTEMPT_COUNT: usize = 64;
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
+const MAX_BACKGROUND_READ_COUNT: usize = 1;
 
 /// What the API is built from.
 pub(crate) struct ApiSettings {
     pub access: ApiAccess,
     pub identity: Identity,
     pub file_descriptor_limit: usize,
+    /// Serves the connections that exceed their quota, at a low priority.
+    pub background_runtime: Handle,
     pub inbox: Inbox,
     pub view: Arc<View>,
     pub store: Arc<Store>,
@@ -71,6 +78,8 @@ struct Api {
     response_bytes: LeasePool,
     attempt_slots: Arc<Semaphore>,
     read_slots: Arc<Semaphore>,
+    background_read_slots: Arc<Semaphore>,
+    member_quotas: MemberQuotas,
     record_cache: RecordCache,
     admission_time: AdmissionTime,
 }
@@ -96,6 +105,8 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
         response_bytes: LeasePool::new(RESPONSE_BUDGET),
         attempt_slots: Arc::new(Semaphore::new(MAX_QUEUED_ATTEMPT_COUNT)),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
+        background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
+        member_quotas: MemberQuotas::default(),
         record_cache: RecordCache::default(),
         admission_time: AdmissionTime::default(),
     });
@@ -168,9 +179,7 @@ impl Api {
             return Err(ApiError::new(ErrorCode::Unauthorized, message));
         };
         let view = self.view.get_ledger_view();
-        if key == self.public_key
-            || view.get_configurations().iter().any(|c| c.is_participant(&key))
-        {
+        if key == self.public_key || view.is_participant(&key) {
             return Ok(());
         }
         // A recovering validator may not have seen the change that added the key.
@@ -178,14 +187,22 @@ impl Api {
         Err(ApiError::new(unknown_key_code, format!("key {key} is not in the configuration")))
     }
 
-    /// Runs `read` on a thread that may block.
+    /// Runs `read` on a thread that may block, and charges `client` for its time.
     async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
+        client: &Client,
         read: impl FnOnce(&Arc<Self>) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let slot = Arc::clone(&self.read_slots).acquire_owned().await;
-        let api = Arc::clone(self);
-        let task = tokio::task::spawn_blocking(move || (read(&api), slot).0);
+        let is_demoted = client.demoted.is_cancelled();
+        let slots = if is_demoted { &self.background_read_slots } else { &self.read_slots };
+        let slot = Arc::clone(slots).acquire_owned().await;
+        let (api, quota) = (Arc::clone(self), Arc::clone(&client.quota));
+        let task = tokio::task::spawn_blocking(move || {
+            let (_slot, start_time) = (slot, Instant::now());
+            let result = read(&api);
+            quota.charge_read(start_time.elapsed());
+            result
+        });
         task.await.map_err(|error| Failure::new(ErrorCode::Internal, error))?
     }
 

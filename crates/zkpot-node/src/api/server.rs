@@ -15,12 +15,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_util::sync::CancellationToken;
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
 use super::Api;
+use super::quota::Quota;
 use crate::lease::{Holder, Lease};
 use crate::listener::accept_connection;
+use crate::metrics::Metrics;
 use crate::{ApiAccess, ByteStream};
 
 /// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
@@ -49,9 +52,13 @@ pub(super) struct Client {
     /// The key that it proved to hold in the TLS handshake.
     pub public_key: Option<PublicKey>,
     pub holder: Holder,
+    pub quota: Arc<Quota>,
+    /// Cancelled by the first request past the quota. The connection then moves to the background
+    /// runtime until it closes.
+    pub demoted: CancellationToken,
 }
 
-pub(super) async fn accept_clients(api: &Api, router: Router, listener: TcpListener) {
+pub(super) async fn accept_clients(api: &Arc<Api>, router: Router, listener: TcpListener) {
     let acceptor = (api.access != ApiAccess::Plaintext).then(|| {
         let tls_config = zkpot_tls::create_server_config(&api.identity, ClientPolicy::Optional);
         TlsAcceptor::from(Arc::new(tls_config))
@@ -61,15 +68,25 @@ pub(super) async fn accept_clients(api: &Api, router: Router, listener: TcpListe
         let holder = Holder::new(address.ip());
         api.connections.set_capacity(compute_connection_limit(api));
         let lease = api.connections.acquire_lease(&holder, 1);
-        let evicted = holder.evicted.clone();
-        let connection = serve_connection(stream, acceptor.clone(), router.clone(), holder, lease);
-        tokio::spawn(async move {
+        let demoted = CancellationToken::new();
+        let client =
+            Client { public_key: None, holder, quota: Arc::default(), demoted: demoted.clone() };
+        let (evicted, background_runtime) =
+            (client.holder.evicted.clone(), api.background_runtime.clone());
+        let (api, acceptor, router) = (Arc::clone(api), acceptor.clone(), router.clone());
+        let mut task = Box::pin(async move {
+            let connection = serve_connection(&api, stream, acceptor, router, client, lease);
             match evicted.run_until_cancelled(connection).await {
                 Some(Ok(())) => {}
                 Some(Err(error)) => {
                     tracing::debug!(%address, %error, "a client's connection failed")
                 }
                 None => tracing::debug!(%address, "evicted a client"),
+            }
+        });
+        tokio::spawn(async move {
+            if demoted.run_until_cancelled(&mut task).await.is_none() {
+                background_runtime.spawn(task);
             }
         });
     }
@@ -85,10 +102,11 @@ fn compute_connection_limit(api: &Api) -> usize {
 }
 
 async fn serve_connection(
+    api: &Api,
     stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
     router: Router,
-    holder: Holder,
+    mut client: Client,
     lease: Lease,
 ) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
@@ -102,7 +120,11 @@ async fn serve_connection(
             (Box::new(stream), public_key)
         }
     };
-    serve_requests(stream, router, Client { public_key, holder }, &Mutex::new(lease)).await
+    client.public_key = public_key;
+    if let Some(key) = public_key.filter(|key| api.view.get_ledger_view().is_participant(key)) {
+        client.quota = api.member_quotas.get_quota(key);
+    }
+    serve_requests(stream, router, client, &Mutex::new(lease), &api.metrics).await
 }
 
 /// After a pause, the listen queue holds thousands of connections whose clients have given up. A
@@ -124,9 +146,14 @@ async fn serve_requests(
     router: Router,
     client: Client,
     lease: &Mutex<Lease>,
+    metrics: &Metrics,
 ) -> std::io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        if !client.quota.charge_request() {
+            metrics.requests_past_quota.inc();
+            client.demoted.cancel();
+        }
         // Idle connections are evicted before those that wait for a receipt.
         lease.lock().renew();
         request.extensions_mut().insert(client.clone());

@@ -1,12 +1,15 @@
-//! Oversized, malformed and stalled requests.
+//! Oversized, malformed, stalled and too frequent requests.
 
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
-use zkpot_api::AttemptRequest;
+use futures::future::join_all;
+use zkpot_api::{AttemptRequest, ErrorCode};
+use zkpot_client::RoundSelector;
 
 use super::cluster::{TestCluster, read_response};
-use super::wait_until;
+use super::{TIMEOUT, wait_until};
+use crate::ApiAccess;
 
 const MAX_LENGTH: usize = AttemptRequest::MAX_ENCODED_LENGTH;
 
@@ -96,4 +99,48 @@ fn serves_a_bank_while_stalled_connections_exceed_the_limit() {
     let limit = 1_024 + 3 * cluster.consortium.bank_keys.len();
     wait_until(|| streams.iter().filter(|stream| is_open(stream)).count() <= limit);
     assert!(!is_open(&streams[0]) && is_open(&streams[1_099]));
+}
+
+#[test]
+fn refuses_one_banks_attempts_past_its_rate_and_still_serves_its_reads_and_other_banks() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.start_nodes([0]);
+    let duplicate = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
+    let other_request = cluster.sign_attempt(0, &cluster.prove_score(1, 1));
+    // Each has connections of its own, and all share the key's quota.
+    let endpoints = [(); 4].map(|()| cluster.connect_to(0));
+    let send_duplicates = || {
+        let attempts = endpoints.iter().cycle().take(120);
+        let attempts = attempts.map(|endpoint| endpoint.send_attempt(&duplicate, TIMEOUT));
+        let results = cluster.runtime.block_on(join_all(attempts));
+        results.into_iter().find_map(Result::err)?.get_code()
+    };
+    // The first ones are within the burst.
+    cluster.runtime.block_on(endpoints[0].send_attempt(&duplicate, TIMEOUT)).unwrap();
+    assert_eq!(send_duplicates(), None);
+    assert_eq!((0..100).find_map(|_| send_duplicates()), Some(ErrorCode::Overloaded));
+
+    let other_bank = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
+    cluster.runtime.block_on(other_bank.send_attempt(&other_request, TIMEOUT)).unwrap();
+    let record = cluster.finalize_round(1);
+    let reads = endpoints.iter().cycle().take(400);
+    let reads = reads.map(|endpoint| endpoint.fetch_record(RoundSelector::Latest, TIMEOUT));
+    assert!(cluster.runtime.block_on(join_all(reads)).iter().all(|r| r.as_ref() == Ok(&record)));
+}
+
+#[test]
+fn answers_every_poll_of_a_connection_past_its_quota() {
+    const POLL_COUNT: usize = 5_000;
+    let cluster = TestCluster::start(1);
+    let polls = "GET /health HTTP/1.1\r\nhost: a\r\n\r\n".repeat(POLL_COUNT);
+    let mut stream = cluster.send_raw(&[]);
+    let mut writer = stream.try_clone().unwrap();
+    let requests = polls + "GET /metrics HTTP/1.0\r\n\r\n";
+    let writing = std::thread::spawn(move || writer.write_all(requests.as_bytes()).unwrap());
+    let mut responses = String::new();
+    stream.read_to_string(&mut responses).unwrap();
+    writing.join().unwrap();
+    assert_eq!(responses.matches("\r\n\r\nok\n").count(), POLL_COUNT);
+    let (_, count) = responses.split_once("\nzkpot_requests_past_quota_total ").unwrap();
+    assert!(!count.starts_with('0'));
 }

@@ -1,0 +1,123 @@
+//! What one client may use of a validator before others have precedence.
+//!
+//! Attempts load the consensus thread, so those past a rate are refused. A poll costs no more than
+//! its refusal would, and an audit must be able to read fast. A client past its rate of requests is
+//! therefore still served, but by a thread of low priority. See `journal/flooding.md`.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use zkpot_api::{ApiError, ErrorCode};
+use zkpot_consensus::TokenBucket;
+use zkpot_ledger::PublicKey;
+
+/// While it retries, a submission sends one gateway at most 17 attempts a second.
+const ATTEMPT_RATE: Rate = Rate { per_second: 32, burst: 128 };
+const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
+/// The time of a read counts this many times against [`REQUEST_RATE`]: a twentieth of a core.
+const READ_TIME_FACTOR: u32 = 20;
+/// One client's attempts in front of another's in the consensus thread's queue.
+const MAX_QUEUED_ATTEMPT_COUNT: usize = 4;
+
+#[derive(Clone, Copy)]
+struct Rate {
+    per_second: u32,
+    burst: u32,
+}
+
+impl Rate {
+    fn get_cost(self) -> Duration {
+        Duration::from_secs(1) / self.per_second
+    }
+
+    fn get_capacity(self) -> Duration {
+        self.get_cost() * self.burst
+    }
+}
+
+/// The quota that all connections of a member's key share. Any other connection has its own.
+#[derive(Debug)]
+pub(super) struct Quota {
+    origin: Instant,
+    attempts: Mutex<TokenBucket>,
+    requests: Mutex<TokenBucket>,
+    attempt_slots: Arc<Semaphore>,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self {
+            origin: Instant::now(),
+            attempts: Mutex::default(),
+            requests: Mutex::default(),
+            attempt_slots: Arc::new(Semaphore::new(MAX_QUEUED_ATTEMPT_COUNT)),
+        }
+    }
+}
+
+impl Quota {
+    /// Counts a request of any kind, and returns whether it is within the rate.
+    pub fn charge_request(&self) -> bool {
+        self.try_charge(&self.requests, REQUEST_RATE)
+    }
+
+    /// Counts the `duration` of a read against the rate of requests.
+    pub fn charge_read(&self, duration: Duration) {
+        let (cost, capacity) = (duration * READ_TIME_FACTOR, REQUEST_RATE.get_capacity());
+        self.requests.lock().charge_cost(cost, capacity, self.origin.elapsed());
+    }
+
+    /// Refuses an attempt that is past the rate, or waits for this client's slot in the queue.
+    pub async fn acquire_attempt_slot(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        if !self.try_charge(&self.attempts, ATTEMPT_RATE) {
+            let Rate { per_second, burst } = ATTEMPT_RATE;
+            let message = format!(
+                "this client exceeds the limit of {per_second} attempts a second, in bursts of \
+                 {burst}"
+            );
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        let slot = Arc::clone(&self.attempt_slots).acquire_owned().await;
+        Ok(slot.expect("the semaphore is never closed"))
+    }
+
+    fn try_charge(&self, bucket: &Mutex<TokenBucket>, rate: Rate) -> bool {
+        bucket.lock().try_charge(rate.get_cost(), rate.get_capacity(), self.origin.elapsed())
+    }
+}
+
+/// The quotas of the members that have connected. Only the configuration can add a key.
+#[derive(Default)]
+pub(super) struct MemberQuotas(Mutex<HashMap<PublicKey, Arc<Quota>>>);
+
+impl MemberQuotas {
+    pub fn get_quota(&self, key: PublicKey) -> Arc<Quota> {
+        Arc::clone(self.0.lock().entry(key).or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn queues_only_a_few_attempts_of_one_client_at_a_time() {
+        let quota = Quota::default();
+        let slots: Vec<_> = (0..8).map(|_| quota.acquire_attempt_slot().now_or_never()).collect();
+        assert_eq!(slots.iter().flatten().count(), MAX_QUEUED_ATTEMPT_COUNT);
+    }
+
+    #[test]
+    fn a_long_read_uses_up_the_requests_for_a_bounded_time() {
+        let quota = Quota::default();
+        quota.charge_read(Duration::from_secs(3_600));
+        let allowed_count = (0..REQUEST_RATE.burst).filter(|_| quota.charge_request()).count();
+        assert!(allowed_count < REQUEST_RATE.burst as usize);
+        crate::tests::wait_until(|| quota.charge_request());
+    }
+}
