@@ -23,7 +23,6 @@ use crate::{NodeError, StorageError};
 
 /// Two open rounds, the last final one and one that is being backfilled.
 const CACHE_CAPACITY: usize = 4;
-const WARM_UP_THREAD_COUNT: usize = 4;
 
 /// Why a benchmark was not stored.
 #[derive(Debug, thiserror::Error)]
@@ -192,10 +191,11 @@ impl BenchmarkStore {
 
     fn cache_verifier(&self, benchmark: Benchmark) -> Verifier {
         let verifier = Verifier::new(Arc::new(benchmark));
-        // A temporary pool, because the global one would keep a thread per core.
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(WARM_UP_THREAD_COUNT);
+        // Recovery does not wait for the tables, and a verification builds any that it lacks. The
+        // pool has one thread, so that validators which share a machine leave it cores for receipts.
+        let (builder, shared) = (rayon::ThreadPoolBuilder::new().num_threads(1), verifier.clone());
         match builder.start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS)).build() {
-            Ok(pool) => pool.install(|| verifier.warm_up()),
+            Ok(pool) => pool.spawn(move || shared.warm_up()),
             Err(error) => tracing::warn!(%error, "cannot build the verifier's tables in advance"),
         }
         let mut cache = self.cache.lock();
