@@ -101,6 +101,14 @@ pub struct Heartbeat {
     pub echo: Option<(BootId, u64)>,
 }
 
+impl Heartbeat {
+    /// Returns whether it differs from `previous` only in its sequence number and its times.
+    pub fn is_repetition(&self, previous: &Self) -> bool {
+        let Self { sequence_number, sent_at_us, echo, .. } = *previous;
+        Self { sequence_number, sent_at_us, echo, ..*self } == *previous
+    }
+}
+
 /// A message about one open round.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RoundMessage {

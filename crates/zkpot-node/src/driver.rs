@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
@@ -14,7 +13,7 @@ use zkpot_consensus::{Effect, Event, Message, Replica, RequestId, Response, Stat
 use zkpot_ledger::{Balances, PublicKey, Round, Validator};
 
 use crate::benchmarks::BenchmarkStore;
-use crate::inbox::{Clock, Envelope, Input};
+use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
 use crate::metrics::Metrics;
 use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
@@ -67,7 +66,7 @@ impl Driver {
     }
 
     /// Runs until [`Input::Stop`] or a failure of any other part.
-    pub fn run(mut self, envelopes: &Receiver<Envelope>, supervisor: &Supervisor) {
+    pub fn run(mut self, envelopes: &InboxReceiver, supervisor: &Supervisor) {
         while !supervisor.has_failed() {
             while let Some(effect) = self.replica.poll_effect() {
                 self.perform_effect(effect);
@@ -75,22 +74,29 @@ impl Driver {
             if self.last_publication.elapsed() >= STATUS_INTERVAL {
                 self.publish_state();
             }
-            let envelope = envelopes.try_recv().ok().or_else(|| self.wait_idle(envelopes));
+            let envelope = envelopes.try_receive().or_else(|| self.wait_idle(envelopes));
             if envelope.is_some_and(|envelope| self.handle_envelope(envelope).is_break()) {
                 return;
             }
         }
     }
 
-    /// Returns the next event, or `None` after handling a timeout. Timeouts fire only here, with an
-    /// empty queue, so the replica has seen everything that arrived before them.
-    fn wait_idle(&mut self, envelopes: &Receiver<Envelope>) -> Option<Envelope> {
+    /// Returns the next event, or `None` if the wait ends without one. Timeouts fire only here, with
+    /// an empty queue, so the replica has seen everything that arrived before them.
+    fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.publish_state();
-        let timeout = self.replica.poll_timeout();
-        let remaining = timeout.saturating_sub(self.clock.get_timestamp().monotonic);
-        let envelope = envelopes.recv_timeout(remaining).ok();
-        if envelope.is_none() {
-            self.replica.handle_timeout(self.clock.get_timestamp());
+        let now = self.clock.get_timestamp().monotonic;
+        let (timeout_at, status) = (self.replica.poll_timeout(), self.services.view.get_status());
+        // Routine heartbeats must be handled before clients see the quorum as overdue (rule F4).
+        let refresh_at = status.quorum_overdue_at.saturating_sub(STATUS_INTERVAL);
+        let envelope = if now < refresh_at {
+            envelopes.wait_for_urgent(timeout_at.min(refresh_at).saturating_sub(now))
+        } else {
+            envelopes.wait_for_any(timeout_at.saturating_sub(now))
+        };
+        let now = self.clock.get_timestamp();
+        if envelope.is_none() && now.monotonic >= timeout_at {
+            self.replica.handle_timeout(now);
         }
         envelope
     }
@@ -108,8 +114,11 @@ impl Driver {
             }
             Input::Stop => return ControlFlow::Break(()),
         };
-        let delay = self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic);
-        self.services.metrics.event_wait_seconds.observe(delay.as_secs_f64());
+        // A heartbeat may have been deferred, so its wait says nothing about the load.
+        if !matches!(event, Event::Message(_, Message::Heartbeat(_))) {
+            let delay = self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic);
+            self.services.metrics.event_wait_seconds.observe(delay.as_secs_f64());
+        }
         self.replica.handle_event(arrival_time, event);
         drop(permit);
         ControlFlow::Continue(())

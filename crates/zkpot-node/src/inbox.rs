@@ -3,10 +3,14 @@
 //! An event is stamped as it arrives, so a backlog makes nothing late. The queue itself has no
 //! limit: each event from the network holds a permit of its connection until it is handled, and
 //! every other event answers an effect of the replica.
+//!
+//! The stamp also lets a routine heartbeat wait until the thread wakes for another reason, which
+//! spares an idle validator most of its wake-ups. See `journal/flooding.md`.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Instant;
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zkpot_api::AttemptRequest;
@@ -49,13 +53,15 @@ pub(crate) struct Envelope {
 #[derive(Clone)]
 pub(crate) struct Inbox {
     sender: Sender<Envelope>,
+    receiving_thread: Arc<OnceLock<Thread>>,
     clock: Clock,
 }
 
 impl Inbox {
-    pub fn new(clock: Clock) -> (Self, Receiver<Envelope>) {
-        let (sender, receiver) = mpsc::channel();
-        (Self { sender, clock }, receiver)
+    pub fn new(clock: Clock) -> (Self, InboxReceiver) {
+        let ((sender, receiver), thread) = (mpsc::channel(), Arc::default());
+        let inbox = Self { sender, receiving_thread: Arc::clone(&thread), clock };
+        (inbox, InboxReceiver { receiver, thread })
     }
 
     pub fn get_clock(&self) -> &Clock {
@@ -71,6 +77,62 @@ impl Inbox {
     }
 
     pub fn send_envelope(&self, envelope: Envelope) {
+        self.send_deferrable(envelope);
+        self.receiving_thread.get().inspect(|thread| thread.unpark());
+    }
+
+    /// Queues `envelope` without ending a call of [`InboxReceiver::wait_for_urgent`].
+    pub fn send_deferrable(&self, envelope: Envelope) {
         let _ = self.sender.send(envelope);
+    }
+}
+
+/// The receiving end, for one thread.
+pub(crate) struct InboxReceiver {
+    receiver: Receiver<Envelope>,
+    thread: Arc<OnceLock<Thread>>,
+}
+
+impl InboxReceiver {
+    pub fn try_receive(&self) -> Option<Envelope> {
+        self.receiver.try_recv().ok()
+    }
+
+    /// Returns the oldest envelope as soon as there is one, or `None` after `timeout`.
+    pub fn wait_for_any(&self, timeout: Duration) -> Option<Envelope> {
+        self.receiver.recv_timeout(timeout).ok()
+    }
+
+    /// Like [`wait_for_any`](Self::wait_for_any), but a deferrable envelope does not end the wait.
+    /// It may return early.
+    pub fn wait_for_urgent(&self, timeout: Duration) -> Option<Envelope> {
+        self.thread.get_or_init(thread::current);
+        self.try_receive().or_else(|| {
+            thread::park_timeout(timeout);
+            self.try_receive()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SystemClock;
+    use crate::tests::TIMEOUT;
+
+    #[test]
+    fn an_urgent_envelope_ends_the_wait_and_follows_the_deferred_ones() {
+        let (inbox, receiver) = Inbox::new(Clock::new(Arc::new(SystemClock)));
+        let (arrival_time, start_time) = (inbox.get_clock().get_timestamp(), Instant::now());
+        let receiving = thread::spawn(move || {
+            let envelopes = std::iter::repeat_with(|| receiver.wait_for_urgent(TIMEOUT)).flatten();
+            envelopes.take_while(|envelope| !matches!(envelope.input, Input::Stop)).count()
+        });
+        crate::tests::wait_until(|| inbox.receiving_thread.get().is_some());
+        let input = Input::Event(Event::WriteCompleted);
+        inbox.send_deferrable(Envelope { arrival_time, input, permit: None });
+        inbox.send_input(Input::Stop, None);
+        assert_eq!(receiving.join().unwrap(), 1);
+        assert!(start_time.elapsed() < TIMEOUT);
     }
 }

@@ -2,13 +2,14 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_consensus::{Event, TrafficClass};
+use zkpot_consensus::{Event, Heartbeat, Message, Parameters, TrafficClass};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
@@ -125,6 +126,22 @@ impl InboundLane {
     }
 }
 
+/// The last heartbeat on a connection, with its time of arrival.
+#[derive(Default)]
+struct HeartbeatFilter(Option<(Heartbeat, Duration)>);
+
+impl HeartbeatFilter {
+    /// Returns whether `message` is a heartbeat that has no news and cannot end a suspicion.
+    fn check_routine(&mut self, message: &Message, now: Duration) -> bool {
+        let Message::Heartbeat(heartbeat) = message else { return false };
+        let Parameters { heartbeat_interval, missed_heartbeat_limit, .. } = Parameters::default();
+        self.0.replace((*heartbeat, now)).is_some_and(|(previous, arrived_at)| {
+            heartbeat.is_repetition(&previous)
+                && now < arrived_at + heartbeat_interval * missed_heartbeat_limit
+        })
+    }
+}
+
 async fn read_frames(
     context: &Context,
     peer: &Peer,
@@ -132,6 +149,7 @@ async fn read_frames(
     class: TrafficClass,
     mut connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
+    let mut heartbeats = HeartbeatFilter::default();
     loop {
         let length = connection.read_u32_le().await? as usize;
         check_frame_length(length, class)?;
@@ -146,8 +164,14 @@ async fn read_frames(
         match decode_frame(frame).await? {
             message if message.get_class() != class => return Err(ConnectionError::WrongProtocol),
             PeerMessage::Consensus(message) => {
+                let is_deferrable = heartbeats.check_routine(&message, arrival_time.monotonic);
                 let input = Input::Event(Event::Message(peer.public_key, message));
-                context.inbox.send_envelope(Envelope { arrival_time, input, permit: Some(permit) });
+                let envelope = Envelope { arrival_time, input, permit: Some(permit) };
+                if is_deferrable {
+                    context.inbox.send_deferrable(envelope);
+                } else {
+                    context.inbox.send_envelope(envelope);
+                }
             }
             PeerMessage::Benchmark(message) => {
                 // The receiver is gone only during shutdown.
@@ -171,4 +195,32 @@ async fn decode_frame(frame: Vec<u8>) -> std::io::Result<PeerMessage> {
         return borsh::from_slice(&frame);
     }
     tokio::task::spawn_blocking(move || borsh::from_slice(&frame)).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::BootId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_timely_heartbeat_without_news_is_routine() {
+        let mut filter = HeartbeatFilter::default();
+        let arrivals = [(0, 1), (250, 1), (500, 2), (750, 2), (1_500, 2), (1_750, 2)];
+        let actual = arrivals.map(|(time_ms, final_round)| {
+            let message = Message::Heartbeat(Heartbeat {
+                boot_id: BootId([1; 16]),
+                sequence_number: time_ms,
+                link_epoch: 1,
+                final_round,
+                backfilled_round: 0,
+                is_recovering: false,
+                is_receiving: true,
+                sent_at_us: 1_000 * time_ms,
+                echo: None,
+            });
+            filter.check_routine(&message, Duration::from_millis(time_ms))
+        });
+        assert_eq!(actual, [false, true, false, true, false, true]);
+    }
 }

@@ -1,7 +1,5 @@
 //! Links over loopback TCP, to correct peers and to hand-driven faulty ones.
 
-use std::sync::mpsc::Receiver;
-
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
@@ -14,7 +12,7 @@ use zkpot_ledger::testing::TestConsortium;
 use super::wire::{Hello, Preamble, read_value, write_value};
 use super::*;
 use crate::SystemClock;
-use crate::inbox::{Clock, Envelope, Input};
+use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
 use crate::listener::bind_listener;
 use crate::tests::{TIMEOUT, wait_until};
 
@@ -31,7 +29,7 @@ fn get_key(index: u8) -> PublicKey {
 /// A transport whose events the test receives. Dropping it closes its sockets.
 struct TestPeer {
     transport: Transport,
-    envelopes: Receiver<Envelope>,
+    envelopes: InboxReceiver,
     runtime: Runtime,
 }
 
@@ -106,7 +104,7 @@ impl TestNetwork {
 impl TestPeer {
     /// Skips events until `select` accepts one.
     fn wait_for_event<T>(&self, mut select: impl FnMut(Event) -> Option<T>) -> T {
-        let mut events = std::iter::repeat_with(|| self.envelopes.recv_timeout(TIMEOUT).unwrap());
+        let mut events = std::iter::repeat_with(|| self.envelopes.wait_for_any(TIMEOUT).unwrap());
         let select_envelope = |envelope: Envelope| match envelope.input {
             Input::Event(event) => select(event),
             _ => None,
@@ -161,7 +159,7 @@ fn assert_closes_after(bytes: &[u8]) {
         connection.write_all(bytes).await.unwrap();
         assert!(tokio::time::timeout(TIMEOUT, connection.read_u8()).await.unwrap().is_err());
     });
-    assert!(listener.envelopes.try_recv().is_err());
+    assert!(listener.envelopes.try_receive().is_none());
 }
 
 #[test]
@@ -244,7 +242,7 @@ fn sends_nothing_to_a_listener_with_another_key() {
     let address = network.get_address(2).to_string();
     sender.transport.set_peers([(get_key(1), PeerEndpoint { name: "1".into(), address })].into());
     wait_until(|| impostor.get_metrics().peer_refused_connections.get() > 3);
-    assert!(sender.envelopes.try_recv().is_err());
+    assert!(sender.envelopes.try_receive().is_none());
 }
 
 #[test]
@@ -311,14 +309,14 @@ fn bounds_the_queue_of_a_stalled_peer_and_serves_other_peers_and_classes() {
     let is_catch_up = |envelope: &Envelope| {
         !matches!(envelope.input, Input::Event(Event::Message(_, Message::RecordRequest(5))))
     };
-    let envelopes = std::iter::repeat_with(|| stalled.envelopes.recv_timeout(TIMEOUT).unwrap());
+    let envelopes = std::iter::repeat_with(|| stalled.envelopes.wait_for_any(TIMEOUT).unwrap());
     let held_envelopes: Vec<_> = envelopes.take_while(is_catch_up).collect();
 
     // A dropped message is followed by a request to resend, once the peer reads again.
     let get_dropped_count = || sender.get_metrics().peer_dropped_messages.get();
     let dropped_count = get_dropped_count();
     while get_dropped_count() == dropped_count {
-        sender.envelopes.try_iter().for_each(drop);
+        while sender.envelopes.try_receive().is_some() {}
         sender.send_to(&[1], &message);
     }
     drop((held_envelopes, stalled.envelopes));
