@@ -198,7 +198,7 @@ impl Node {
                 Arc::clone(&metrics),
                 supervisor,
             )?,
-            verifiers: self.create_verifier_pool(config, &benchmarks, &metrics),
+            verifiers: self.start_verifier_pool(config, &benchmarks, &metrics)?,
             message_decorator: environment.message_decorator,
             bootstrap_peers: config.bootstrap_peers.clone(),
             transport,
@@ -225,17 +225,17 @@ impl Node {
         Ok(Arc::new(benchmarks))
     }
 
-    fn create_verifier_pool(
+    fn start_verifier_pool(
         &self,
         config: &ValidatorConfig,
         benchmarks: &Arc<BenchmarkStore>,
         metrics: &Arc<Metrics>,
-    ) -> VerifierPool {
+    ) -> Result<VerifierPool, NodeError> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let default_count = core_count.min(MAX_DEFAULT_VERIFIER_THREAD_COUNT);
         let thread_count = config.verifier_threads.map_or(default_count, NonZeroUsize::get);
         let (benchmarks, metrics) = (Arc::clone(benchmarks), Arc::clone(metrics));
-        VerifierPool::new(thread_count, benchmarks, self.inbox.clone(), metrics, &self.supervisor)
+        VerifierPool::start(thread_count, benchmarks, self.inbox.clone(), metrics, &self.supervisor)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use futures::FutureExt;
@@ -36,6 +36,24 @@ impl Supervisor {
         });
         self.threads.lock().push(thread.map_err(NodeError::Resources)?);
         Ok(())
+    }
+
+    /// Starts `thread_count` threads that call `handle` with each item sent, until the sender is
+    /// dropped.
+    pub fn spawn_workers<T: Send + 'static>(
+        &self,
+        name: &'static str,
+        thread_count: usize,
+        handle: impl Fn(T) + Clone + Send + 'static,
+    ) -> Result<mpsc::Sender<T>, NodeError> {
+        let (sender, receiver) = mpsc::channel();
+        for (receiver, handle) in vec![(Arc::new(Mutex::new(receiver)), handle); thread_count] {
+            self.spawn_thread(name, move || {
+                std::iter::from_fn(|| receiver.lock().recv().ok()).for_each(handle);
+                Ok(())
+            })?;
+        }
+        Ok(sender)
     }
 
     /// Starts a task whose panic stops the validator.

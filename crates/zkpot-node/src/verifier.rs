@@ -5,12 +5,15 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Event, Priority, Verdict, VerificationJob};
 use zkpot_ledger::{BenchmarkDigest, TransactionId};
 use zkpot_proof::Verifier;
 
+use crate::NodeError;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -21,7 +24,7 @@ use crate::thread_pool::{BACKGROUND_NICENESS, Job, PoolSettings, RECEIPT_NICENES
 const MAX_SMALL_HIDDEN_UNIT_COUNT: usize = 32;
 /// Where validators share cores, a short queue finishes sooner in order than in parallel. Elsewhere
 /// it costs at most three verifications of a small model. See `journal/receipt-latency.md`.
-const SMALL_JOBS_PER_THREAD: usize = 4;
+const MAX_SMALL_PRIMARY_JOB_COUNT: usize = 4;
 /// A redundant proof waits only behind those that arrive within this time after it. If it is not
 /// admitted by then, the selected validators may have failed. See `journal/scaling.md`.
 const REDUNDANT_DELAY: Duration = Duration::from_millis(250);
@@ -29,7 +32,6 @@ const REDUNDANT_DELAY: Duration = Duration::from_millis(250);
 /// The order of the proofs that an ordinary receipt has waited for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    Preload,
     /// By the time at which the job is due.
     Awaited(Instant, TransactionId),
     Admitted,
@@ -49,8 +51,9 @@ impl Rank {
 
 pub(crate) struct VerifierPool {
     small_models: ThreadPool<Rank, QueuedJob>,
-    large_models: ThreadPool<Rank>,
-    background: ThreadPool<Priority>,
+    large_models: ThreadPool<Rank, QueuedJob>,
+    background: ThreadPool<Priority, QueuedJob>,
+    preloads: Sender<BenchmarkDigest>,
     worker: Arc<Worker>,
 }
 
@@ -64,13 +67,20 @@ struct QueuedJob {
     worker: Arc<Worker>,
     job: VerificationJob,
     queue_time: Instant,
+    /// Only the first verdict is sent if the job runs twice.
+    has_verdict: AtomicBool,
 }
 
 impl Job for QueuedJob {
     /// Larger batches gain little, and delay their first proof. See `journal/batch-verification.md`.
     const MAX_BATCH_SIZE: usize = 8;
 
-    fn run_batch(jobs: Vec<Self>) {
+    /// Other threads wait while a benchmark is being loaded.
+    fn is_preemptible(&self) -> bool {
+        self.worker.benchmarks.find_cached_verifier(self.job.benchmark_digest).is_some()
+    }
+
+    fn run_batch(jobs: &[Arc<Self>]) {
         for jobs in jobs.chunk_by(|a, b| a.job.benchmark_digest == b.job.benchmark_digest) {
             jobs[0].worker.run_jobs(jobs);
         }
@@ -78,30 +88,33 @@ impl Job for QueuedJob {
 }
 
 impl VerifierPool {
-    pub fn new(
+    pub fn start(
         thread_count: usize,
         benchmarks: Arc<BenchmarkStore>,
         inbox: Inbox,
         metrics: Arc<Metrics>,
         supervisor: &Supervisor,
-    ) -> Self {
+    ) -> Result<Self, NodeError> {
         let large = PoolSettings {
             max_thread_count: thread_count,
-            jobs_per_thread: 1,
+            max_primary_job_count: 1,
             niceness: RECEIPT_NICENESS,
         };
-        let small = PoolSettings { jobs_per_thread: SMALL_JOBS_PER_THREAD, ..large };
+        let small = PoolSettings { max_primary_job_count: MAX_SMALL_PRIMARY_JOB_COUNT, ..large };
         let background = PoolSettings {
             max_thread_count: thread_count.div_ceil(8),
+            max_primary_job_count: 0,
             niceness: BACKGROUND_NICENESS,
-            ..large
         };
-        Self {
-            small_models: ThreadPool::new("verify-small", small, supervisor),
-            large_models: ThreadPool::new("verify-large", large, supervisor),
-            background: ThreadPool::new("verify-background", background, supervisor),
+        let store = Arc::clone(&benchmarks);
+        let load = move |digest| drop(store.load_verifier(digest));
+        Ok(Self {
+            small_models: ThreadPool::start("verify-small", small, supervisor)?,
+            large_models: ThreadPool::start("verify-large", large, supervisor)?,
+            background: ThreadPool::start("verify-background", background, supervisor)?,
+            preloads: supervisor.spawn_workers("benchmark-preload", 1, load)?,
             worker: Arc::new(Worker { benchmarks, inbox, metrics }),
-        }
+        })
     }
 
     /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
@@ -110,16 +123,13 @@ impl VerifierPool {
         let hidden_unit_count = job.statement.architecture.get_hidden_unit_count();
         let (worker, queue_time) = (Arc::clone(&self.worker), Instant::now());
         let rank = Rank::from_job(job.transaction_id, priority, queue_time);
-        let job = QueuedJob { worker, job, queue_time };
-        let run_alone = |job| move || QueuedJob::run_batch(vec![job]);
+        let job = QueuedJob { worker, job, queue_time, has_verdict: AtomicBool::new(false) };
         match priority {
-            Priority::Demoted | Priority::Backfill => {
-                self.background.spawn_job(priority, run_alone(job))
-            }
+            Priority::Demoted | Priority::Backfill => self.background.queue_job(priority, job),
             _ if hidden_unit_count <= MAX_SMALL_HIDDEN_UNIT_COUNT => {
                 self.small_models.queue_job(rank, job)
             }
-            _ => self.large_models.spawn_job(rank, run_alone(job)),
+            _ => self.large_models.queue_job(rank, job),
         }
     }
 
@@ -131,24 +141,27 @@ impl VerifierPool {
 
     /// Loads a stored benchmark ahead of its first proof.
     pub fn start_preload(&self, digest: BenchmarkDigest) {
-        let worker = Arc::clone(&self.worker);
-        let load = move || drop(worker.benchmarks.load_verifier(digest));
-        self.large_models.spawn_job(Rank::Preload, load);
+        // The thread ends early only after it has reported its failure to the supervisor.
+        let _ = self.preloads.send(digest);
     }
 }
 
 impl Worker {
     /// `jobs` is not empty, and has one benchmark.
-    fn run_jobs(&self, jobs: &[QueuedJob]) {
-        for QueuedJob { queue_time, .. } in jobs {
-            self.metrics.verification_wait_seconds.observe(queue_time.elapsed().as_secs_f64());
+    fn run_jobs(&self, queued_jobs: &[Arc<QueuedJob>]) {
+        for job in queued_jobs {
+            self.metrics.verification_wait_seconds.observe(job.queue_time.elapsed().as_secs_f64());
         }
-        let jobs: Vec<_> = jobs.iter().map(|queued| &queued.job).collect();
+        let jobs: Vec<_> = queued_jobs.iter().map(|queued| &queued.job).collect();
         let verdicts = match self.benchmarks.load_verifier(jobs[0].benchmark_digest) {
             Some(verifier) => self.compute_verdicts(&verifier, &jobs),
             None => vec![Verdict::BenchmarkUnavailable; jobs.len()],
         };
-        jobs.into_iter().zip(verdicts).for_each(|(job, verdict)| self.send_verdict(job, verdict));
+        for (queued, verdict) in queued_jobs.iter().zip(verdicts) {
+            if !queued.has_verdict.swap(true, Ordering::Relaxed) {
+                self.send_verdict(&queued.job, verdict);
+            }
+        }
     }
 
     fn send_verdict(&self, job: &VerificationJob, verdict: Verdict) {
@@ -190,31 +203,22 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Barrier, mpsc};
-
     use super::*;
 
     #[test]
     fn delays_a_redundant_proof_for_a_bounded_time_and_an_admitted_one_until_last() {
-        let settings = PoolSettings { max_thread_count: 1, jobs_per_thread: 1, niceness: 0 };
-        let pool = ThreadPool::new("test", settings, &Supervisor::default());
-        let all_queued = Arc::new(Barrier::new(2));
-        let barrier = Arc::clone(&all_queued);
-        pool.spawn_job(Rank::Preload, move || _ = barrier.wait());
         let jobs = [
             (Priority::Receipt, Duration::ZERO),
             (Priority::Redundant, Duration::ZERO),
             (Priority::Receipt, REDUNDANT_DELAY / 2),
             (Priority::Receipt, REDUNDANT_DELAY * 2),
         ];
-        let ((sender, receiver), start) = (mpsc::channel(), Instant::now());
-        for (index, (priority, offset)) in (0..).zip(jobs) {
+        let (mut indexes, start) = ([0, 1, 2, 3], Instant::now());
+        indexes.sort_by_key(|&index| {
+            let (priority, offset) = jobs[usize::from(index)];
             let rank = Rank::from_job(TransactionId([index; 32]), priority, start + offset);
-            let sender = sender.clone();
-            pool.spawn_job(rank, move || sender.send(index).unwrap());
-        }
-        pool.reprioritize_job(|rank| rank.apply_admission(TransactionId([0; 32])));
-        all_queued.wait();
-        assert_eq!(Vec::from_iter(receiver.iter().take(jobs.len())), [2, 1, 3, 0]);
+            rank.apply_admission(TransactionId([0; 32])).unwrap_or(rank)
+        });
+        assert_eq!(indexes, [2, 1, 3, 0]);
     }
 }

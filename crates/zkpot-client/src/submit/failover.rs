@@ -5,7 +5,8 @@
 //!    others. Only a gateway that has just answered gets an attempt, so a dead one costs no timeout.
 //! 2. While attempts stay unanswered, the number in flight grows as 1, 3, 7, ... up to f + 1, after
 //!    delays that follow the reported latency and shrink as the deadline nears. If every gateway
-//!    that answered has a backlog, hedges would add to it, so they are single and far apart.
+//!    that answered has a backlog, hedges would add to it, so they are single and far apart. Each
+//!    follows new probes, because the gateways that answered earlier may have failed together.
 //! 3. A failed attempt is replaced at once. Its gateway is probed again in a later wave, unless its
 //!    refusal is permanent.
 //! 4. A gateway whose peers' heartbeats are overdue may be cut off, so the rest of the wave goes first.
@@ -20,6 +21,8 @@ use super::FailoverPolicy;
 
 /// The probes in flight during each of the first probe intervals.
 const INITIAL_PROBE_LIMITS: [usize; 2] = [1, 4];
+/// The least interval between two hedges during a backlog.
+const MIN_BACKLOG_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// What the caller does next. `gateway` is an index in the caller's order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,7 +212,7 @@ impl Failover {
                 let probe_count = self.count_gateways(|g| g.activity == Activity::Probing);
                 let exceeded_count =
                     INITIAL_PROBE_LIMITS.partition_point(|limit| *limit <= probe_count);
-                self.policy.probe_interval * exceeded_count as u32
+                self.wave_start_time + self.policy.probe_interval * exceeded_count as u32
             }
         };
         Some((gateway, time))
@@ -220,6 +223,9 @@ impl Failover {
         if self.get_hedge_time().is_some_and(|hedge_time| hedge_time <= now) {
             self.hedge_count += 1;
             self.hedge_start_time = None;
+            if self.is_backlogged == Some(true) {
+                self.restart_wave(now);
+            }
         }
         if attempt_count >= self.get_attempt_limit() {
             return Action::Wait(self.get_hedge_time());
@@ -303,6 +309,16 @@ impl Failover {
         has_candidates
     }
 
+    /// Discards the answers so far, and selects their gateways again.
+    fn restart_wave(&mut self, now: Duration) {
+        for gateway in &mut self.gateways {
+            if matches!(gateway.activity, Activity::Answered(_)) {
+                gateway.activity = Activity::Selected;
+            }
+        }
+        self.wave_start_time = now;
+    }
+
     fn start_attempt(&mut self, gateway: usize, now: Duration) -> Action {
         let Activity::Answered(GatewayStatus { boot_id, .. }) = self.gateways[gateway].activity
         else {
@@ -341,10 +357,13 @@ impl Failover {
         let can_grow = self.get_attempt_limit() < self.sufficient_count;
         let start_time = self.hedge_start_time.filter(|_| can_grow)?;
         if self.is_backlogged == Some(true) {
-            // One hedge precedes the deadline, in case the first gateway has failed.
+            // A gateway that fails loses its attempts, and none can be replaced after the deadline.
             let remaining = self.schedule.deadline.saturating_sub(start_time);
-            let is_limited = self.hedge_count == 0 && !remaining.is_zero();
-            let limit = if is_limited { remaining / 2 } else { Duration::MAX };
+            let limit = match remaining / 2 {
+                half if half >= MIN_BACKLOG_HEDGE_DELAY => half,
+                half if self.hedge_count == 0 && !half.is_zero() => half,
+                _ => Duration::MAX,
+            };
             return Some(start_time + self.policy.max_hedge_delay.min(limit));
         }
         // The lower median, so that a few false estimates cannot postpone the hedge.

@@ -28,6 +28,8 @@ enum Behaviour {
     Killed,
     /// It answers nothing.
     Paused,
+    /// It is live until this time, and then answers nothing, not even an earlier attempt.
+    PausedFrom(Duration),
     /// It claims to be ready with this admission time, and never answers an attempt.
     Swallowing(Duration),
     /// It reports an overdue quorum, and admits attempts only if `is_live`.
@@ -92,6 +94,7 @@ impl Scenario {
         let (availability, admission_time) = match self.gateways[gateway] {
             Killed => return (self.round_trip, Event::Probe(None)),
             Paused => return (PROBE_TIMEOUT, Event::Probe(None)),
+            PausedFrom(time) if now >= time => return (PROBE_TIMEOUT, Event::Probe(None)),
             IsolatedUntil(end_time) if now < end_time => (Availability::NoQuorum, Duration::ZERO),
             Swallowing(claimed_time) => (Availability::Ready, claimed_time),
             _ => (Availability::Ready, self.reported_admission_time),
@@ -115,7 +118,7 @@ impl Scenario {
         let refuse = |code| (self.round_trip, Event::Failure(Some(code)));
         match self.gateways[gateway] {
             Killed | Paused => panic!("gateway {gateway} got an attempt without answering a probe"),
-            Swallowing(_) | Overdue { is_live: false } => {
+            Swallowing(_) | PausedFrom(_) | Overdue { is_live: false } => {
                 (self.policy.attempt_timeout, Event::Failure(None))
             }
             Refusing(code) => refuse(code),
@@ -228,8 +231,23 @@ fn hedges_once_before_the_deadline_if_all_gateways_have_a_backlog() {
     };
     let trace = scenario.run();
     let attempts = trace.attempts.iter().filter(|(_, time)| *time < scenario.schedule.deadline);
-    assert!(attempts.eq(&[(0, from_ms(1)), (1, from_ms(501))]), "{trace:?}");
+    // The hedge follows a new probe, which takes a round trip.
+    assert!(attempts.eq(&[(0, from_ms(1)), (1, from_ms(502))]), "{trace:?}");
     assert_eq!(trace.saving_gateway, Some(1));
+}
+
+#[test]
+fn is_saved_if_ten_gateways_fail_together_during_a_backlog() {
+    for failure_ms in (0..1700).step_by(50) {
+        let scenario = Scenario {
+            admission_time: from_ms(5000),
+            reported_admission_time: BACKLOG_ADMISSION_TIME,
+            schedule: Schedule { deadline: from_ms(2100), retry_end_time: from_ms(2100) },
+            ..Scenario::new(10, PausedFrom(from_ms(failure_ms)))
+        };
+        let trace = scenario.run();
+        assert_eq!(trace.saving_gateway, Some(10), "failure at {failure_ms} ms: {trace:?}");
+    }
 }
 
 #[test]

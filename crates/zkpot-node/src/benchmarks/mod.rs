@@ -181,7 +181,7 @@ impl BenchmarkStore {
         Ok(())
     }
 
-    fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
+    pub fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
         let mut cache = self.cache.lock();
         let index = cache.iter().position(|v| v.get_benchmark().get_digest() == digest.0)?;
         let verifier = cache.remove(index)?;
@@ -227,7 +227,8 @@ mod tests {
         let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
         let store = BenchmarkStore::open(directory.path().into(), inbox.clone(), &supervisor);
         let (store, metrics) = (Arc::new(store.unwrap()), Arc::new(Metrics::new()));
-        let verifiers = VerifierPool::new(1, Arc::clone(&store), inbox, metrics, &supervisor);
+        let verifiers =
+            VerifierPool::start(1, Arc::clone(&store), inbox, metrics, &supervisor).unwrap();
         let consortium = TestConsortium::new(1, 1, 1);
         let transaction = consortium.sign_submission(0, 1, 50, Default::default());
         let (header, benchmark_digest) = (transaction.get_header(), BenchmarkDigest([5; 32]));

@@ -12,19 +12,16 @@ use crate::NodeError;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::{PoolSettings, ThreadPool};
 
 /// How long after a record the index is updated, so that it does not share the disk with the
 /// commits that finality and the next receipts wait for on all validators at once.
 const INDEX_DELAY: Duration = Duration::from_secs(2);
-const READERS: PoolSettings = PoolSettings { max_thread_count: 2, jobs_per_thread: 1, niceness: 0 };
+const READER_THREAD_COUNT: usize = 2;
 
 /// The driver's handle of the storage threads, which end when it is dropped.
 pub(crate) struct StorageService {
     batches: SyncSender<Vec<Write>>,
-    readers: ThreadPool<()>,
-    history: StoredHistory,
-    inbox: Inbox,
+    reads: mpsc::Sender<Read>,
 }
 
 impl StorageService {
@@ -45,8 +42,10 @@ impl StorageService {
         })?;
         supervisor
             .spawn_thread("storage-index", move || Ok(run_indexer(&store, &index_receiver)?))?;
-        let readers = ThreadPool::new("storage-reader", READERS, supervisor);
-        Ok(Self { batches, readers, history, inbox })
+        let execute =
+            move |read: Read| inbox.send_event(Event::ReadCompleted(read.execute(&history)));
+        let reads = supervisor.spawn_workers("storage-reader", READER_THREAD_COUNT, execute)?;
+        Ok(Self { batches, reads })
     }
 
     /// Starts a commit. If it fails, the validator stops without [`Event::WriteCompleted`].
@@ -56,10 +55,8 @@ impl StorageService {
     }
 
     pub fn start_read(&self, read: Read) {
-        let (history, inbox) = (self.history.clone(), self.inbox.clone());
-        self.readers.spawn_job((), move || {
-            inbox.send_event(Event::ReadCompleted(read.execute(&history)));
-        });
+        // Likewise for the readers.
+        let _ = self.reads.send(read);
     }
 }
 
