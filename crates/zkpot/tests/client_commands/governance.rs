@@ -70,10 +70,13 @@ fn a_genesis_from_public_keys_runs() {
     let mut supervisor = Supervisor::new(layout, Launcher::new(PROGRAM)).unwrap();
     supervisor.start_validator(0).unwrap();
     workspace.write_text("bank.toml", "genesis = 'genesis.zkc'\nkey = 'bank.key'");
-    wait_until("the validator is ready", || {
-        workspace.run_command("status --config bank.toml").is_ok()
+    let fetch_status = || workspace.run_command("status --config bank.toml");
+    wait_until("the validator lacks only the benchmark", || {
+        fetch_status()
+            .is_err_and(|status| status["validators"][0]["availability"] == "no_benchmark")
     });
     workspace.run_command("benchmark release public --config operator-0/operator.toml").unwrap();
+    assert_eq!(fetch_status().unwrap()["is_healthy"], true);
     assert_eq!(
         workspace.run_command("submit --config bank.toml --model model-0").unwrap()["round"],
         1
