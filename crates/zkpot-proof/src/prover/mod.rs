@@ -19,6 +19,8 @@ pub(crate) mod witness;
 use std::sync::Arc;
 
 use curve25519_dalek::ristretto::CompressedRistretto;
+use rand::SeedableRng;
+use rand::rngs::{StdRng, SysRng};
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 use zkpot_model::{Benchmark, PrivateModel};
@@ -103,7 +105,11 @@ impl Prover {
         let instance =
             Instance { benchmark: &self.benchmark, statement: &statement, layout: &layout };
         let model_blindings = derive_model_blindings(&layout, model, context.bank_id);
-        let mut writer = ProofWriter::new(&instance, rand::make_rng());
+        // Two restorations of one process snapshot would draw the same masks from `rand::rng()`,
+        // and two proofs with the same masks are not zero-knowledge.
+        let rng = StdRng::try_from_rng(&mut SysRng);
+        let rng = rng.expect("the operating system provides random bytes");
+        let mut writer = ProofWriter::new(&instance, rng);
         prove_table(&instance, &witness, &model_blindings, &mut writer);
         (statement, writer.bytes)
     }
