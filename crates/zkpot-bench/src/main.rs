@@ -17,7 +17,7 @@ mod workload;
 use std::process::ExitCode;
 
 use clap::Parser;
-use zkpot_output::Output;
+use zkpot_output::{Output, parse_arguments};
 
 /// Measures zkpot under load and faults, and checks its promises.
 #[derive(Parser)]
@@ -30,6 +30,6 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { output, command } = Arguments::parse();
+    let Arguments { output, command } = parse_arguments();
     output.run_command(|output| command.run(output))
 }

@@ -11,7 +11,6 @@ mod error;
 mod layout;
 mod parallel;
 mod ports;
-mod signal;
 mod supervisor;
 pub mod testing;
 
@@ -21,5 +20,4 @@ pub use error::DevnetError;
 pub use layout::Layout;
 pub use parallel::map_on_each_core;
 pub use ports::PortLease;
-pub use signal::run_until_signal;
 pub use supervisor::{Launcher, Supervisor};

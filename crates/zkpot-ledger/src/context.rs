@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use zkpot_model::Architecture;
 use zkpot_proof::{MAX_PROOF_LENGTH, ProofContext, Statement};
 
 use crate::schedule::ACTIVATION_DELAY;
@@ -151,11 +152,7 @@ impl RoundContext {
         if actual != expected {
             return Err(HeaderError::WrongBenchmark { expected, actual });
         }
-        let actual = submission.architecture.get_hidden_unit_count();
-        let max = self.get_configuration().max_hidden_units;
-        if actual > max as usize {
-            return Err(HeaderError::ModelTooLarge { actual, max });
-        }
+        self.get_configuration().check_model_size(&submission.architecture)?;
         let commitment = submission.commitment;
         if let Some(cutoff_round) = benchmark.get_cutoff_round()
             && self.cutoff_registrations.get(&bank_id).map(|(_, entry)| entry.commitment)
@@ -168,6 +165,15 @@ impl RoundContext {
 }
 
 impl Configuration {
+    /// Checks that `architecture` has at most `max_hidden_units`.
+    pub fn check_model_size(&self, architecture: &Architecture) -> Result<(), HeaderError> {
+        let (actual, max) = (architecture.get_hidden_unit_count(), self.max_hidden_units);
+        if actual > max as usize {
+            return Err(HeaderError::ModelTooLarge { actual, max });
+        }
+        Ok(())
+    }
+
     /// Returns the statement that the proof of `header` must prove, or `None` if the header is not
     /// a member's submission.
     pub fn build_statement(&self, header: &Header) -> Option<Statement> {

@@ -23,6 +23,7 @@ mod listener;
 mod logging;
 mod metrics;
 mod node;
+mod signal;
 mod storage;
 mod supervisor;
 #[cfg(test)]
@@ -39,4 +40,5 @@ pub use environment::{
 pub use error::NodeError;
 pub use logging::{LogFormat, initialize_logging};
 pub use node::{Node, raise_file_descriptor_limit, run_validator};
+pub use signal::run_until_signal;
 pub use storage::StorageError;

@@ -9,7 +9,6 @@ use rand::RngExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, Ed25519, SecretKey, Signer};
@@ -26,7 +25,7 @@ use crate::thread_pool::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::{Transport, TransportSettings};
 use crate::verifier::VerifierPool;
 use crate::view::View;
-use crate::{Environment, NodeError, StorageError, ValidatorConfig};
+use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_signal};
 
 const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 8;
 /// Names are resolved on the blocking threads, and one slow name server must not occupy them all.
@@ -36,20 +35,13 @@ const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, ma
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
-/// Runs a validator until SIGTERM, SIGINT or a failure. It must not be called inside a Tokio runtime.
+/// Runs a validator until a signal or a failure. It must not be called inside a Tokio runtime.
 pub fn run_validator(config: &ValidatorConfig, environment: Environment) -> Result<(), NodeError> {
     let node = Node::start(config, environment)?;
-    let wait_for_end = async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        tokio::select! {
-            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
-            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
-            () = node.supervisor.wait_for_failure() => {}
-        }
-        Ok(())
-    };
-    node.runtimes[0].block_on(wait_for_end).map_err(NodeError::Resources)?;
+    let wait_for_end = run_until_signal(node.supervisor.wait_for_failure());
+    if node.runtimes[0].block_on(wait_for_end).map_err(NodeError::Resources)?.is_none() {
+        tracing::info!("stopping on a signal");
+    }
     node.stop()
 }
 

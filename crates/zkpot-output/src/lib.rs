@@ -37,12 +37,29 @@ impl Output {
     /// Prints the error that ended the command, with its causes.
     fn print_error(self, error: &anyhow::Error) {
         let message = format!("{error:#}");
-        eprintln!("error: {message}");
+        // The error itself may be a closed terminal or pipe.
+        let _ = writeln!(io::stderr(), "error: {message}");
+        self.print_json_error(&message);
+    }
+
+    fn print_json_error(self, message: &str) {
         if self.is_json {
-            // The error itself may be a closed standard output.
             let _ = writeln!(io::stdout(), "{}", serde_json::json!({ "error": message }));
         }
     }
+}
+
+/// Parses the command line. A usage error ends the process with status 2, after printing it as
+/// text and, if `--json` is among the arguments, as JSON.
+pub fn parse_arguments<T: clap::Parser>() -> T {
+    T::try_parse().unwrap_or_else(|error| {
+        let is_json =
+            error.use_stderr() && std::env::args_os().any(|argument| argument == "--json");
+        let text = error.to_string();
+        let cause = text.split("\n\n").next().unwrap_or_default();
+        Output { is_json }.print_json_error(cause.trim_start_matches("error: "));
+        error.exit()
+    })
 }
 
 /// Returns the exit code of a command that has printed its report.

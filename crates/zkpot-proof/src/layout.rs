@@ -42,6 +42,18 @@ pub fn get_proof_length(architecture: &Architecture, row_count: usize) -> usize 
     Layout::new(architecture, row_count).get_proof_length()
 }
 
+/// Returns about how many bytes the prover holds at its peak, for `architecture` on `row_count`
+/// benchmark rows.
+pub fn estimate_prover_memory(architecture: &Architecture, row_count: usize) -> u64 {
+    /// The digits of 16 lanes, their field element of five limbs, and a share of a gate's table.
+    const BYTES_PER_SAMPLE: u64 = 60;
+    /// The tables that all planes share.
+    const BYTES_PER_ROW: u64 = 200;
+    let layout = Layout::new(architecture, row_count);
+    let value_plane_count = (layout.plane_count - layout.model_plane_count) as u64;
+    row_count as u64 * (value_plane_count * BYTES_PER_SAMPLE + BYTES_PER_ROW)
+}
+
 /// The slots and planes of one layer.
 #[derive(Clone, Debug)]
 pub(crate) struct LayerLayout {

@@ -19,7 +19,7 @@ pub mod testing;
 mod transcript;
 mod verifier;
 
-pub use layout::{MAX_PROOF_LENGTH, get_proof_length};
+pub use layout::{MAX_PROOF_LENGTH, estimate_prover_memory, get_proof_length};
 pub use prover::{ProveError, Prover, compute_commitment};
 pub use statement::{ProofContext, Statement};
 pub use verifier::{Verifier, VerifyError};

@@ -14,7 +14,8 @@ mod terminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use zkpot_output::Output;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use zkpot_output::{Output, parse_arguments};
 
 use crate::commands::Command;
 
@@ -29,6 +30,10 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { output, command } = Arguments::parse();
-    output.run_command(|output| command.run(output))
+    let Arguments { output, command } = parse_arguments();
+    output.run_command(|output| {
+        // A core dump would contain the secret key, and a bank's weights.
+        setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?;
+        command.run(output)
+    })
 }

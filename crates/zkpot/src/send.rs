@@ -198,3 +198,25 @@ impl fmt::Display for SendReport {
         Ok(())
     }
 }
+
+/// The report of a model that the round would refuse, so that it was not proved.
+#[derive(Serialize)]
+pub struct ModelRefusal {
+    outcome: OutcomeName,
+    round: Round,
+    error_code: ErrorCode,
+    message: String,
+}
+
+impl ModelRefusal {
+    pub fn new(round: Round, ApiError { code, message, .. }: ApiError) -> Self {
+        Self { outcome: OutcomeName::Refused, round, error_code: code, message }
+    }
+}
+
+impl fmt::Display for ModelRefusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Outcome: {} in round {}", self.outcome, self.round)?;
+        writeln!(formatter, "Error:   {}: {}", self.error_code, self.message)
+    }
+}

@@ -13,8 +13,9 @@ use anyhow::ensure;
 use clap::Args;
 use serde::Serialize;
 use tokio::runtime::Builder;
-use zkpot_devnet::{Layout, Supervisor, run_until_signal};
+use zkpot_devnet::{Layout, Supervisor};
 use zkpot_files::FileFormat;
+use zkpot_node::run_until_signal;
 use zkpot_output::Output;
 
 use super::options::{ClusterOptions, WorkloadOptions};

@@ -17,6 +17,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use zkpot_devnet::Supervisor;
 use zkpot_history::History;
+use zkpot_node::run_until_signal;
 
 pub use self::load::Measurement;
 pub use self::session::Session;
@@ -77,14 +78,10 @@ pub fn execute_workload(
         let (injector, supervisor) = (&mut injector, &mut *supervisor);
         let injection =
             scope.spawn(move || injector.inject_faults(supervisor, heal_us, &heal_receiver));
-        let result = runtime.block_on(async {
-            tokio::select! {
-                result = drive_clients(session, requests, heal_us, heal_sender) => result,
-                _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
-            }
-        });
+        let clients = drive_clients(session, requests, heal_us, heal_sender);
+        let result = runtime.block_on(run_until_signal(clients));
         injection.join().expect("the injector panicked").context("cannot inject a fault")?;
-        result
+        result?.context("interrupted")?
     })?;
     let injections = injector.finish(supervisor)?;
     let mut history = session.lock_history().clone();

@@ -9,6 +9,7 @@ use zkpot_ledger::{BenchmarkDigest, Configuration, Round, Signer, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_proof::Prover;
 
+use crate::bank::memory::check_prover_memory;
 use crate::bank::model::find_commitment;
 
 /// Returns the stored submission of `model` for `round`, or else proves one. Proofs are randomized,
@@ -46,6 +47,7 @@ pub async fn prove_model(
         ),
         _ => error.into(),
     })?;
+    check_prover_memory(model.model.get_architecture(), benchmark.get_row_count())?;
     eprintln!("Proving the score on {} rows for round {round}", benchmark.get_row_count());
     let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
     let transaction = prove_submission(&prover, key, &configuration, round, model)?;

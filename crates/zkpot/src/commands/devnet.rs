@@ -11,12 +11,13 @@ use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use zkpot_client::get_time_ms;
-use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout, run_until_signal};
+use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     ACTIVATION_DELAY, ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round,
 };
 use zkpot_model::Benchmark;
+use zkpot_node::run_until_signal;
 use zkpot_output::Output;
 
 const DEFAULT_VALIDATOR_COUNT: u16 = 31;

@@ -15,7 +15,7 @@ use crate::bank::model::read_model;
 use crate::bank::proving::load_submission;
 use crate::bank::round_choice::prove_before_deadline;
 use crate::runtime::block_on;
-use crate::send::{SendArguments, SendReport};
+use crate::send::{ModelRefusal, SendArguments, SendReport};
 
 /// `submit --model` fails after this many `late` refusals.
 const MAX_LATE_COUNT: usize = 3;
@@ -36,12 +36,11 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let report = match (&self.model, &self.submission) {
-            (Some(path), _) => block_on(self.submit_model(path)),
-            (_, Some(path)) => block_on(self.submit_file(path)),
+        match (&self.model, &self.submission) {
+            (Some(path), _) => block_on(self.submit_model(path, output)),
+            (_, Some(path)) => block_on(self.submit_file(path))?.print_outcome(output),
             (None, None) => unreachable!("clap requires --model or --submission"),
-        };
-        report?.print_outcome(output)
+        }
     }
 
     async fn submit_file(&self, path: &Path) -> anyhow::Result<SendReport> {
@@ -57,9 +56,14 @@ impl Arguments {
     }
 
     /// Submits in the open round, or in the next one if the open round closes first.
-    async fn submit_model(&self, path: &Path) -> anyhow::Result<SendReport> {
+    async fn submit_model(&self, path: &Path, output: Output) -> anyhow::Result<ExitCode> {
         let (model, session) = (read_model(path)?, self.config.connect_session().await?);
-        let timing = session.get_client().get_chain().get_newest().timing;
+        let round = session.get_next_round();
+        let configuration = session.get_client().get_configuration(round);
+        if let Err(error) = configuration.check_model_size(model.model.get_architecture()) {
+            output.print_report(&ModelRefusal::new(round, error.into()))?;
+            return Ok(ExitCode::FAILURE);
+        }
         let mut first_round = 1;
         let mut remaining_count = MAX_LATE_COUNT;
         loop {
@@ -67,11 +71,11 @@ impl Arguments {
             let prove = async |round: Round| {
                 load_submission(&session, round.max(first_round), &model).await
             };
-            let transaction = prove_before_deadline(timing, 0, prove).await?;
+            let transaction = prove_before_deadline(configuration.timing, 0, prove).await?;
             let report = self.send.send_transaction(&session, &transaction).await?;
             remaining_count -= 1;
             if !report.is_late() || remaining_count == 0 {
-                return Ok(report);
+                return report.print_outcome(output);
             }
             eprintln!("Round {} closed before the submission arrived", report.header.round);
             first_round = report.header.round + 1;

@@ -8,4 +8,5 @@ mod cluster;
 mod governance;
 mod holdout;
 mod privacy;
+mod process;
 mod stored_formats;

@@ -9,9 +9,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
-use zkpot_devnet::run_until_signal;
 use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 use zkpot_model::MAX_ROW_COUNT;
+use zkpot_node::run_until_signal;
 use zkpot_output::Output;
 
 /// The cheats need a victim and three cheating banks.

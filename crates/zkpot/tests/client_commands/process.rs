@@ -1,0 +1,94 @@
+//! How the process ends: usage errors, signals and resource limits.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_model::Benchmark;
+use zkpot_train::SyntheticPopulation;
+
+use crate::cluster::{Cluster, PROGRAM, Workspace, select_bank};
+
+/// Returns `zkpot` with whitespace-separated `arguments`, which runs after the shell's `setup`.
+fn build_command(workspace: &Workspace, setup: &str, arguments: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("{setup}; exec \"$0\" {arguments}"), PROGRAM]);
+    command.current_dir(workspace.get_path("")).stdout(Stdio::piped()).stderr(Stdio::null());
+    command
+}
+
+fn read_process_file(process: &Child, name: &str, prefix: &str) -> String {
+    let text = fs::read_to_string(format!("/proc/{}/{name}", process.id())).unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(prefix)).unwrap();
+    value.split_whitespace().next().unwrap().to_owned()
+}
+
+#[test]
+fn prints_a_usage_error_as_json_with_status_2() {
+    for arguments in ["--json submit", "status --json", "--json no-such-command", "--json"] {
+        let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(report["error"].is_string(), "{arguments}: {report}");
+        assert_eq!(output.status.code(), Some(2));
+    }
+    let output = Command::new(PROGRAM).args(["--json", "--help"]).output().unwrap();
+    assert!(output.status.success() && !output.stdout.contains(&b'{'));
+}
+
+#[test]
+fn demo_removes_its_directory_on_sighup() {
+    let workspace = Workspace::new();
+    let count_entries = || fs::read_dir(workspace.get_path("")).unwrap().count();
+    // The test runner itself may run under nohup.
+    let mut command = Command::new("env");
+    command.args(["--default-signal=HUP", PROGRAM, "demo", "--validators", "1", "--banks", "4"]);
+    command.args(["--rows", "100"]).env("TMPDIR", workspace.get_path(""));
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(process.stderr.take().unwrap());
+    progress.read_line(&mut String::new()).unwrap();
+    assert_eq!(count_entries(), 1);
+    // A closed terminal also fails every write.
+    drop(progress);
+    kill_process(Pid::from_child(&process), Signal::HUP).unwrap();
+    assert!(!process.wait().unwrap().success());
+    assert_eq!(count_entries(), 0);
+}
+
+#[test]
+fn keeps_sighup_ignored_under_nohup_and_writes_no_core_dump() {
+    let workspace = Workspace::with_generated_data();
+    let setup = "trap '' HUP; ulimit -S -c $(ulimit -H -c)";
+    let arguments = "devnet --directory net --benchmark public --validators 1 --banks 1";
+    let mut process = build_command(&workspace, setup, arguments).spawn().unwrap();
+    BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    let ignored_signals = read_process_file(&process, "status", "SigIgn:");
+    let core_limit = read_process_file(&process, "limits", "Max core file size");
+    kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
+    assert!(process.wait().unwrap().success());
+    assert_eq!(u128::from_str_radix(&ignored_signals, 16).unwrap() & 1, 1, "SIGHUP is signal 1");
+    assert_eq!(core_limit, "0");
+}
+
+#[test]
+fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
+    let (workspace, population) = (Workspace::new(), SyntheticPopulation::new(3, 2).unwrap());
+    let benchmark = population.generate_benchmark(0, 200_000, Benchmark::PUBLIC_SALT).unwrap();
+    benchmark.write_file(&workspace.get_path("public"), IfExists::Fail).unwrap();
+    let model = population.train_bank_model(0, &[128, 16], 0).unwrap();
+    model.write_file(&workspace.get_path("model"), IfExists::Fail).unwrap();
+    let (cluster, bank) = (Cluster::start_with(workspace, 1, |_| {}), select_bank(0));
+
+    let refused = cluster.run_command(format!("submit {bank} --model model")).unwrap_err();
+    assert_eq!(
+        (&refused["outcome"], &refused["error_code"], refused.get("submission_id")),
+        (&"refused".into(), &"too_large".into(), None)
+    );
+
+    let setup = "export MALLOC_ARENA_MAX=1 RAYON_NUM_THREADS=2; ulimit -v 1000000";
+    let arguments = format!("--json prove {bank} --model model --output submission");
+    let output = build_command(&cluster, setup, &arguments).output().unwrap();
+    let message = String::from_utf8(output.stdout).unwrap();
+    assert!(message.contains("of memory, but 976.56 MiB is available"), "{message}");
+}
