@@ -4,7 +4,7 @@
 //! a weight within its block and a weight of the block, so the inner loop multiplies no two field
 //! elements.
 
-use ark_ff::PrimeField;
+use ark_ff::{BigInt, Field as _, PrimeField};
 use pulp::bytemuck::{cast_slice, cast_slice_mut};
 use pulp::{Arch, Simd, WithSimd};
 use zkpot_model::{Benchmark, FEATURE_BITS};
@@ -17,8 +17,12 @@ const LABEL_COLUMN_BITS: usize = 7;
 const BLOCK_BITS: usize = 11;
 const LIMB_BITS: usize = 29;
 const LIMB_COUNT: usize = 9;
-/// The number of rows that are read once per vector of columns, while they are in the L1 cache.
+/// A [`Field`] stores its value times 2 to this power.
+const MONTGOMERY_BITS: usize = 256;
+/// The number of rows that are read once per strip of columns, while they are in the L1 cache.
 const TILE_LENGTH: usize = 32;
+/// How many rows ahead of its use an entry is prefetched. The features exceed the L2 cache.
+const PREFETCH_ROW_COUNT: usize = 2 * TILE_LENGTH;
 
 /// The integer `sum_k limbs[k] * 2^(29 k)`. Limbs are integers held in `f64`, whose vector
 /// multiply-add is the widest that all processors have.
@@ -51,13 +55,15 @@ fn sum_columns<T: Copy + Into<f64>>(
     let (row_point, block_point) = point.split_at(point.len().min(BLOCK_BITS));
     let row_limbs: Vec<Limbs> = build_eq_table(row_point).iter().map(split_limbs).collect();
     let blocks = entries.chunks(row_limbs.len() * column_count);
-    let radix = Field::from(1u128 << (3 * LIMB_BITS));
+    let part_weights =
+        [0, 3, 6].map(|limb| Field::from(2).pow([(MONTGOMERY_BITS + limb * LIMB_BITS) as u64]));
     let mut sums = vec![ZERO; column_count];
     for (entries, block_weight) in blocks.zip(build_eq_table(block_point)) {
         let block = Block { entries, column_count, row_limbs: &row_limbs };
+        let weights = part_weights.map(|weight| weight * block_weight);
         for (sum, limbs) in sums.iter_mut().zip(Arch::new().dispatch(block)) {
-            let parts = limbs.as_chunks().0.iter().rev().map(join_limbs);
-            *sum += block_weight * parts.fold(ZERO, |high, low| high * radix + low);
+            let parts = std::array::from_fn(|index| join_limbs(&limbs.as_chunks().0[index]));
+            *sum += Field::sum_of_products(&parts, &weights);
         }
     }
     sums
@@ -75,49 +81,85 @@ impl<T: Copy + Into<f64>> WithSimd for Block<'_, T> {
 
     #[inline(always)]
     fn with_simd<S: Simd>(self, simd: S) -> Vec<Limbs> {
-        let vector_count = self.column_count.div_ceil(S::F64_LANES);
-        let mut sums = vec![[simd.splat_f64s(0.0); LIMB_COUNT]; vector_count];
+        // Loading the limbs limits the loop, so one load serves as many vectors of columns as have
+        // registers for their sums: two with AVX-512, whose vectors have 8 lanes.
+        if S::F64_LANES == 8 && self.column_count > S::F64_LANES {
+            self.sum_strips::<S, 2>(simd)
+        } else {
+            self.sum_strips::<S, 1>(simd)
+        }
+    }
+}
+
+impl<T: Copy + Into<f64>> Block<'_, T> {
+    /// Processes the columns in strips of `WIDTH` vectors.
+    #[inline(always)]
+    fn sum_strips<S: Simd, const WIDTH: usize>(self, simd: S) -> Vec<Limbs> {
+        let strip_length = WIDTH * S::F64_LANES;
+        let strip_count = self.column_count.div_ceil(strip_length);
+        let mut sums = vec![[[simd.splat_f64s(0.0); WIDTH]; LIMB_COUNT]; strip_count];
         let row_limbs = &self.row_limbs[..self.entries.len().div_ceil(self.column_count)];
         for (tile, row_limbs) in row_limbs.chunks(TILE_LENGTH).enumerate() {
             for (index, stored_sums) in sums.iter_mut().enumerate() {
-                let mut start = tile * TILE_LENGTH * self.column_count + index * S::F64_LANES;
+                let mut start = tile * TILE_LENGTH * self.column_count + index * strip_length;
                 let mut sums = *stored_sums;
                 for limbs in row_limbs {
-                    // The vector may extend into the next row. Those lanes' sums are not used.
-                    let vector = load_vector(simd, self.entries.get(start..).unwrap_or_default());
-                    for (sum, &limb) in sums.iter_mut().zip(limbs) {
-                        *sum = simd.mul_add_e_f64s(simd.splat_f64s(limb), vector, *sum);
+                    // The strip may extend into the next row. Those lanes' sums are not used.
+                    let strip: [_; WIDTH] =
+                        load_strip(simd, self.entries.get(start..).unwrap_or_default());
+                    for (sums, &limb) in sums.iter_mut().zip(limbs) {
+                        for (sum, vector) in sums.iter_mut().zip(strip) {
+                            *sum = simd.mul_add_e_f64s(simd.splat_f64s(limb), vector, *sum);
+                        }
                     }
+                    prefetch_entry(self.entries, start + PREFETCH_ROW_COUNT * self.column_count);
                     start += self.column_count;
                 }
                 *stored_sums = sums;
             }
         }
         let gather_limbs = |column: usize| {
-            let (index, lane) = (column / S::F64_LANES, column % S::F64_LANES);
-            sums[index].map(|sum| cast_slice::<_, f64>(&[sum])[lane])
+            let (index, lane) = (column / strip_length, column % strip_length);
+            sums[index].each_ref().map(|sums| cast_slice::<_, f64>(sums)[lane])
         };
         (0..self.column_count).map(gather_limbs).collect()
     }
 }
 
-/// Converts the first entries to a vector, padded with zeros.
+/// Starts loading `entries[index]` into the cache. `index` may be out of bounds.
 #[inline(always)]
-fn load_vector<S: Simd, T: Copy + Into<f64>>(simd: S, entries: &[T]) -> S::f64s {
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+fn prefetch_entry<T>(entries: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
+        let address = entries.as_ptr().wrapping_add(index);
+        sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+}
+
+/// Converts the first entries to vectors, padded with zeros.
+#[inline(always)]
+fn load_strip<S: Simd, T: Copy + Into<f64>, const WIDTH: usize>(
+    simd: S,
+    entries: &[T],
+) -> [S::f64s; WIDTH] {
     // The first arm has a constant length, so it compiles to vector instructions.
-    match entries.get(..S::F64_LANES) {
+    match entries.get(..WIDTH * S::F64_LANES) {
         Some(entries) => convert_entries(simd, entries),
         None => convert_entries(simd, entries),
     }
 }
 
 #[inline(always)]
-fn convert_entries<S: Simd, T: Copy + Into<f64>>(simd: S, entries: &[T]) -> S::f64s {
-    let mut vector = [simd.splat_f64s(0.0)];
-    for (lane, &entry) in cast_slice_mut::<_, f64>(&mut vector).iter_mut().zip(entries) {
+fn convert_entries<S: Simd, T: Copy + Into<f64>, const WIDTH: usize>(
+    simd: S,
+    entries: &[T],
+) -> [S::f64s; WIDTH] {
+    let mut vectors = [simd.splat_f64s(0.0); WIDTH];
+    for (lane, &entry) in cast_slice_mut::<_, f64>(&mut vectors).iter_mut().zip(entries) {
         *lane = entry.into();
     }
-    vector[0]
+    vectors
 }
 
 fn split_limbs(value: &Field) -> Limbs {
@@ -129,8 +171,14 @@ fn split_limbs(value: &Field) -> Limbs {
     })
 }
 
+/// Returns the value of `limbs` divided by `2^MONTGOMERY_BITS`, which takes no multiplication.
 fn join_limbs(limbs: &[f64; 3]) -> Field {
-    limbs.iter().rev().fold(0, |high, &low| (high << LIMB_BITS) + i128::from(low as i64)).into()
+    let value =
+        limbs.iter().rev().fold(0, |high, &low| (high << LIMB_BITS) + i128::from(low as i64));
+    let magnitude = value.unsigned_abs();
+    let magnitude =
+        Field::new_unchecked(BigInt([magnitude as u64, (magnitude >> 64) as u64, 0, 0]));
+    if value < 0 { -magnitude } else { magnitude }
 }
 
 #[cfg(test)]
