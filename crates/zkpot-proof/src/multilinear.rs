@@ -3,15 +3,14 @@
 
 use crate::field::{Field, ONE, compute_inner_product};
 
-/// Returns the table of `prod_k factors[k][bit k of the index]`.
-pub(crate) fn build_product_table(factors: impl IntoIterator<Item = [Field; 2]>) -> Vec<Field> {
-    let mut table = vec![ONE];
-    for [low_factor, high_factor] in factors {
+/// Returns the table of `scale` times the product of `factors[k]` over the index's set bits `k`.
+pub(crate) fn build_product_table(scale: Field, factors: &[Field]) -> Vec<Field> {
+    let mut table = Vec::with_capacity(1 << factors.len());
+    table.push(scale);
+    for factor in factors {
         let length = table.len();
         table.extend_from_within(..);
-        let (low, high) = table.split_at_mut(length);
-        low.iter_mut().for_each(|entry| *entry *= low_factor);
-        high.iter_mut().for_each(|entry| *entry *= high_factor);
+        table[length..].iter_mut().for_each(|entry| *entry *= factor);
     }
     table
 }
@@ -72,9 +71,9 @@ mod tests {
     }
 
     #[test]
-    fn product_table_takes_the_first_factors_for_the_lowest_bit() {
-        let table = build_product_table([[2, 3], [5, 7]].map(|pair| pair.map(Field::from)));
-        assert_eq!(table, [10, 15, 14, 21].map(Field::from));
+    fn product_table_takes_the_first_factor_for_the_lowest_bit() {
+        let table = build_product_table(Field::from(2), &[3, 5].map(Field::from));
+        assert_eq!(table, [2, 6, 10, 30].map(Field::from));
     }
 
     #[test]

@@ -67,14 +67,11 @@ pub(super) fn read_equation(
     // `G_final` is a combination of the hint. The hint's own check, which is described in `hint`,
     // is added to the equation: its terms cancel if the hint is correct and are random otherwise.
     let (low_challenges, high_challenges) = folding.challenges.split_at(HINT_BITS);
-    let scale_table = |challenges, factor: Field| {
-        build_folding_table(challenges).into_iter().map(|weight| factor * weight).collect()
-    };
     Ok(Equation {
         sum,
-        projection_weights: scale_table(high_challenges, -ONE),
+        projection_weights: build_product_table(-ONE, high_challenges),
         hint: folding.hint.iter().map(decode_point).collect::<Result<_, _>>()?,
-        hint_weights: scale_table(low_challenges, value_response),
+        hint_weights: build_product_table(value_response, low_challenges),
     })
 }
 
@@ -119,7 +116,7 @@ fn read_folding(reader: &mut ProofReader, column_bits: usize) -> Folding {
 
 /// Returns, for each index, the product of the challenges of its set bits.
 pub(crate) fn build_folding_table(challenges: &[Field]) -> Vec<Field> {
-    build_product_table(challenges.iter().map(|&challenge| [ONE, challenge]))
+    build_product_table(ONE, challenges)
 }
 
 /// Returns `b_final`, the fold of `eq(column_point, .) + coefficients / x`.
