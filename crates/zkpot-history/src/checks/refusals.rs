@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{Committee, Header, PublicKey, Round, Submission};
+use zkpot_ledger::{Committee, Header, Submission};
 
 use super::admission::has_too_many_faulty_clocks;
 use super::entries::collect_registrations;
@@ -14,16 +14,6 @@ use crate::{
 
 /// The distinct transactions that a validator takes from one sender in one round.
 const MAX_TRANSACTION_COUNT: usize = 8;
-/// The attempts that a gateway takes from one sender in one round.
-const MAX_ATTEMPT_COUNT: usize = 64;
-
-/// What one sender sent in one round.
-#[derive(Default)]
-struct SenderUsage {
-    transaction_count: usize,
-    /// Indexed by gateway.
-    attempt_counts: BTreeMap<usize, usize>,
-}
 
 pub(super) fn check_refusals(
     history: &History,
@@ -31,7 +21,10 @@ pub(super) fn check_refusals(
     transactions: &Transactions,
     violations: &mut Violations,
 ) {
-    let usages = count_usages(transactions);
+    let mut transaction_counts = BTreeMap::new();
+    for header in transactions.values().map(|calls| &calls[0].header) {
+        *transaction_counts.entry((header.round, header.sender)).or_insert(0) += 1;
+    }
     for (id, calls) in transactions {
         let Header { round, sender, .. } = calls[0].header;
         let context = RefusalContext {
@@ -39,7 +32,7 @@ pub(super) fn check_refusals(
             ledger,
             committee: ledger.get_committee(round),
             call: calls[0],
-            usage: &usages[&(round, sender)],
+            transaction_count: transaction_counts[&(round, sender)],
             is_recorded: ledger.recorded_ids.contains(id),
         };
         for attempt in calls.iter().flat_map(|call| &call.attempts) {
@@ -58,25 +51,14 @@ pub(super) fn check_refusals(
     }
 }
 
-fn count_usages(transactions: &Transactions) -> BTreeMap<(Round, PublicKey), SenderUsage> {
-    let mut usages = BTreeMap::<_, SenderUsage>::new();
-    for calls in transactions.values() {
-        let usage = usages.entry((calls[0].header.round, calls[0].header.sender)).or_default();
-        usage.transaction_count += 1;
-        for attempt in calls.iter().flat_map(|call| &call.attempts) {
-            *usage.attempt_counts.entry(attempt.gateway).or_default() += 1;
-        }
-    }
-    usages
-}
-
 /// The facts that decide whether a refusal of one transaction is true.
 struct RefusalContext<'a> {
     history: &'a History,
     ledger: &'a Ledger,
     committee: Committee,
     call: &'a SubmissionEvent,
-    usage: &'a SenderUsage,
+    /// The distinct transactions of its sender in its round.
+    transaction_count: usize,
     is_recorded: bool,
 }
 
@@ -99,10 +81,7 @@ impl RefusalContext<'_> {
                     <= configuration.max_hidden_units as usize
             }),
             ErrorCode::UnregisteredCommitment => submission.is_none_or(|s| self.is_eligible(s)),
-            ErrorCode::SubmissionLimit => {
-                self.usage.transaction_count <= MAX_TRANSACTION_COUNT
-                    && self.usage.attempt_counts[&attempt.gateway] <= MAX_ATTEMPT_COUNT
-            }
+            ErrorCode::SubmissionLimit => self.transaction_count <= MAX_TRANSACTION_COUNT,
             ErrorCode::Late => {
                 self.is_answered_in_open_round(attempt) || self.is_known_to_be_recorded(attempt)
             }
