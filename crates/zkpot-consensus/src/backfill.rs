@@ -172,7 +172,7 @@ impl Backfill {
         {
             self.is_scanning = true;
             let query = Query::MissingTransactions { first_round, last_round: stored_round };
-            context.outbox.emit(Effect::Read(Read(query)));
+            context.outbox.emit_effect(Effect::Read(Read(query)));
         }
 
         let timeout = context.get_request_timeout().get_duration();
@@ -214,7 +214,7 @@ impl Backfill {
         let ids: Vec<_> = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
         let sent_at = context.clock.get_time();
         context.clock.wake_at(sent_at + context.get_request_timeout().get_duration());
-        context.outbox.send([peer], Message::TransactionRequest(round, ids.clone()));
+        context.outbox.send_message([peer], Message::TransactionRequest(round, ids.clone()));
         self.requests.insert(peer, Request { round, ids, sent_at });
         self.last_peer = Some(peer);
         Some(())

@@ -72,7 +72,7 @@ impl CatchUp {
             self.sources.insert(key, source);
             self.last_request_at = Some(now);
             clock.wake_at(now + retry_interval);
-            outbox.send([key], Message::RecordRequest(final_round + 1));
+            outbox.send_message([key], Message::RecordRequest(final_round + 1));
         }
     }
 }

@@ -75,7 +75,7 @@ impl Checkpointer {
     pub fn handle_checkpoint_stored(&mut self, checkpoint: Checkpoint, context: &mut Context) {
         // Rule P3: a round is shown only once a restart cannot hide it again.
         if checkpoint.reported_round > self.stored.reported_round {
-            context.outbox.emit(Effect::Report(checkpoint.reported_round));
+            context.outbox.emit_effect(Effect::Report(checkpoint.reported_round));
         }
         self.stored = checkpoint;
     }
@@ -105,7 +105,7 @@ impl Checkpointer {
 
         if self.current != self.written {
             self.written = self.current.clone();
-            context.outbox.write(Write::Checkpoint(self.current.clone()));
+            context.outbox.queue_write(Write::Checkpoint(self.current.clone()));
             context.outbox.notify_when_durable(LocalEvent::CheckpointStored(self.current.clone()));
         }
         self.current.retired_validators.len() < retired_count

@@ -59,17 +59,21 @@ impl Outbox {
         }
     }
 
-    pub fn emit(&mut self, effect: Effect) {
+    pub fn emit_effect(&mut self, effect: Effect) {
         self.effects.push_back(effect);
     }
 
-    pub fn write(&mut self, write: Write) {
+    pub fn queue_write(&mut self, write: Write) {
         self.next_batch.push(write);
     }
 
     /// Sends a message that promises nothing about this validator's disk.
-    pub fn send(&mut self, recipients: impl IntoIterator<Item = PublicKey>, message: Message) {
-        self.address(recipients, message).for_each(|output| self.release(output));
+    pub fn send_message(
+        &mut self,
+        recipients: impl IntoIterator<Item = PublicKey>,
+        message: Message,
+    ) {
+        self.build_outputs(recipients, message).for_each(|output| self.release_output(output));
     }
 
     /// Sends a message once every earlier write is durable (rule D1).
@@ -82,17 +86,18 @@ impl Outbox {
         let has_capacity = current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT;
         // Nothing resends a message to this validator itself, and peers cannot multiply those.
         let is_kept = |output: &Output| has_capacity || matches!(output, Output::Local(_));
-        self.address(recipients, message).filter(is_kept).for_each(|output| self.hold(output));
+        let outputs = self.build_outputs(recipients, message).filter(is_kept);
+        outputs.for_each(|output| self.hold_output(output));
     }
 
     /// Delivers `event` to the replica after the current input.
-    pub fn notify(&mut self, event: LocalEvent) {
+    pub fn notify_replica(&mut self, event: LocalEvent) {
         self.local_events.push_back(event);
     }
 
     /// Delivers `event` to the replica once every earlier write is durable.
     pub fn notify_when_durable(&mut self, event: LocalEvent) {
-        self.hold(Output::Local(event));
+        self.hold_output(Output::Local(event));
     }
 
     /// Returns when the host began the batch that it is writing, if there is one.
@@ -107,7 +112,7 @@ impl Outbox {
     pub fn handle_write_completed(&mut self, now: Duration) {
         self.write_latency.add_sample(now - self.current_batch_started_at);
         for output in self.held_for_current_batch.take().into_iter().flatten() {
-            self.release(output);
+            self.release_output(output);
         }
     }
 
@@ -130,7 +135,7 @@ impl Outbox {
         })
     }
 
-    fn address<I: IntoIterator<Item = PublicKey>>(
+    fn build_outputs<I: IntoIterator<Item = PublicKey>>(
         &self,
         recipients: I,
         message: Message,
@@ -142,17 +147,17 @@ impl Outbox {
         remote.into_iter().chain(local)
     }
 
-    fn hold(&mut self, output: Output) {
+    fn hold_output(&mut self, output: Output) {
         if !self.next_batch.is_empty() {
             self.held_for_next_batch.push(output);
         } else if let Some(held) = &mut self.held_for_current_batch {
             held.push(output);
         } else {
-            self.release(output);
+            self.release_output(output);
         }
     }
 
-    fn release(&mut self, output: Output) {
+    fn release_output(&mut self, output: Output) {
         match output {
             Output::Effect(effect) => self.effects.push_back(effect),
             Output::Local(event) => self.local_events.push_back(event),
@@ -169,7 +174,7 @@ mod tests {
     fn a_full_queue_keeps_the_messages_to_the_validator_itself() {
         let (own_key, peer) = (PublicKey([0; 32]), PublicKey([1; 32]));
         let mut outbox = Outbox::new(own_key);
-        outbox.write(Write::Checkpoint(Checkpoint::default()));
+        outbox.queue_write(Write::Checkpoint(Checkpoint::default()));
         for _ in 0..MAX_HELD_COUNT {
             outbox.send_when_durable([peer], Message::RecordRequest(1));
         }

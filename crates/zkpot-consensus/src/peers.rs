@@ -322,7 +322,7 @@ impl Peers {
                     (last.boot_id, last.sent_at_us.saturating_add(convert_to_us(now - arrived_at)))
                 }),
             };
-            outbox.send([*key], Message::Heartbeat(heartbeat));
+            outbox.send_message([*key], Message::Heartbeat(heartbeat));
         }
     }
 

@@ -50,7 +50,7 @@ struct ReceivedAnswer {
 }
 
 impl ReceivedAnswer {
-    fn adopt(
+    fn adopt_answer(
         &mut self,
         responder: PublicKey,
         rounds: &mut OpenRounds,
@@ -123,7 +123,7 @@ impl Recovery {
     /// Adopts each part of an answer once its round is open here (rule R5).
     pub fn adopt_answers(&mut self, rounds: &mut OpenRounds, context: &mut Context) {
         self.answers.retain(|responder, received| {
-            let result = received.adopt(*responder, rounds, context);
+            let result = received.adopt_answer(*responder, rounds, context);
             result
                 .inspect_err(|error| tracing::debug!(%responder, %error, "discarded an answer"))
                 .is_ok()
@@ -168,7 +168,7 @@ impl Recovery {
 fn send_request(recipient: PublicKey, responder: PublicKey, context: &mut Context) {
     let (requester, boot_id) = (context.own_key, context.identity.boot_id);
     let request = RecoveryRequest { requester, boot_id, responder };
-    context.outbox.send([recipient], Message::RecoveryRequest(request));
+    context.outbox.send_message([recipient], Message::RecoveryRequest(request));
 }
 
 /// Answers or relays a request. A validator does so even while it recovers itself, or a restart of
@@ -192,7 +192,7 @@ pub(crate) fn serve_request(
         && context.peers.is_reachable(&request.responder)
         && context.charge_request(peer)
     {
-        context.outbox.send([request.responder], Message::RecoveryRequest(request));
+        context.outbox.send_message([request.responder], Message::RecoveryRequest(request));
     }
 }
 
@@ -212,7 +212,7 @@ pub(crate) fn relay_answer(
                 round.handle_inventory(peer, summary.admitted_ids.clone())?;
             }
         }
-        context.outbox.send([requester], Message::RecoveryAnswer(answer.into(), signature));
+        context.outbox.send_message([requester], Message::RecoveryAnswer(answer.into(), signature));
     }
     Ok(())
 }

@@ -73,7 +73,7 @@ impl Replica {
         };
         replica.update_peers();
         if reported_round > 0 {
-            replica.context.outbox.emit(Effect::Report(reported_round));
+            replica.context.outbox.emit_effect(Effect::Report(reported_round));
         }
         replica.rounds.restore_rounds(journal, stored_transactions, &mut replica.context);
         replica.handle_timeout(now);
@@ -104,7 +104,7 @@ impl Replica {
             Event::WriteCompleted => context.outbox.handle_write_completed(now),
             Event::ReadCompleted(ReadResult(QueryResult::Reply(peer, reply))) => {
                 context.peers.release_read(&peer);
-                context.outbox.send([peer], *reply);
+                context.outbox.send_message([peer], *reply);
             }
             Event::ReadCompleted(ReadResult(QueryResult::MissingTransactions(result))) => {
                 self.backfill.handle_scan(result, context);
@@ -114,13 +114,13 @@ impl Replica {
                 context.verifications.handle_benchmark_available(digest, &mut context.outbox);
             }
         }
-        self.advance(arrival);
+        self.run_enabled_steps(arrival);
     }
 
     /// Handles the passing of time. The host first passes the events that arrived before `now`.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.set_time(now);
-        self.advance(now);
+        self.run_enabled_steps(now);
     }
 
     /// Returns the next effect that the host must perform.
@@ -201,7 +201,7 @@ impl Replica {
                 Response::Refused(refusal)
             }
         };
-        self.context.outbox.emit(Effect::Respond(request_id, response));
+        self.context.outbox.emit_effect(Effect::Respond(request_id, response));
     }
 
     /// Returns the response, or `None` if the round will respond later.
@@ -299,7 +299,7 @@ impl Replica {
 
     fn start_read(&mut self, peer: PublicKey, query: Query) {
         if self.context.peers.reserve_read(peer, self.context.clock.get_time()) {
-            self.context.outbox.emit(Effect::Read(Read(query)));
+            self.context.outbox.emit_effect(Effect::Read(Read(query)));
         }
     }
 
@@ -336,7 +336,7 @@ impl Replica {
             Verdict::Valid
                 if self.backfill.remove_missing_id(round, &id) || open_round.is_some() =>
             {
-                outbox.write(Write::Transaction(round, id, transaction));
+                outbox.queue_write(Write::Transaction(round, id, transaction));
             }
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
                 tracing::error!(round, %id, "a quorum admitted an invalid proof");
@@ -363,7 +363,7 @@ impl Replica {
         let committee = final_round.get_committee().clone();
         let ids: IdSet =
             record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
-        let stored_transactions = final_round.close(&ids, context);
+        let stored_transactions = final_round.close_round(&ids, context);
         tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
 
         let discarded_transactions =
@@ -374,7 +374,7 @@ impl Replica {
         context.verifications.retain_jobs(|job_round: Round, id| {
             job_round > round || self.backfill.is_missing(job_round, id)
         });
-        context.outbox.write(Write::Record {
+        context.outbox.queue_write(Write::Record {
             record: Arc::new(record),
             state,
             discarded_transactions,
@@ -390,11 +390,11 @@ impl Replica {
         let validators = self.checkpointer.list_peers(&self.ledger, &self.context);
         let keys = validators.iter().map(|validator| validator.public_key).collect();
         self.context.peers.set_keys(&keys, self.context.clock.get_time());
-        self.context.outbox.emit(Effect::SetPeers(validators));
+        self.context.outbox.emit_effect(Effect::SetPeers(validators));
     }
 
     /// Takes every step that has become possible, until none is left.
-    fn advance(&mut self, now: Timestamp) {
+    fn run_enabled_steps(&mut self, now: Timestamp) {
         loop {
             while let Some(event) = self.context.outbox.poll_local_event() {
                 self.handle_local_event(event, now);

@@ -31,12 +31,12 @@ impl Job {
         self.state = JobState::Running;
         let header = self.transaction.get_header();
         let Some(submission) = header.get_submission() else {
-            return outbox.notify(LocalEvent::Verdict(transaction_id, Verdict::Valid));
+            return outbox.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Valid));
         };
         let Some(statement) = self.bank_id.and_then(|id| header.build_statement(id)) else {
-            return outbox.notify(LocalEvent::Verdict(transaction_id, Verdict::Invalid));
+            return outbox.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Invalid));
         };
-        outbox.emit(Effect::Verify(VerificationJob {
+        outbox.emit_effect(Effect::Verify(VerificationJob {
             transaction_id,
             benchmark_digest: submission.benchmark_digest,
             statement,

@@ -213,7 +213,7 @@ impl Contents {
                 self.entries.get_mut(&hash).and_then(|e| e.select_source(&sources, context))
                 && let Some(request) = self.build_request(hash, admissions)
             {
-                context.outbox.send([source], Message::Round(round, request));
+                context.outbox.send_message([source], Message::Round(round, request));
             }
         }
     }

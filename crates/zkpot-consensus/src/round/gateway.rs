@@ -46,9 +46,9 @@ struct Waiters {
 }
 
 impl Waiters {
-    fn respond(self, response: &Response, context: &mut Context) {
+    fn send_response(self, response: &Response, context: &mut Context) {
         for request_id in self.request_ids {
-            context.outbox.emit(Effect::Respond(request_id, response.clone()));
+            context.outbox.emit_effect(Effect::Respond(request_id, response.clone()));
         }
     }
 }
@@ -244,7 +244,7 @@ impl OpenRound {
             if phase.is_forwarded && phase.votes.get_claim(index).is_none() {
                 let attempt =
                     RoundMessage::Attempt(phase.request.attempt, phase.transaction.clone());
-                context.outbox.send([peer], self.wrap(attempt));
+                context.outbox.send_message([peer], self.wrap_message(attempt));
             }
         }
         for (id, phase) in &self.gateway.ack_phases {
@@ -281,7 +281,7 @@ impl OpenRound {
     /// Refuses the flights that have no certificate, because the round is sealed or final.
     pub(super) fn refuse_uncertified_flights(&mut self, context: &mut Context) {
         while let Some((_, phase)) = self.gateway.vote_phases.pop_first() {
-            phase.waiters.respond(&Response::Refused(self.build_late_refusal()), context);
+            phase.waiters.send_response(&Response::Refused(self.build_late_refusal()), context);
         }
     }
 
@@ -294,7 +294,7 @@ impl OpenRound {
             mem::take(&mut self.gateway.ack_phases).into_values().map(|phase| phase.waiters),
         );
         for waiters in waiters {
-            waiters.respond(&Response::RoundFinal(self.get_round()), context);
+            waiters.send_response(&Response::RoundFinal(self.get_round()), context);
         }
         self.refuse_uncertified_flights(context);
     }
@@ -352,7 +352,7 @@ impl OpenRound {
             // A suspected member gets it when the suspicion ends (rule R1).
             let mut recipients = self.list_other_members(context);
             recipients.retain(|key| !context.peers.is_suspected(key));
-            context.outbox.send(recipients, self.wrap(attempt));
+            context.outbox.send_message(recipients, self.wrap_message(attempt));
         }
     }
 
@@ -392,7 +392,7 @@ impl OpenRound {
 
     fn refuse_flight(&mut self, id: TransactionId, refusal: Refusal, context: &mut Context) {
         if let Some(phase) = self.gateway.vote_phases.remove(&id) {
-            phase.waiters.respond(&Response::Refused(refusal), context);
+            phase.waiters.send_response(&Response::Refused(refusal), context);
         }
     }
 
@@ -411,13 +411,16 @@ impl OpenRound {
         context: &mut Context,
     ) {
         if let Some(admission) = self.admissions.get(id) {
-            context.outbox.send(recipients, self.wrap(RoundMessage::Admission(admission.clone())));
+            context.outbox.send_message(
+                recipients,
+                self.wrap_message(RoundMessage::Admission(admission.clone())),
+            );
         }
     }
 
     fn end_ack_phase(&mut self, id: TransactionId, response: &Response, context: &mut Context) {
         if let Some(phase) = self.gateway.ack_phases.remove(&id) {
-            phase.waiters.respond(response, context);
+            phase.waiters.send_response(response, context);
         }
     }
 

@@ -227,13 +227,13 @@ impl OpenRound {
         self.resend_flights(peer, context);
         if !self.admissions.is_empty() {
             let inventory = RoundMessage::Inventory(self.list_admitted_ids());
-            context.outbox.send([peer], self.wrap(inventory));
+            context.outbox.send_message([peer], self.wrap_message(inventory));
         }
         self.resend_closing_state(&[peer], context);
     }
 
     /// Returns what `requester` may have forgotten about this round (rule R4).
-    fn summarize(&self, requester: &PublicKey) -> RoundSummary {
+    fn build_summary(&self, requester: &PublicKey) -> RoundSummary {
         let index = self.get_committee().find_index(requester);
         let manifest = self.list_complete_manifests().find(|(m, _)| Some(m.signer) == index);
         RoundSummary {
@@ -281,7 +281,11 @@ impl OpenRound {
     }
 
     /// Ends the round once it is final, and returns the ids of its stored transactions.
-    pub fn close(mut self, recorded_ids: &IdSet, context: &mut Context) -> BTreeSet<TransactionId> {
+    pub fn close_round(
+        mut self,
+        recorded_ids: &IdSet,
+        context: &mut Context,
+    ) -> BTreeSet<TransactionId> {
         self.settle_flights(recorded_ids, context);
         self.stored_transactions
     }
@@ -308,7 +312,9 @@ impl OpenRound {
         let messages =
             messages.chain(self.voting.list_messages()).chain(self.list_proposal_messages());
         for message in messages {
-            context.outbox.send_when_durable(recipients.iter().copied(), self.wrap(message));
+            context
+                .outbox
+                .send_when_durable(recipients.iter().copied(), self.wrap_message(message));
         }
     }
 
@@ -323,7 +329,7 @@ impl OpenRound {
         if self.sealing.get_sealed_ids().is_none_or(|ids| ids.contains(&transaction_id))
             && let Some(ack) = context.sign_claim(self.get_committee(), Ack { transaction_id })
         {
-            context.outbox.send_when_durable([peer], self.wrap(RoundMessage::Ack(ack)));
+            context.outbox.send_when_durable([peer], self.wrap_message(RoundMessage::Ack(ack)));
         }
         Ok(())
     }
@@ -351,7 +357,7 @@ impl OpenRound {
         self.insert_admission(admission);
         self.voter.resolve_attempts(&id);
         if context.verifications.is_pending(&id) {
-            context.outbox.emit(Effect::DeferVerification(id));
+            context.outbox.emit_effect(Effect::DeferVerification(id));
         }
         self.handle_flight_admitted(id, context);
     }
@@ -368,7 +374,9 @@ impl OpenRound {
         if let Some(ids) = self.contents.get_complete(hash)
             && context.charge_request(peer)
         {
-            context.outbox.send([peer], self.wrap(RoundMessage::IdSet(ids.clone())));
+            context
+                .outbox
+                .send_message([peer], self.wrap_message(RoundMessage::IdSet(ids.clone())));
         }
     }
 
@@ -382,7 +390,9 @@ impl OpenRound {
         if context.charge_request(peer) {
             let admissions =
                 collect_reply(ids.iter().filter_map(|id| self.admissions.get(id).cloned()));
-            context.outbox.send([peer], self.wrap(RoundMessage::Admissions(admissions)));
+            context
+                .outbox
+                .send_message([peer], self.wrap_message(RoundMessage::Admissions(admissions)));
         }
         Ok(())
     }
@@ -427,12 +437,12 @@ impl OpenRound {
         context.parameters.min_drain_timeout.max(Duration::from_millis(round_duration_ms / 10))
     }
 
-    fn wrap(&self, message: RoundMessage) -> Message {
+    fn wrap_message(&self, message: RoundMessage) -> Message {
         Message::Round(self.get_round(), message)
     }
 
     fn write_journal(&self, entry: JournalEntry, context: &mut Context) {
-        context.outbox.write(Write::Journal(self.get_round(), entry));
+        context.outbox.queue_write(Write::Journal(self.get_round(), entry));
     }
 
     /// Keeps `ids`, all of which are admitted, in memory and in the journal. Returns their hash.

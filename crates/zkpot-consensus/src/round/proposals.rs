@@ -139,8 +139,8 @@ impl OpenRound {
         };
         if let Some(proposal) = proposal {
             self.proposals.own = Some((view, proposal.clone()));
-            let message = self.wrap(RoundMessage::Proposal(view, proposal));
-            context.outbox.send(self.members.clone(), message);
+            let message = self.wrap_message(RoundMessage::Proposal(view, proposal));
+            context.outbox.send_message(self.members.clone(), message);
         }
     }
 

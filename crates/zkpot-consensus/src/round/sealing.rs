@@ -211,10 +211,16 @@ impl OpenRound {
             && let Some(closed) = context.sign_claim(self.get_committee(), Closed)
         {
             self.sealing.own_closed = Some(closed.clone());
-            context.outbox.send(self.members.clone(), self.wrap(RoundMessage::Closed(closed)));
+            context.outbox.send_message(
+                self.members.clone(),
+                self.wrap_message(RoundMessage::Closed(closed)),
+            );
         } else if is_drained && !self.sealing.has_sent_drained {
             self.sealing.has_sent_drained = true;
-            context.outbox.send(self.list_other_members(context), self.wrap(RoundMessage::Drained));
+            context.outbox.send_message(
+                self.list_other_members(context),
+                self.wrap_message(RoundMessage::Drained),
+            );
         }
     }
 
@@ -241,7 +247,7 @@ impl OpenRound {
         let content_hash = self.store_content(ids.clone(), context);
         self.write_journal(JournalEntry::Manifest(manifest.clone()), context);
         self.sealing.own_manifest = Some((manifest.clone(), ids));
-        let message = self.wrap(RoundMessage::Manifest(manifest));
+        let message = self.wrap_message(RoundMessage::Manifest(manifest));
         context.outbox.send_when_durable(self.members.clone(), message);
         // Usually all manifests are equal, so this one is also the content of the record.
         self.proposals.add_offer(context.own_key, content_hash);
@@ -257,8 +263,8 @@ impl OpenRound {
         self.sealing.closed_by_peers_at.get_or_insert(now);
         self.sealing.certificate = Some((certificate.clone(), now));
         // Rule S3 [M]: a faulty member may have sent its `Closed` to this validator only.
-        let message = self.wrap(RoundMessage::ClosedCertificate(certificate));
-        context.outbox.send(self.list_other_members(context), message);
+        let message = self.wrap_message(RoundMessage::ClosedCertificate(certificate));
+        context.outbox.send_message(self.list_other_members(context), message);
     }
 }
 

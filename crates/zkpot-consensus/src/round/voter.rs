@@ -98,7 +98,7 @@ impl OpenRound {
             Ok(_) => self.add_attempt(id, peer, attempt_id, context),
             Err(reason) => {
                 let decline = RoundMessage::Decline(id, attempt_id, reason);
-                context.outbox.send([peer], self.wrap(decline));
+                context.outbox.send_message([peer], self.wrap_message(decline));
             }
         }
         Ok(())
@@ -210,7 +210,9 @@ impl OpenRound {
         if self.sealing.get_sealed_ids().is_none()
             && let Some(vote) = context.sign_claim(self.get_committee(), claim)
         {
-            context.outbox.send_when_durable([gateway], self.wrap(RoundMessage::Vote(vote)));
+            context
+                .outbox
+                .send_when_durable([gateway], self.wrap_message(RoundMessage::Vote(vote)));
         }
     }
 }

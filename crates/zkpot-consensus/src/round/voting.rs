@@ -266,7 +266,7 @@ impl OpenRound {
     fn store_own_ballot(&mut self, signed: SignedBallot, context: &mut Context) {
         self.write_journal(JournalEntry::Ballot(signed.clone()), context);
         self.voting.insert_own_ballot(signed.clone());
-        let message = self.wrap(RoundMessage::Ballot(signed));
+        let message = self.wrap_message(RoundMessage::Ballot(signed));
         context.outbox.send_when_durable(self.members.clone(), message);
     }
 
@@ -274,8 +274,8 @@ impl OpenRound {
         // Rule D2 [M]: this write precedes that of every ballot that the certificate enables.
         self.write_journal(JournalEntry::BallotCertificate(certificate.clone()), context);
         self.voting.insert_certificate(certificate.clone());
-        let message = self.wrap(RoundMessage::BallotCertificate(certificate));
-        context.outbox.send(self.list_other_members(context), message);
+        let message = self.wrap_message(RoundMessage::BallotCertificate(certificate));
+        context.outbox.send_message(self.list_other_members(context), message);
     }
 
     /// Returns when the current view's timer started.

@@ -43,7 +43,7 @@ impl OpenRounds {
     }
 
     pub fn build_summaries(&self, requester: &PublicKey) -> [RoundSummary; 2] {
-        self.0.each_ref().map(|round| round.summarize(requester))
+        self.0.each_ref().map(|round| round.build_summary(requester))
     }
 
     /// Loads what this validator wrote before it stopped.
