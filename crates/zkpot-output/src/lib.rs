@@ -56,8 +56,9 @@ pub fn parse_arguments<T: clap::Parser>() -> T {
         let is_json =
             error.use_stderr() && std::env::args_os().any(|argument| argument == "--json");
         let text = error.to_string();
-        let cause = text.split("\n\n").next().unwrap_or_default();
-        Output { is_json }.print_json_error(cause.trim_start_matches("error: "));
+        // For a missing subcommand, clap prints the help instead of an error.
+        let cause = text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next());
+        Output { is_json }.print_json_error(cause.unwrap_or("a subcommand is required"));
         error.exit()
     })
 }

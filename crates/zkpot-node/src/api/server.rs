@@ -163,6 +163,7 @@ async fn serve_requests(
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(BUFFER_LENGTH)
+        .max_header_size(BUFFER_LENGTH)
         // hyper then holds a response's bytes, and so its lease, until they are written.
         .writev(true)
         .serve_connection(TokioIo::new(&mut stream), service)

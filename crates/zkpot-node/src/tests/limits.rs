@@ -58,8 +58,10 @@ fn refuses_an_oversized_chunked_body() {
 #[test]
 fn refuses_an_oversized_header() {
     let cluster = TestCluster::start(1);
-    let request = format!("GET /health HTTP/1.0\r\npadding: {}\r\n\r\n", "a".repeat(100_000));
-    assert_eq!(read_response(cluster.send_raw(request.as_bytes())).0, 431);
+    for (length, expected) in [(16_000, 200), (17_000, 431), (100_000, 431)] {
+        let request = format!("GET /health HTTP/1.0\r\npadding: {}\r\n\r\n", "a".repeat(length));
+        assert_eq!(read_response(cluster.send_raw(request.as_bytes())).0, expected, "{length}");
+    }
 }
 
 #[test]

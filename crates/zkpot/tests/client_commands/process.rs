@@ -9,7 +9,7 @@ use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
-use crate::cluster::{Cluster, PROGRAM, Workspace, select_bank};
+use crate::cluster::{Cluster, PROGRAM, Workspace, select_bank, wait_until};
 
 /// Returns `zkpot` with whitespace-separated `arguments`, which runs after the shell's `setup`.
 fn build_command(workspace: &Workspace, setup: &str, arguments: &str) -> Command {
@@ -33,6 +33,8 @@ fn prints_a_usage_error_as_json_with_status_2() {
         assert!(report["error"].is_string(), "{arguments}: {report}");
         assert_eq!(output.status.code(), Some(2));
     }
+    let message = Workspace::new().get_failure("ledger");
+    assert!(message.contains("subcommand"), "{message}");
     let output = Command::new(PROGRAM).args(["--json", "--help"]).output().unwrap();
     assert!(output.status.success() && !output.stdout.contains(&b'{'));
 }
@@ -85,6 +87,11 @@ fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
         (&refused["outcome"], &refused["error_code"], refused.get("submission_id")),
         (&"refused".into(), &"too_large".into(), None)
     );
+
+    let agent = cluster.spawn_command(format!("agent {bank} --model model"));
+    wait_until("the agent reports an event", || !agent.read_lines().is_empty());
+    let event = &agent.read_lines()[0];
+    assert_eq!((&event["event"], &event["message"]), (&"error".into(), &refused["message"]));
 
     let setup = "export MALLOC_ARENA_MAX=1 RAYON_NUM_THREADS=2; ulimit -v 1000000";
     let arguments = format!("--json prove {bank} --model model --output submission");
