@@ -55,10 +55,10 @@ A proof names its round, and the client does not know its proving time in advanc
 
 ## Left as it is
 
-- `status` says healthy while the validators lack the round's benchmark, because `/v1/status` does not report it.
-- SIGHUP or SIGKILL leaves the demo's temporary directory, though no process. A SIGHUP handler would defeat `nohup`.
+- SIGKILL leaves the demo's temporary directory, though no process.
 - After SIGKILL during its creation, a devnet's directory must be deleted. It holds keys, so `devnet` does not overwrite it.
-- `genesis create` accepts an `http://` API beyond loopback, for `api_access = "plaintext"`. The default still serves TLS, and
-  the validator logs the mismatch.
 - `cargo install --git` needs the flag: curve25519-dalek takes its backend only from `--cfg`, which a manifest cannot set.
 - A wrong column order in a single ONNX input tensor cannot be detected: the file has no names.
+
+A missing benchmark in `status`, SIGHUP and a mismatched `api_url` were on this list too. The
+[second safety review](safety-review.md#second-review-defaults-and-warnings) fixed them.
