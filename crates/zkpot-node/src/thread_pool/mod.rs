@@ -3,18 +3,19 @@
 //! A light load runs on one **primary** thread. A backlog moves to **overflow** threads under
 //! `SCHED_IDLE`, whose cores the kernel treats as free when it wakes another thread. No nice value
 //! has that effect, and without it a saturated machine accepts attempts seconds late. Any busy
-//! process can starve those threads, so the primary thread watches them, and repeats an overdue
-//! batch. See `journal/saturation.md`.
+//! process can starve those threads, so the primary thread watches them, and repeats the batch
+//! of one that gets no CPU time. See `journal/saturation.md`.
 
+mod cpu_clock;
 mod priority;
 mod queue;
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::time::{ClockId, clock_gettime};
 
+use self::cpu_clock::{CpuClock, get_own_cpu_time};
 use self::priority::make_thread_preemptible;
 pub(crate) use self::priority::{BACKGROUND_NICENESS, RECEIPT_NICENESS, lower_thread_priority};
 use self::queue::Queue;
@@ -52,7 +53,13 @@ struct Shared<P, J> {
     supervisor: Supervisor,
     state: Mutex<State<P, J>>,
     primary_wakeup: Condvar,
-    overflow_wakeups: Vec<Condvar>,
+    overflow_threads: Vec<OverflowThread>,
+}
+
+#[derive(Default)]
+struct OverflowThread {
+    wakeup: Condvar,
+    cpu_clock: OnceLock<CpuClock>,
 }
 
 struct State<P, J> {
@@ -74,7 +81,7 @@ impl<P: Ord + Copy + Send + 'static, J: Job> ThreadPool<P, J> {
             supervisor: supervisor.clone(),
             state: Mutex::new(state),
             primary_wakeup: Condvar::new(),
-            overflow_wakeups: (0..settings.max_thread_count).map(|_| Condvar::new()).collect(),
+            overflow_threads: (0..settings.max_thread_count).map(|_| Default::default()).collect(),
         });
         let pool = Self(Arc::clone(&shared));
         supervisor.spawn_thread(name, move || {
@@ -104,8 +111,9 @@ impl<P: Ord + Copy + Send + 'static, J: Job> ThreadPool<P, J> {
 impl<P, J> Drop for ThreadPool<P, J> {
     fn drop(&mut self) {
         self.0.state.lock().is_closed = true;
-        for wakeup in self.0.overflow_wakeups.iter().chain([&self.0.primary_wakeup]) {
-            wakeup.notify_one();
+        self.0.primary_wakeup.notify_one();
+        for thread in &self.0.overflow_threads {
+            thread.wakeup.notify_one();
         }
     }
 }
@@ -114,12 +122,13 @@ impl<P: Ord + Copy + Send + 'static, J: Job> Shared<P, J> {
     fn wake_overflow_threads(self: &Arc<Self>, state: &mut State<P, J>) {
         while let Some(index) = state.queue.activate_overflow_thread(Instant::now()) {
             if index < state.started_count {
-                self.overflow_wakeups[index].notify_one();
+                self.overflow_threads[index].wakeup.notify_one();
                 continue;
             }
             state.started_count += 1;
             let shared = Arc::clone(self);
             let result = self.supervisor.spawn_thread(self.name, move || {
+                shared.overflow_threads[index].cpu_clock.get_or_init(CpuClock::open_own);
                 make_thread_preemptible();
                 shared.run_overflow_thread(index);
                 Ok(())
@@ -129,9 +138,16 @@ impl<P: Ord + Copy + Send + 'static, J: Job> Shared<P, J> {
     }
 
     fn run_primary_thread(self: &Arc<Self>) {
+        let get_cpu_time = |index: usize| {
+            self.overflow_threads[index]
+                .cpu_clock
+                .get()
+                .and_then(CpuClock::read)
+                .unwrap_or_default()
+        };
         let mut state = self.state.lock();
         while !state.is_closed {
-            let batch = state.queue.take_primary_batch(Instant::now());
+            let batch = state.queue.take_primary_batch(Instant::now(), get_cpu_time);
             self.wake_overflow_threads(&mut state);
             if !batch.is_empty() {
                 MutexGuard::unlocked(&mut state, || J::run_batch(&batch));
@@ -147,30 +163,23 @@ impl<P: Ord + Copy + Send + 'static, J: Job> Shared<P, J> {
         let mut state = self.state.lock();
         while !state.is_closed {
             let was_primary_active = state.queue.is_primary_active();
-            let batch = state.queue.take_overflow_batch(index, Instant::now());
+            let (start_time, start_cpu_time) = (Instant::now(), get_own_cpu_time());
+            let batch = state.queue.take_overflow_batch(index, start_time, start_cpu_time);
             if was_primary_active || state.queue.is_primary_active() {
                 self.primary_wakeup.notify_one();
             }
             if batch.is_empty() {
                 // A `parking_lot` condition variable has no spurious wakeups.
-                self.overflow_wakeups[index].wait(&mut state);
+                self.overflow_threads[index].wakeup.wait(&mut state);
                 continue;
             }
-            let cpu_share =
-                MutexGuard::unlocked(&mut state, || measure_cpu_share(|| J::run_batch(&batch)));
+            MutexGuard::unlocked(&mut state, || J::run_batch(&batch));
+            let cpu_time = get_own_cpu_time().saturating_sub(start_cpu_time);
+            let cpu_share = cpu_time.div_duration_f64(start_time.elapsed());
             state.queue.finish_overflow_batch(index, cpu_share);
             self.wake_overflow_threads(&mut state);
         }
     }
-}
-
-/// Returns the share of a core that the current thread had during `run`.
-fn measure_cpu_share(run: impl FnOnce()) -> f64 {
-    let get_cpu_time =
-        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
-    run();
-    get_cpu_time().saturating_sub(start_cpu_time).div_duration_f64(start_time.elapsed())
 }
 
 #[cfg(test)]
@@ -178,6 +187,7 @@ mod tests {
     use std::collections::BTreeSet;
     use std::sync::atomic::{AtomicBool, Ordering};
     use std::sync::mpsc;
+    use std::time::Duration;
 
     use super::*;
 
@@ -223,10 +233,10 @@ mod tests {
         let is_repetition = AtomicBool::new(false);
         let start_time = Instant::now();
         let run = move || match is_repetition.swap(true, Ordering::SeqCst) {
-            false if start_time.elapsed() < queue::BATCH_TIMEOUT => drop(job_gate.lock()),
+            false if start_time.elapsed() < queue::CHECK_INTERVAL => drop(job_gate.lock()),
             _ => sender.send(start_time.elapsed()).unwrap(),
         };
         pool.queue_job((), TestJob(Box::new(run)));
-        assert!(receiver.recv_timeout(Duration::from_secs(60)).unwrap() >= queue::BATCH_TIMEOUT);
+        assert!(receiver.recv_timeout(Duration::from_secs(60)).unwrap() >= queue::CHECK_INTERVAL);
     }
 }

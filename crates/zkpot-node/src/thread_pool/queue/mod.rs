@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use super::{Job, PoolSettings};
 
-/// An overflow thread that takes longer for one batch is considered starved.
-pub(super) const BATCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// How often the progress of an unfinished batch is checked.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// An overflow thread that gets less CPU time than this in one interval is starved.
+const MIN_PROGRESS: Duration = Duration::from_millis(15);
 /// Below this share of a core per overflow thread, fewer threads do the same work more in order.
 const MIN_CPU_SHARE: f64 = 0.4;
 /// Above this share, another overflow thread may find an idle core.
@@ -29,8 +31,10 @@ pub(super) struct Queue<P, J> {
 }
 
 struct Assignment<P, J> {
-    /// `None` once the thread has missed it.
+    /// The time of the next check, or `None` once the thread has failed one.
     due_time: Option<Instant>,
+    /// The thread's CPU time at the start of the interval, or `None` if it has not woken yet.
+    cpu_time: Option<Duration>,
     batch: Vec<(Key<P>, Arc<J>)>,
 }
 
@@ -74,14 +78,29 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
             return None;
         }
         let index = (0..).find(|index| !self.assignments.contains_key(index))?;
-        self.assign_batch(index, Vec::new(), now);
+        self.assign_batch(index, Vec::new(), now, None);
         Some(index)
     }
 
     /// Ends the primary thread's last batch and returns its next one, which may be empty.
-    pub fn take_primary_batch(&mut self, now: Instant) -> Vec<Arc<J>> {
-        for assignment in self.assignments.values_mut() {
-            if assignment.due_time.take_if(|due_time| *due_time <= now).is_some() {
+    /// `get_cpu_time` returns the CPU time of an overflow thread.
+    pub fn take_primary_batch(
+        &mut self,
+        now: Instant,
+        get_cpu_time: impl Fn(usize) -> Duration,
+    ) -> Vec<Arc<J>> {
+        for (&index, assignment) in &mut self.assignments {
+            if assignment.due_time.take_if(|due_time| *due_time <= now).is_none() {
+                continue;
+            }
+            let cpu_time = get_cpu_time(index);
+            if assignment
+                .cpu_time
+                .replace(cpu_time)
+                .is_some_and(|old| cpu_time >= old + MIN_PROGRESS)
+            {
+                assignment.due_time = Some(now + CHECK_INTERVAL);
+            } else {
                 self.jobs.extend(assignment.batch.drain(..));
                 (self.is_primary_needed, self.overflow_thread_limit) = (true, 1);
             }
@@ -97,7 +116,12 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
     }
 
     /// Returns the next batch of overflow thread `index`. If it is empty, that thread is now idle.
-    pub fn take_overflow_batch(&mut self, index: usize, now: Instant) -> Vec<Arc<J>> {
+    pub fn take_overflow_batch(
+        &mut self,
+        index: usize,
+        now: Instant,
+        cpu_time: Duration,
+    ) -> Vec<Arc<J>> {
         // The last thread empties the queue, so that the work does not alternate with the primary.
         let is_needed = self.assignments.len() <= self.get_needed_thread_count().max(1);
         if !is_needed || !self.has_overflow_job() {
@@ -106,7 +130,7 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
         }
         let batch = self.take_batch(J::is_preemptible);
         let jobs = batch.iter().map(|(_, job)| Arc::clone(job)).collect();
-        self.assign_batch(index, batch, now);
+        self.assign_batch(index, batch, now, Some(cpu_time));
         jobs
     }
 
@@ -137,8 +161,15 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
         self.jobs.values().next().is_some_and(|job| job.is_preemptible())
     }
 
-    fn assign_batch(&mut self, index: usize, batch: Vec<(Key<P>, Arc<J>)>, now: Instant) {
-        self.assignments.insert(index, Assignment { due_time: Some(now + BATCH_TIMEOUT), batch });
+    fn assign_batch(
+        &mut self,
+        index: usize,
+        batch: Vec<(Key<P>, Arc<J>)>,
+        now: Instant,
+        cpu_time: Option<Duration>,
+    ) {
+        let due_time = Some(now + CHECK_INTERVAL);
+        self.assignments.insert(index, Assignment { due_time, cpu_time, batch });
     }
 
     /// Takes the first job, or more if that leaves as many for each of the other threads.
@@ -155,123 +186,4 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A job with this priority. A negative one is not preemptible.
-    impl Job for i32 {
-        const MAX_BATCH_SIZE: usize = 3;
-
-        fn is_preemptible(&self) -> bool {
-            *self >= 0
-        }
-
-        fn run_batch(_: &[Arc<Self>]) {
-            unreachable!("a queue runs no job");
-        }
-    }
-
-    fn create_queue(
-        max_thread_count: usize,
-        max_primary_job_count: usize,
-        jobs: impl IntoIterator<Item = i32>,
-    ) -> Queue<i32, i32> {
-        let settings = PoolSettings { max_thread_count, max_primary_job_count, niceness: 0 };
-        let mut queue = Queue::new(settings);
-        jobs.into_iter().for_each(|job| queue.insert_job(job / 10, job));
-        queue
-    }
-
-    fn activate_threads(queue: &mut Queue<i32, i32>, now: Instant) -> usize {
-        std::iter::from_fn(|| queue.activate_overflow_thread(now)).count()
-    }
-
-    fn unwrap_jobs(batch: Vec<Arc<i32>>) -> Vec<i32> {
-        batch.into_iter().map(Arc::unwrap_or_clone).collect()
-    }
-
-    #[test]
-    fn takes_bounded_batches_by_priority_and_then_by_arrival() {
-        let mut queue = create_queue(1, 9, [21, 12, 30, 20, 11]);
-        queue.reprioritize_job(|priority| (*priority == 1).then_some(4));
-        let batches = [(); 3].map(|()| unwrap_jobs(queue.take_primary_batch(Instant::now())));
-        assert_eq!(batches, [vec![11, 21, 20], vec![30, 12], vec![]]);
-    }
-
-    #[test]
-    fn activates_overflow_threads_only_beyond_the_primary_job_count() {
-        let count_threads =
-            |job_count| activate_threads(&mut create_queue(4, 3, 0..job_count), Instant::now());
-        assert_eq!([3, 4, 6, 7, 100].map(count_threads), [0, 2, 2, 3, 4]);
-    }
-
-    #[test]
-    fn leaves_a_backlog_to_the_overflow_thread_until_the_queue_is_empty() {
-        let (mut queue, now) = (create_queue(1, 2, 0..4), Instant::now());
-        assert_eq!(queue.activate_overflow_thread(now), Some(0));
-        for expected in [vec![0, 1, 2], vec![3]] {
-            assert!(queue.take_primary_batch(now).is_empty());
-            assert_eq!(unwrap_jobs(queue.take_overflow_batch(0, now)), expected);
-            queue.finish_overflow_batch(0, 1.0);
-        }
-        assert!(queue.take_overflow_batch(0, now).is_empty() && queue.is_primary_active());
-    }
-
-    #[test]
-    fn gives_the_batch_of_a_starved_thread_to_the_primary_until_one_is_on_time() {
-        let (mut queue, now) = (create_queue(1, 0, 0..12), Instant::now());
-        activate_threads(&mut queue, now);
-        assert_eq!(unwrap_jobs(queue.take_overflow_batch(0, now)), [0, 1, 2]);
-        let now = queue.get_due_time().unwrap();
-        assert_eq!(unwrap_jobs(queue.take_primary_batch(now)), [0, 1, 2]);
-        for expected in [true, false] {
-            queue.finish_overflow_batch(0, 0.0);
-            assert_eq!(queue.is_primary_active(), expected);
-            assert_eq!(queue.take_overflow_batch(0, now).len(), 3);
-        }
-    }
-
-    #[test]
-    fn activates_the_primary_if_an_overflow_thread_never_wakes() {
-        let (mut queue, now) = (create_queue(1, 0, [7]), Instant::now());
-        activate_threads(&mut queue, now);
-        assert!(queue.take_primary_batch(now).is_empty());
-        assert_eq!(unwrap_jobs(queue.take_primary_batch(now + BATCH_TIMEOUT)), [7]);
-    }
-
-    #[test]
-    fn activates_the_primary_if_only_a_starved_thread_remains() {
-        let (mut queue, now) = (create_queue(2, 0, [1, 2]), Instant::now());
-        assert_eq!(activate_threads(&mut queue, now), 2);
-        let now = now + BATCH_TIMEOUT;
-        assert_eq!(unwrap_jobs(queue.take_overflow_batch(1, now)), [1]);
-        assert_eq!(unwrap_jobs(queue.take_primary_batch(now)), [2]);
-        queue.finish_overflow_batch(1, 0.5);
-        assert!(queue.take_overflow_batch(1, now).is_empty() && queue.is_primary_active());
-    }
-
-    #[test]
-    fn leaves_a_job_that_is_not_preemptible_to_the_primary() {
-        let (mut queue, now) = (create_queue(1, 0, [1, -1]), Instant::now());
-        activate_threads(&mut queue, now);
-        assert_eq!(unwrap_jobs(queue.take_overflow_batch(0, now)), [1]);
-        assert!(queue.take_overflow_batch(0, now).is_empty());
-        assert_eq!(activate_threads(&mut queue, now), 0);
-        assert_eq!(unwrap_jobs(queue.take_primary_batch(now)), [-1]);
-    }
-
-    #[test]
-    fn adapts_the_overflow_thread_count_to_the_cpu_share() {
-        let (mut queue, now) = (create_queue(4, 0, 0..1000), Instant::now());
-        let thread_counts = [0.1, 0.5, 1.0].map(|cpu_share| {
-            for _ in 0..10 {
-                activate_threads(&mut queue, now);
-                let index = *queue.assignments.keys().next_back().unwrap();
-                queue.finish_overflow_batch(index, cpu_share);
-                queue.take_overflow_batch(index, now);
-            }
-            queue.assignments.len()
-        });
-        assert_eq!(thread_counts, [1, 1, 4]);
-    }
-}
+mod tests;
