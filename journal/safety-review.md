@@ -62,8 +62,8 @@ reading had not covered. Each of these fixes has a test that failed before it. N
 | A gateway that announced an unknown configuration could answer the request for it with 256 MiB. The test's client read all 64 MiB. | The limit follows from the page length and the known configuration: 768 KiB until a configuration exceeds 256 KiB. A probe's limit is the size of its type. A declared length is checked before the body is read. |
 | A validator that listened on loopback and was not in the configuration yet served plain HTTP to anyone. Behind the TCP proxy that the manual allows, that published the ledger. | Plain HTTP is the default only behind a known HTTP `api_url`. |
 | With an HTTP `api_url` and another listen address, it served TLS and logged a warning. `genesis create` already refused such a URL beyond loopback. | It does not start. An explicit `api_access` still only warns, because after a disk loss the known configuration may be an old one. |
-| A proof that could not fit in memory ran until the process was killed. | An estimate, checked first. See below. |
-| Only the systemd unit prevented core dumps. A bank's process, which holds the weights, had no protection. | Every command sets its own limit to 0. |
+| A proof that could not fit in memory ran until an allocation failed or the process was killed. | An estimate, checked first. See below. |
+| Only the systemd unit prevented core dumps. A bank's process, which holds the weights, had no protection. | Every command sets its own limit to 0. A handler that the kernel pipes dumps to can ignore that, as it can the unit's. |
 | SIGHUP left the demo's directory. A plain handler would have defeated `nohup`. | One signal function for all programs, which leaves an ignored SIGHUP ignored. |
 | Usage errors printed no JSON. | They do. |
 
