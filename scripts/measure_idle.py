@@ -43,7 +43,8 @@ def measure_idle(binary: str) -> None:
         if not any("validators are ready" in line for line in runner.stderr):
             sys.exit(f"{binary} started no validators")
         time.sleep(STARTUP_SECONDS)
-        validators = list_children(runner.pid)
+        children = list_children(runner.pid)
+        validators = [child for child in children if "consensus" in read_cpu_times(child)]
         before = [read_cpu_times(validator) for validator in validators]
         time.sleep(SAMPLE_SECONDS)
         after = [read_cpu_times(validator) for validator in validators]

@@ -23,6 +23,9 @@ use super::wire::{
 use super::{Context, Peer};
 use crate::ByteStream;
 
+/// A starting validator dials one peer per this time on average. Each costs six handshakes, which
+/// all at once would delay the receipts of the running validators. See `journal/flooding.md`.
+const FIRST_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// Short, because the kernel doubles the interval between its own connection attempts.
@@ -40,6 +43,9 @@ pub(super) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
     let connector = TlsConnector::from(Arc::new(tls_config));
     let mut delay = MIN_RECONNECT_DELAY;
     let mut last_error = String::new();
+    let peer_count = u32::try_from(context.peers.read().len()).unwrap_or(u32::MAX);
+    let first_delay = (FIRST_DIAL_INTERVAL * peer_count).mul_f64(rand::rng().random());
+    let _ = tokio::time::timeout(first_delay, peer.accepted.notified()).await;
     loop {
         let connect = |class| open_connection(&context, &peer, &connector, class);
         match try_join_all(TrafficClass::ALL.map(connect)).await {
