@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
 
-use crate::clock::{Clock, LatencyEstimate};
+use crate::clock::{Clock, LatencyEstimate, convert_to_ms};
 use crate::outbox::Outbox;
 use crate::{Heartbeat, Message, Parameters, PeerStatus, TokenBucket};
 
 /// Above this many peers, the heartbeat interval grows in proportion.
 const FULL_RATE_PEER_COUNT: u32 = 50;
+/// Validators send at this many moments of the wall clock per interval, so that a recipient wakes
+/// for groups of heartbeats. With one, a partition could go unnoticed for a whole interval (rule
+/// F4). See `journal/idle-cost.md`.
+const HEARTBEAT_SLOT_COUNT: u64 = 4;
 /// A heartbeat is overdue once it is late by the interval divided by this.
 const OVERDUE_MARGIN_DIVISOR: u32 = 8;
 /// A peer may make one costly request per this interval, and this burst of them.
@@ -299,7 +303,7 @@ impl Peers {
         let has_changed = self.announcement.replace(news) != Some(news);
         let is_due_for_all = has_changed || now >= self.next_heartbeat_at;
         if is_due_for_all {
-            self.next_heartbeat_at = now + self.get_heartbeat_interval();
+            self.next_heartbeat_at = now + self.compute_time_to_slot(clock.get_wall_ms());
             self.quorum_round_trip = self.compute_quorum_round_trip();
         }
         clock.wake_at(self.next_heartbeat_at);
@@ -329,6 +333,14 @@ impl Peers {
     fn get_heartbeat_interval(&self) -> Duration {
         let peer_count = u32::try_from(self.peers.len()).unwrap_or(u32::MAX);
         self.base_interval * peer_count.max(FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT
+    }
+
+    /// Returns the time until the wall clock next reaches this validator's slot: at most an interval.
+    fn compute_time_to_slot(&self, wall_ms: u64) -> Duration {
+        let interval_ms = convert_to_ms(self.get_heartbeat_interval()).max(1);
+        let slot = u64::from(self.own_key.0[0]) % HEARTBEAT_SLOT_COUNT;
+        let offset_ms = interval_ms * slot / HEARTBEAT_SLOT_COUNT;
+        Duration::from_millis(interval_ms - (wall_ms % interval_ms + offset_ms) % interval_ms)
     }
 
     /// Returns the round trip to the slowest of the fastest quorum, so that f slow or faulty peers

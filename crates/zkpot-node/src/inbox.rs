@@ -5,7 +5,7 @@
 //! every other event answers an effect of the replica.
 //!
 //! The stamp also lets a routine heartbeat wait until the thread wakes for another reason, which
-//! spares an idle validator most of its wake-ups. See `journal/flooding.md`.
+//! spares an idle validator most of its wake-ups. See `journal/idle-cost.md`.
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
