@@ -20,6 +20,11 @@ impl TokenBucket {
         is_allowed
     }
 
+    /// Returns what has been taken and not yet refilled.
+    pub fn get_deficit(&self, now: Duration) -> Duration {
+        self.full_at.saturating_sub(now)
+    }
+
     /// Takes `cost`, or all that the bucket holds if that is less.
     pub fn charge_cost(&mut self, cost: Duration, capacity: Duration, now: Duration) {
         self.full_at = (self.full_at.max(now) + cost).min(now + capacity);

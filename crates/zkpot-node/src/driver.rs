@@ -7,9 +7,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use zkpot_api::AttemptRequest;
-use zkpot_consensus::{Effect, Event, Message, Replica, RequestId, Response, Status, Write};
+use zkpot_consensus::{
+    Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
+};
 use zkpot_ledger::{Balances, PublicKey, Round, Validator};
 
 use crate::benchmarks::BenchmarkStore;
@@ -119,9 +122,22 @@ impl Driver {
             let delay = self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic);
             self.services.metrics.event_wait_seconds.observe(delay.as_secs_f64());
         }
-        self.replica.handle_event(arrival_time, event);
+        match event {
+            Event::Message(peer, _) => self.handle_peer_event(peer, arrival_time, event),
+            _ => self.replica.handle_event(arrival_time, event),
+        }
         drop(permit);
         ControlFlow::Continue(())
+    }
+
+    /// Charges `peer` for its message, unless that extends the ledger, as catch-up does.
+    fn handle_peer_event(&mut self, peer: PublicKey, arrival_time: Timestamp, event: Event) {
+        let (final_round, start_time) = (self.replica.get_ledger().get_round(), get_cpu_time());
+        self.replica.handle_event(arrival_time, event);
+        if self.replica.get_ledger().get_round() == final_round {
+            let cpu_time = get_cpu_time().saturating_sub(start_time);
+            self.services.transport.charge_cpu_time(&peer, cpu_time);
+        }
     }
 
     fn perform_effect(&mut self, effect: Effect) {
@@ -205,6 +221,11 @@ impl Driver {
         log_changes(&view.get_status(), &status);
         view.set_status(status);
     }
+}
+
+/// Returns the CPU time of this thread. Unlike the elapsed time, it omits the wait for a core.
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn log_changes(old: &Status, new: &Status) {

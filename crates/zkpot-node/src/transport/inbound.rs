@@ -153,7 +153,9 @@ async fn read_frames(
     loop {
         let length = connection.read_u32_le().await? as usize;
         check_frame_length(length, class)?;
-        let cost = length.clamp(MIN_MESSAGE_COST, RECEIVE_WINDOW) as u32;
+        let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
+        let min_cost = if is_over_share { RECEIVE_WINDOW } else { MIN_MESSAGE_COST };
+        let cost = length.clamp(min_cost, RECEIVE_WINDOW) as u32;
         let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
         let permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
         let is_large = length > RECEIVE_WINDOW;
@@ -164,10 +166,11 @@ async fn read_frames(
         match decode_frame(frame).await? {
             message if message.get_class() != class => return Err(ConnectionError::WrongProtocol),
             PeerMessage::Consensus(message) => {
-                let is_deferrable = heartbeats.check_routine(&message, arrival_time.monotonic);
+                let is_routine = heartbeats.check_routine(&message, arrival_time.monotonic);
                 let input = Input::Event(Event::Message(peer.public_key, message));
                 let envelope = Envelope { arrival_time, input, permit: Some(permit) };
-                if is_deferrable {
+                // A deferred message keeps its permit, which must not be the whole window.
+                if is_routine && !is_over_share {
                     context.inbox.send_deferrable(envelope);
                 } else {
                     context.inbox.send_envelope(envelope);

@@ -5,6 +5,7 @@
 //! a frame for a peer that is down or slow is dropped, and `Event::PeerConnected` later makes the
 //! replica send what still matters. See `journal/transport.md`.
 
+mod cpu_share;
 mod inbound;
 mod outbound;
 mod queue;
@@ -26,6 +27,7 @@ use zkpot_consensus::TrafficClass;
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 use zkpot_tls::Identity;
 
+use self::cpu_share::CpuShare;
 use self::inbound::InboundLane;
 use self::queue::SendQueue;
 use self::wire::ConnectionError;
@@ -84,6 +86,7 @@ struct Peer {
     /// Indexed by traffic class.
     queues: [SendQueue; TrafficClass::ALL.len()],
     inbound_lanes: [InboundLane; TrafficClass::ALL.len()],
+    cpu_share: CpuShare,
     /// Notified for each connection from the peer.
     accepted: Notify,
     /// The boot id in the last such connection.
@@ -147,6 +150,13 @@ impl Transport {
         }
     }
 
+    /// Charges `sender` for the `cpu_time` that the consensus thread spent on one of its messages.
+    pub fn charge_cpu_time(&self, sender: &PublicKey, cpu_time: Duration) {
+        if let Some(peer) = self.context.find_peer(sender) {
+            peer.cpu_share.charge_time(cpu_time, self.context.get_monotonic_time());
+        }
+    }
+
     /// Returns the bytes in all send queues, counting a broadcast once per recipient.
     pub fn count_queued_bytes(&self) -> usize {
         let peers = self.context.peers.read();
@@ -160,6 +170,7 @@ impl Transport {
             address: endpoint.address,
             queues: TrafficClass::ALL.map(SendQueue::new),
             inbound_lanes: TrafficClass::ALL.map(|_| InboundLane::new()),
+            cpu_share: CpuShare::default(),
             accepted: Notify::new(),
             accepted_boot_id: watch::Sender::new(None),
             removed: CancellationToken::new(),
@@ -184,6 +195,10 @@ impl std::ops::Deref for Context {
 impl Context {
     fn find_peer(&self, key: &PublicKey) -> Option<Arc<Peer>> {
         self.peers.read().get(key).cloned()
+    }
+
+    fn get_monotonic_time(&self) -> Duration {
+        self.inbox.get_clock().get_timestamp().monotonic
     }
 
     fn decorate_stream(&self, peer: PublicKey, stream: TcpStream) -> Box<dyn ByteStream> {

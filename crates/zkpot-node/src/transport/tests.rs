@@ -323,3 +323,27 @@ fn bounds_the_queue_of_a_stalled_peer_and_serves_other_peers_and_classes() {
     sender.wait_for_connection(1);
     assert_eq!(sender.transport.context.metrics.peer_disconnects.get(), 0);
 }
+
+#[test]
+fn a_peer_over_its_cpu_share_queues_one_message_at_a_time_and_loses_none() {
+    let network = TestNetwork::new();
+    let (sender, receiver) = network.start_pair();
+    receiver.wait_for_connection(0);
+    // The share refills while the test runs, so this charges it continually.
+    let exceed_share = || receiver.transport.charge_cpu_time(&get_key(0), TIMEOUT);
+    exceed_share();
+    (0..8).for_each(|round| sender.send_to(&[1], &Message::RecordRequest(round)));
+    let mut overlap_count = 0;
+    for round in 0..8 {
+        let envelope = receiver.envelopes.wait_for_any(TIMEOUT).unwrap();
+        let Input::Event(Event::Message(_, message)) = &envelope.input else {
+            panic!("no message")
+        };
+        assert_eq!(*message, Message::RecordRequest(round));
+        let window = envelope.permit.as_ref().unwrap().semaphore();
+        overlap_count += usize::from(window.available_permits() > 0);
+        exceed_share();
+    }
+    // Only a stall of this process for a second ends the penalty in between.
+    assert!(overlap_count < 4, "{overlap_count} messages left room for another");
+}
