@@ -272,15 +272,22 @@ fn ten_validators_that_crash_in_a_broadcast_delay_the_round_by_under_3_seconds()
         MessageKind::Finalize,
         FinalityCertificate,
     ];
-    for (seed, kind) in (0..).zip(kinds) {
-        let mut cluster = start_cluster(Setup { seed, ..Setup::new(31) })?;
-        cluster.save_submission(0, 0)?;
-        let crash =
-            Crash::from_downtime(FOREVER_MS).with_trigger(CrashTrigger::DuringSend(kind.into()));
-        cluster.apply_action(Action::Crash(HostSet::of(0..10), crash))?;
-        cluster.wait_until_reported(1)?;
-        assert_eq!(cluster.get_coverage()[Counter::CrashDuringBroadcast], 10, "{kind:?}");
-        assert!(cluster.get_time_ms() < ROUND_MS + 3_000, "{kind:?}: {} ms", cluster.get_time_ms());
+    for (first_seed, kind) in (0..).zip(kinds) {
+        // A validator that receives the certificate first sends no ballot, and so does not crash.
+        let mut max_crash_count = 0;
+        for seed in first_seed..first_seed + 3 {
+            let mut cluster = start_cluster(Setup { seed, ..Setup::new(31) })?;
+            cluster.save_submission(0, 0)?;
+            let trigger = CrashTrigger::DuringSend(kind.into());
+            let crash = Crash::from_downtime(FOREVER_MS).with_trigger(trigger);
+            cluster.apply_action(Action::Crash(HostSet::of(0..10), crash))?;
+            cluster.wait_until_reported(1)?;
+            let time_ms = cluster.get_time_ms();
+            assert!(time_ms < ROUND_MS + 3_000, "{kind:?}, seed {seed}: {time_ms} ms");
+            let crash_count = cluster.get_coverage()[Counter::CrashDuringBroadcast];
+            max_crash_count = max_crash_count.max(crash_count);
+        }
+        assert_eq!(max_crash_count, 10, "{kind:?}");
     }
     Ok(())
 }
