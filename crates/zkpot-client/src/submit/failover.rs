@@ -6,7 +6,8 @@
 //! 2. While attempts stay unanswered, the number in flight grows as 1, 3, 7, ... up to f + 1, after
 //!    delays that follow the reported latency and shrink as the deadline nears. If every gateway
 //!    that answered has a backlog, hedges would add to it, so they are single and far apart. Each
-//!    follows new probes, because the gateways that answered earlier may have failed together.
+//!    follows new probes, because the gateways that answered earlier may have failed together. The
+//!    same holds for a submission that starts too late to wait for an answer before it hedges.
 //! 3. A failed attempt is replaced at once. Its gateway is probed again in a later wave, unless its
 //!    refusal is permanent.
 //! 4. A gateway whose peers' heartbeats are overdue may be cut off, so the rest of the wave goes first.
@@ -23,6 +24,8 @@ use super::FailoverPolicy;
 const INITIAL_PROBE_LIMITS: [usize; 2] = [1, 4];
 /// The least interval between two hedges during a backlog.
 const MIN_BACKLOG_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// A submission that starts 1 s before the deadline must be saved. This leaves it some slack.
+const ON_TIME_MARGIN: Duration = Duration::from_millis(900);
 
 /// What the caller does next. `gateway` is an index in the caller's order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -206,7 +209,7 @@ impl Failover {
             _ if self.wave_count > 1 => Duration::ZERO,
             Some(_) if attempt_count < self.get_attempt_limit() => Duration::ZERO,
             // The answers are needed only if it comes to a hedge.
-            Some(start_time) => start_time + self.policy.min_hedge_delay,
+            Some(start_time) => start_time + self.get_probe_delay(start_time),
             None if self.find_gateway(Gateway::is_ready).is_some() => return None,
             None => {
                 let probe_count = self.count_gateways(|g| g.activity == Activity::Probing);
@@ -218,12 +221,28 @@ impl Failover {
         Some((gateway, time))
     }
 
+    /// Returns how long after `start_time` the next probe for a hedge starts. One goes early to
+    /// confirm a single estimate. The others wait until the attempt is overdue, unless their
+    /// answers would then come after the hedge; `max_retry_delay` bounds a false estimate's effect.
+    fn get_probe_delay(&self, start_time: Duration) -> Duration {
+        let FailoverPolicy { min_hedge_delay, max_retry_delay, .. } = self.policy;
+        if self.expected_durations.len() == 1
+            && self.find_gateway(|g| g.activity == Activity::Probing).is_none()
+        {
+            return min_hedge_delay;
+        }
+        let expected = self.get_expected_duration();
+        let hedge_time = self.get_hedge_time().unwrap_or(Duration::MAX);
+        let limit = hedge_time.saturating_sub(start_time + expected).min(max_retry_delay);
+        (min_hedge_delay + expected).min(limit).max(min_hedge_delay)
+    }
+
     /// Returns the next action other than a probe of the current wave.
     fn select_action(&mut self, attempt_count: usize, now: Duration) -> Action {
         if self.get_hedge_time().is_some_and(|hedge_time| hedge_time <= now) {
             self.hedge_count += 1;
             self.hedge_start_time = None;
-            if self.is_backlogged == Some(true) {
+            if self.uses_single_hedges() {
                 self.restart_wave(now);
             }
         }
@@ -346,9 +365,10 @@ impl Failover {
 
     fn get_attempt_limit(&self) -> usize {
         let initial_count = self.policy.initial_attempt_count.max(1);
-        let limit = match self.is_backlogged {
-            Some(true) => initial_count + self.hedge_count as usize,
-            _ => (initial_count + 1).saturating_mul(2usize.saturating_pow(self.hedge_count)) - 1,
+        let limit = if self.uses_single_hedges() {
+            initial_count + self.hedge_count as usize
+        } else {
+            (initial_count + 1).saturating_mul(2usize.saturating_pow(self.hedge_count)) - 1
         };
         limit.min(self.sufficient_count)
     }
@@ -356,7 +376,7 @@ impl Failover {
     fn get_hedge_time(&self) -> Option<Duration> {
         let can_grow = self.get_attempt_limit() < self.sufficient_count;
         let start_time = self.hedge_start_time.filter(|_| can_grow)?;
-        if self.is_backlogged == Some(true) {
+        if self.uses_single_hedges() {
             // A gateway that fails loses its attempts, and none can be replaced after the deadline.
             let remaining = self.schedule.deadline.saturating_sub(start_time);
             let limit = match remaining / 2 {
@@ -366,13 +386,27 @@ impl Failover {
             };
             return Some(start_time + self.policy.max_hedge_delay.min(limit));
         }
-        // The lower median, so that a few false estimates cannot postpone the hedge.
-        let median_index = self.expected_durations.len().saturating_sub(1) / 2;
-        let expected = self.expected_durations.get(median_index).copied().unwrap_or_default();
+        let expected = self.get_expected_duration();
         let delay = double_delay(self.policy.min_hedge_delay + 2 * expected, self.hedge_count);
         Some(
             start_time + self.limit_by_deadline(delay.min(self.policy.max_hedge_delay), start_time),
         )
+    }
+
+    /// Returns the lower median of the estimates, so that a few false ones cannot postpone a hedge.
+    fn get_expected_duration(&self) -> Duration {
+        let median_index = self.expected_durations.len().saturating_sub(1) / 2;
+        self.expected_durations.get(median_index).copied().unwrap_or_default()
+    }
+
+    /// Returns whether growing hedges would overload the validators: they have a backlog, or the
+    /// deadline is so near that every bank would hedge before a healthy gateway can answer.
+    fn uses_single_hedges(&self) -> bool {
+        let deadline = self.schedule.deadline;
+        let is_deadline_near = !deadline.is_zero()
+            && deadline < ON_TIME_MARGIN
+            && deadline / 3 < self.get_expected_duration();
+        self.is_backlogged == Some(true) || is_deadline_near
     }
 
     /// Shortens a delay from `start_time`, so that several more steps fit before the deadline.

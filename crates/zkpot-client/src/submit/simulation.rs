@@ -210,8 +210,39 @@ fn reaches_a_correct_gateway_past_ten_liars_within_the_last_second() {
 #[test]
 fn one_false_estimate_cannot_postpone_the_hedge() {
     let honest = Scenario::new(1, PARTITIONED).run();
-    assert_eq!(Scenario::new(1, Swallowing(from_ms(3_600_000))).run().end_time, honest.end_time);
+    for claimed_time in [300, 1000, 3_600_000].map(from_ms) {
+        assert_eq!(Scenario::new(1, Swallowing(claimed_time)).run().end_time, honest.end_time);
+    }
     assert!(honest.end_time < from_ms(100), "{honest:?}");
+}
+
+/// Returns gateways that admit in 350 ms, as they report, and a deadline at `deadline_ms`.
+fn create_distant_scenario(deadline_ms: u64, swallowing_count: usize) -> Scenario {
+    let (admission_time, deadline) = (from_ms(350), from_ms(deadline_ms));
+    Scenario {
+        admission_time,
+        reported_admission_time: admission_time,
+        schedule: Schedule { deadline, retry_end_time: deadline },
+        ..Scenario::new(swallowing_count, Swallowing(admission_time))
+    }
+}
+
+#[test]
+fn probes_only_two_gateways_while_the_attempt_takes_its_expected_time() {
+    let trace = create_distant_scenario(30_000, 0).run();
+    assert_eq!((trace.probe_count, trace.attempts.len()), (2, 1));
+}
+
+#[test]
+fn hedges_at_most_once_at_healthy_gateways_in_the_last_900_ms() {
+    for deadline_ms in (10..900).step_by(10) {
+        let trace = create_distant_scenario(deadline_ms, 0).run();
+        // An attempt after the deadline is refused without being forwarded.
+        let attempts = trace.attempts.iter().filter(|(_, time)| *time < from_ms(deadline_ms));
+        assert!(attempts.count() <= 2, "deadline at {deadline_ms} ms: {trace:?}");
+    }
+    assert_eq!(create_distant_scenario(500, 1).run().saving_gateway, Some(1));
+    assert_eq!(create_distant_scenario(990, 10).run().saving_gateway, Some(10));
 }
 
 #[test]
