@@ -11,9 +11,8 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An overflow thread that gets less CPU time than this in one interval is starved.
 const MIN_PROGRESS: Duration = Duration::from_millis(15);
 /// Below this share of a core per overflow thread, fewer threads do the same work more in order.
+/// Above it another thread starts: on 4 busy cores even the last useful one gets little more.
 const MIN_CPU_SHARE: f64 = 0.4;
-/// Above this share, another overflow thread may find an idle core.
-const AMPLE_CPU_SHARE: f64 = 0.7;
 
 /// A job's priority and sequence number.
 type Key<P> = (P, u64);
@@ -143,7 +142,7 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
         let limit = &mut self.overflow_thread_limit;
         if cpu_share < MIN_CPU_SHARE {
             *limit = (*limit - 1).max(1);
-        } else if cpu_share > AMPLE_CPU_SHARE {
+        } else {
             *limit = (*limit + 1).min(self.settings.max_thread_count);
         }
     }

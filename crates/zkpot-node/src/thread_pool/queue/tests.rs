@@ -124,7 +124,7 @@ fn leaves_a_job_that_is_not_preemptible_to_the_primary() {
 #[test]
 fn adapts_the_overflow_thread_count_to_the_cpu_share() {
     let (mut queue, now) = (create_queue(4, 0, 0..1000), Instant::now());
-    let thread_counts = [0.1, 0.5, 1.0].map(|cpu_share| {
+    let thread_counts = [0.1, 0.5, 0.3].map(|cpu_share| {
         for _ in 0..10 {
             activate_threads(&mut queue, now);
             let index = *queue.assignments.keys().next_back().unwrap();
@@ -133,5 +133,5 @@ fn adapts_the_overflow_thread_count_to_the_cpu_share() {
         }
         queue.assignments.len()
     });
-    assert_eq!(thread_counts, [1, 1, 4]);
+    assert_eq!(thread_counts, [1, 4, 1]);
 }
