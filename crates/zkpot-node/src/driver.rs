@@ -7,7 +7,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use zkpot_api::AttemptRequest;
 use zkpot_consensus::{
@@ -20,6 +19,7 @@ use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
 use crate::metrics::Metrics;
 use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
+use crate::thread_pool::get_own_cpu_time;
 use crate::transport::{PeerEndpoint, PeerMessage, Transport};
 use crate::verifier::VerifierPool;
 use crate::view::View;
@@ -132,10 +132,10 @@ impl Driver {
 
     /// Charges `peer` for its message, unless that extends the ledger, as catch-up does.
     fn handle_peer_event(&mut self, peer: PublicKey, arrival_time: Timestamp, event: Event) {
-        let (final_round, start_time) = (self.replica.get_ledger().get_round(), get_cpu_time());
+        let (final_round, start_time) = (self.replica.get_ledger().get_round(), get_own_cpu_time());
         self.replica.handle_event(arrival_time, event);
         if self.replica.get_ledger().get_round() == final_round {
-            let cpu_time = get_cpu_time().saturating_sub(start_time);
+            let cpu_time = get_own_cpu_time().saturating_sub(start_time);
             self.services.transport.charge_cpu_time(&peer, cpu_time);
         }
     }
@@ -221,11 +221,6 @@ impl Driver {
         log_changes(&view.get_status(), &status);
         view.set_status(status);
     }
-}
-
-/// Returns the CPU time of this thread. Unlike the elapsed time, it omits the wait for a core.
-fn get_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn log_changes(old: &Status, new: &Status) {

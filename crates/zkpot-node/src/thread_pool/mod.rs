@@ -15,7 +15,8 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use self::cpu_clock::{CpuClock, get_own_cpu_time};
+use self::cpu_clock::CpuClock;
+pub(crate) use self::cpu_clock::get_own_cpu_time;
 use self::priority::make_thread_preemptible;
 pub(crate) use self::priority::{BACKGROUND_NICENESS, RECEIPT_NICENESS, lower_thread_priority};
 use self::queue::Queue;
