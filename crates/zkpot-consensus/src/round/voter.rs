@@ -129,8 +129,11 @@ impl OpenRound {
         if sender.headers.len() >= context.parameters.max_transactions_per_sender {
             return Err(DeclineReason::SubmissionLimit(sender.headers.clone()));
         }
-        let is_demoted =
-            sender.has_sent_invalid_proof || sender.headers.len() >= UNDEMOTED_TRANSACTION_COUNT;
+        let is_pending =
+            |earlier: &SignedHeader| context.verifications.is_pending(&earlier.header.compute_id());
+        let is_demoted = sender.has_sent_invalid_proof
+            || sender.headers.len() >= UNDEMOTED_TRANSACTION_COUNT
+            || sender.headers.iter().any(is_pending);
         let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
         if !context.has_proof_capacity(proof.len(), priority) {
             return Err(DeclineReason::Overloaded);

@@ -299,6 +299,19 @@ fn a_flood_of_proofs_leaves_capacity_for_other_banks() {
 }
 
 #[test]
+fn a_bank_has_one_proof_at_a_time_in_front_of_other_banks() {
+    let mut cluster = Cluster::start(1);
+    for score in 0..2 {
+        cluster.send(0, &cluster.consortium.sign_submission(0, 1, score, VALID_PROOF));
+    }
+    for score in 0..2 {
+        cluster.save(0, &cluster.consortium.sign_submission(1, 1, score, VALID_PROOF));
+    }
+    let expected = [Priority::Receipt, Priority::Demoted, Priority::Receipt, Priority::Receipt];
+    assert_eq!(cluster.job_priorities, expected);
+}
+
+#[test]
 fn verifying_before_forwarding_adds_a_verification_and_keeps_invalid_proofs_local() {
     let mut cluster = Cluster::start(4);
     cluster.parameters.verify_before_forwarding = true;
