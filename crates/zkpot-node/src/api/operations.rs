@@ -15,6 +15,8 @@ const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.
 
 /// Random arrivals below the capacity rarely queue this many proofs.
 const MIN_BACKLOG_COUNT: usize = 16;
+/// Busy validators send and handle heartbeats late. One that is cut off soon has no backlog.
+const BACKLOG_HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(150);
 
 impl Api {
     fn build_gateway_status(&self, status: &zkpot_consensus::Status) -> GatewayStatus {
@@ -32,12 +34,14 @@ impl Api {
             Some(round) if !round.is_member => Availability::NotMember,
             _ => Availability::NoQuorum,
         };
+        let has_backlog = status.pending_verification_count >= MIN_BACKLOG_COUNT;
+        let tolerance = if has_backlog { BACKLOG_HEARTBEAT_TOLERANCE } else { Duration::ZERO };
         GatewayStatus {
             public_key: self.public_key,
             boot_id: status.boot_id,
             availability,
-            is_quorum_overdue: now.monotonic > status.quorum_overdue_at,
-            has_backlog: status.pending_verification_count >= MIN_BACKLOG_COUNT,
+            is_quorum_overdue: now.monotonic.saturating_sub(tolerance) > status.quorum_overdue_at,
+            has_backlog,
             open_round,
             reported_round: view.reported_round.unwrap_or(0),
             newest_configuration_hash: newest.get_hash(),

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use super::{Job, PoolSettings};
 
-/// How often the progress of an unfinished batch is checked.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the progress of an unfinished batch is checked. Where validators share cores, one's
+/// primary thread starves the others' overflow threads, so a short stall must not count.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An overflow thread that gets less CPU time than this in one interval is starved.
-const MIN_PROGRESS: Duration = Duration::from_millis(15);
+const MIN_PROGRESS: Duration = Duration::from_millis(30);
 /// Below this share of a core per overflow thread, fewer threads do the same work more in order.
 /// Above it another thread starts: on 4 busy cores even the last useful one gets little more.
 const MIN_CPU_SHARE: f64 = 0.4;
@@ -24,6 +25,7 @@ pub(super) struct Queue<P, J> {
     primary_batch_size: usize,
     /// The overflow threads that are not idle, by index.
     assignments: BTreeMap<usize, Assignment<P, J>>,
+    /// It starts at one, and follows the CPU share that the active threads get.
     overflow_thread_limit: usize,
     /// Whether the overflow threads could not do their last work.
     is_primary_needed: bool,
@@ -45,7 +47,7 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
             next_sequence_number: 0,
             primary_batch_size: 0,
             assignments: BTreeMap::new(),
-            overflow_thread_limit: settings.max_thread_count,
+            overflow_thread_limit: 1,
             is_primary_needed: false,
         }
     }
@@ -99,6 +101,7 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
                 .is_some_and(|old| cpu_time >= old + MIN_PROGRESS)
             {
                 assignment.due_time = Some(now + CHECK_INTERVAL);
+                self.is_primary_needed = false;
             } else {
                 self.jobs.extend(assignment.batch.drain(..));
                 (self.is_primary_needed, self.overflow_thread_limit) = (true, 1);
@@ -139,12 +142,9 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
             assignment.batch.clear();
             self.is_primary_needed = assignment.due_time.is_none();
         }
-        let limit = &mut self.overflow_thread_limit;
-        if cpu_share < MIN_CPU_SHARE {
-            *limit = (*limit - 1).max(1);
-        } else {
-            *limit = (*limit + 1).min(self.settings.max_thread_count);
-        }
+        let change = if cpu_share < MIN_CPU_SHARE { -1 } else { 1 };
+        let limit = self.assignments.len().saturating_add_signed(change);
+        self.overflow_thread_limit = limit.clamp(1, self.settings.max_thread_count);
     }
 
     fn get_needed_thread_count(&self) -> usize {

@@ -19,7 +19,7 @@ fn create_queue(
     jobs: impl IntoIterator<Item = i32>,
 ) -> Queue<i32, i32> {
     let settings = PoolSettings { max_thread_count, max_primary_job_count, niceness: 0 };
-    let mut queue = Queue::new(settings);
+    let mut queue = Queue { overflow_thread_limit: max_thread_count, ..Queue::new(settings) };
     jobs.into_iter().for_each(|job| queue.insert_job(job / 10, job));
     queue
 }
