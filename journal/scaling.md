@@ -41,16 +41,49 @@ fault. Real banks do not share a processor, so `run` now splits them among machi
 **Verification.** A machine had about 2.2 vCPUs left for it, and the slower ones needed 7 to 9 ms per proof. Batches
 ([batch verification](batch-verification.md)) are the change between runs 6 and 5.
 
+## Closing the gap
+
+We believed that the slowest machines were a few percent short of CPU. A second series, on one set of 31 new machines, added a
+profile of each and the clients' trace. The rows are cumulative, with one run each; run 11 came first. None had a violation or an
+on-time submission missing.
+
+| Run | Version | Receipt p99, ms | Finality, ms | Missing of the 301 in the last second | Catch-up, s |
+| --- | --- | --- | --- | --- | --- |
+| 10 | as in 7 to 9 | 1,789 | 1,857 | 23 | 34 |
+| 11 | [faster benchmark sums](verifier-performance.md#a-second-pass) | 880 | 1,089 | 35 | 35 |
+| 12 | [overflow threads](saturation.md), and batches in catch-up | 4,603 | 4,928 | 67 | 27 |
+| 13 | single hedges in the last second, and later probes | 986 | 1,187 | 16 | 32 |
+| 14 | no dead band in the overflow thread limit | 591 | 896 | 9 | 29 |
+
+**Hedges before the deadline.** In run 11 the live machines had 0.06 to 0.84 cores idle, and from the fault until the last second
+no receipt took 700 ms, except those caught by the fault itself. The tail was the last second. The client hedges after a third of
+the remaining time, which there is less than a healthy admission of 350 ms. So every bank raised its attempts to 11, each of which
+is sent to 30 validators. The last half second averaged 12.9 attempts per submission, and 2.6 in run 14.
+
+Such a submission now uses the single hedge of a backlog. One that starts 0.9 s or more before the deadline keeps its schedule,
+because it has to reach f + 1 gateways in time. In run 10, where admission took 500 ms, the surge began among those.
+
+The client also probed 10 more gateways 60 ms after every attempt. It now probes one, and the others when the attempt is overdue.
+That showed no gain in the API threads during the fault (0.1 cores before and after), probably because most banks then find their
+first choice paused and probe several anyway. The two client changes were not run apart.
+
+**The overflow thread limit** fell below a CPU share of 0.4, and rose only above 0.7. In runs 12 and 13 machines with a growing
+queue left 0.4 or more cores idle. Other threads take about 1.6 of the 4 cores, so by our estimate a third or fourth verifier gets
+0.5 to 0.7 of one, and a limit that had fallen stayed low. It now rises at any share from 0.4.
+
+**Not built.** All point decompression on the consensus thread is 0.07 cores, of which cached keys would save half: 1% of a machine.
+No allocator or TLS cipher function reached 0.01 cores.
+
 ## What remains
 
-The slowest machines are still a few percent short, so a backlog of 1 to 2 s builds up while exactly a quorum is left. The vector
-verifier would close the gap, at the price of trusting it. The consensus thread decompresses all 21 keys of each certificate
-again; by the profile, caching them would free about 1% of a machine.
-
-Catch-up verifies singly on one thread, which is why a paused validator takes over 30 s to report the round. It could use batches.
+Catch-up has one thread on 4 cores, so batches shortened it only from 34 s to about 29. More threads would compete with receipts when
+validators rejoin during a burst. About 30 submissions that are in flight at the fault take 0.7 to 2 s, the slowest because their hedges go to
+gateways that answered a probe just before they were paused.
 
 ## Wrong guesses and mistakes
 
+- We attributed the tail of runs 7 to 9 to verification without looking at when the slow submissions started. In run 10, which
+  repeats them, almost all started in the last 1.5 s.
 - We expected the busiest gateway's consensus thread or egress to saturate first. The thread stayed under 0.35 cores
   ([hot gateway](hot-gateway.md)).
 - The first runs of `validators-100` and `churn-wan` reported thousands of violations. They had started while the previous run's

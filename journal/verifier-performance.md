@@ -47,6 +47,30 @@ The hint's check is added to the main equation instead of being a second equatio
 enter one multi-scalar multiplication, not two, and the stored points join the rows in a larger one. That
 saves 128 of 1,028 products by count; it was never built separately, so it has no timing.
 
+### A second pass
+
+A busy machine hid gains of a few percent. Running the builds at the same time on one core, and dividing each one's CPU time by
+its proofs, repeats to about 1%. These are ratios to the build before this pass, on the loaded Zen 5: the median of three cores.
+The first rows are cumulative.
+
+| Change | Alone | In batches of 8 |
+| --- | --- | --- |
+| Each limb multiplies two vectors of columns (AVX-512 only) | 0.995 | 0.994 |
+| Limbs are joined in Montgomery form: one sum of three products instead of seven multiplications | 0.984 | 0.974 |
+| The folding tables take one multiplication per entry instead of three | 0.973 | 0.966 |
+| **The features are prefetched 64 rows ahead** | **0.952** | **0.923** |
+| The same with one vector of columns | 0.958 | 0.941 |
+| Not adopted, by itself: one code generation unit | 0.996 | 1.000 |
+| Not adopted, by itself: that and fat LTO, which would slow the link of every test program | 0.971 | 0.982 |
+| Not adopted, by itself: `target-cpu=x86-64-v3`, which is not portable | 0.963 | 0.971 |
+| Not adopted, by itself: `target-cpu=native` | 0.972 | 0.992 |
+
+We had expected the loads of the limbs to limit the feature loop. The profile then showed 40% of it waiting for the features.
+
+In a batch, decompression is now about 40% of the profile and the two multi-scalar multiplications about 35%, all inside dalek.
+`subtle`'s optimization barrier is 2.7%. Its `core_hint_black_box` feature would inline it, but the standard library gives no
+guarantee for constant-time code, so we did not try it.
+
 ## What failed
 
 - **Auto-vectorization.** The first feature loop multiplied 32-bit limbs by features and was compiled for
