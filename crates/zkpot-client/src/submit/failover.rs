@@ -189,7 +189,9 @@ impl Failover {
         if self.is_refused(now) {
             return if attempt_count == 0 { Action::Finish } else { Action::Wait(None) };
         }
-        match (self.get_next_probe(attempt_count), self.select_action(attempt_count, now)) {
+        // This comes first, because it may select gateways for probing.
+        let action = self.select_action(attempt_count, now);
+        match (self.get_next_probe(attempt_count), action) {
             (Some((gateway, time)), Action::Wait(_)) if time <= now => {
                 self.gateways[gateway].activity = Activity::Probing;
                 self.gateways[gateway].probe_time = Some(now);

@@ -268,6 +268,21 @@ fn hedges_once_before_the_deadline_if_all_gateways_have_a_backlog() {
 }
 
 #[test]
+fn halves_the_remaining_time_with_each_hedge_during_a_backlog() {
+    let deadline = from_ms(2000);
+    let scenario = Scenario {
+        admission_time: from_ms(5000),
+        reported_admission_time: BACKLOG_ADMISSION_TIME,
+        schedule: Schedule { deadline, retry_end_time: deadline },
+        ..Scenario::new(2, Swallowing(BACKLOG_ADMISSION_TIME))
+    };
+    let trace = scenario.run();
+    let times = trace.attempts.iter().map(|(_, time)| time.as_millis());
+    assert_eq!(Vec::from_iter(times.take(3)), [1, 1001, 1501], "{trace:?}");
+    assert_eq!(trace.saving_gateway, Some(2));
+}
+
+#[test]
 fn is_saved_if_ten_gateways_fail_together_during_a_backlog() {
     for failure_ms in (0..1700).step_by(50) {
         let scenario = Scenario {
