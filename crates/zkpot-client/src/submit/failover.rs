@@ -208,8 +208,12 @@ impl Failover {
     fn get_next_probe(&self, attempt_count: usize) -> Option<(usize, Duration)> {
         let gateway = self.find_gateway(|g| g.activity == Activity::Selected)?;
         let time = match self.hedge_start_time {
-            _ if self.wave_count > 1 => Duration::ZERO,
             Some(_) if attempt_count < self.get_attempt_limit() => Duration::ZERO,
+            // The next hedge would discard the answer.
+            Some(_) if self.uses_single_hedges() && self.gateways[gateway].probe_time.is_some() => {
+                return None;
+            }
+            _ if self.wave_count > 1 => Duration::ZERO,
             // The answers are needed only if it comes to a hedge.
             Some(start_time) => start_time + self.get_probe_delay(start_time),
             None if self.find_gateway(Gateway::is_ready).is_some() => return None,
@@ -337,7 +341,7 @@ impl Failover {
                 gateway.activity = Activity::Selected;
             }
         }
-        self.wave_start_time = now;
+        (self.wave_start_time, self.next_wave_time) = (now, now + self.policy.min_hedge_delay);
     }
 
     fn start_attempt(&mut self, gateway: usize, now: Duration) -> Action {

@@ -1,7 +1,7 @@
 //! A priority queue of CPU-bound jobs whose backlog does not delay the machine's other threads.
 //!
-//! A light load runs on one **primary** thread. A backlog moves to **overflow** threads under
-//! `SCHED_IDLE`, whose cores the kernel treats as free when it wakes another thread. No nice value
+//! A light load runs on one **primary** thread, and a backlog also on **overflow** threads. A deep
+//! one is left to those, because they run under `SCHED_IDLE`, whose cores the kernel treats as free when it wakes another thread. No nice value
 //! has that effect, and without it a saturated machine accepts attempts seconds late. Any busy
 //! process can starve those threads, so the primary thread watches them, and repeats the batch
 //! of one that gets no CPU time. See `journal/saturation.md`.
@@ -152,8 +152,8 @@ impl<P: Ord + Copy + Send + 'static, J: Job> Shared<P, J> {
             self.wake_overflow_threads(&mut state);
             if !batch.is_empty() {
                 MutexGuard::unlocked(&mut state, || J::run_batch(&batch));
-            } else if let Some(due_time) = state.queue.get_due_time() {
-                self.primary_wakeup.wait_until(&mut state, due_time);
+            } else if let Some(wakeup_time) = state.queue.get_wakeup_time() {
+                self.primary_wakeup.wait_until(&mut state, wakeup_time);
             } else {
                 self.primary_wakeup.wait(&mut state);
             }

@@ -11,6 +11,11 @@ use super::{Job, PoolSettings};
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An overflow thread that gets less CPU time than this in one interval is starved.
 const MIN_PROGRESS: Duration = Duration::from_millis(30);
+/// The primary thread leaves the work to the others from this multiple of `max_primary_job_count`.
+/// A shorter queue does not saturate the machine for long, and must not wait for a starved thread.
+const DEEP_BACKLOG_FACTOR: usize = 8;
+/// A primary thread that has nothing else to do repeats a batch that has taken this long.
+const REPEAT_DELAY: Duration = Duration::from_millis(100);
 /// Below this share of a core per overflow thread, fewer threads do the same work more in order.
 /// Above it another thread starts: on 4 busy cores even the last useful one gets little more.
 const MIN_CPU_SHARE: f64 = 0.4;
@@ -37,6 +42,7 @@ struct Assignment<P, J> {
     /// The thread's CPU time at the start of the interval, or `None` if it has not woken yet.
     cpu_time: Option<Duration>,
     batch: Vec<(Key<P>, Arc<J>)>,
+    repeat_time: Instant,
 }
 
 impl<P: Ord + Copy, J: Job> Queue<P, J> {
@@ -69,7 +75,7 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
 
     /// Returns whether the primary thread takes jobs, instead of only watching the others.
     pub fn is_primary_active(&self) -> bool {
-        self.is_primary_needed || self.get_due_time().is_none()
+        self.is_primary_needed || self.get_due_time().is_none() || !self.is_backlog_deep()
     }
 
     /// Returns the index of an overflow thread that the caller must wake, if another one is needed.
@@ -107,13 +113,25 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
                 (self.is_primary_needed, self.overflow_thread_limit) = (true, 1);
             }
         }
+        self.primary_batch_size = 0;
+        if self.jobs.is_empty() && self.is_primary_active() {
+            for assignment in self.assignments.values_mut().filter(|a| a.repeat_time <= now) {
+                self.jobs.extend(assignment.batch.drain(..));
+            }
+        }
         let batch = if self.is_primary_active() { self.take_batch(|_| true) } else { Vec::new() };
         self.primary_batch_size = batch.len();
         batch.into_iter().map(|(_, job)| job).collect()
     }
 
     /// Returns when [`Self::take_primary_batch`] has to be called again at the latest.
-    pub fn get_due_time(&self) -> Option<Instant> {
+    pub fn get_wakeup_time(&self) -> Option<Instant> {
+        let repeatable =
+            self.assignments.values().filter(|a| !a.batch.is_empty() && self.is_primary_active());
+        repeatable.map(|assignment| assignment.repeat_time).chain(self.get_due_time()).min()
+    }
+
+    fn get_due_time(&self) -> Option<Instant> {
         self.assignments.values().filter_map(|assignment| assignment.due_time).min()
     }
 
@@ -124,8 +142,7 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
         now: Instant,
         cpu_time: Duration,
     ) -> Vec<Arc<J>> {
-        // The last thread empties the queue, so that the work does not alternate with the primary.
-        let is_needed = self.assignments.len() <= self.get_needed_thread_count().max(1);
+        let is_needed = self.assignments.len() <= self.get_needed_thread_count();
         if !is_needed || !self.has_overflow_job() {
             self.assignments.remove(&index);
             return Vec::new();
@@ -147,9 +164,17 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
         self.overflow_thread_limit = limit.clamp(1, self.settings.max_thread_count);
     }
 
-    fn get_needed_thread_count(&self) -> usize {
+    fn count_unfinished_jobs(&self) -> usize {
         let batch_sizes = self.assignments.values().map(|assignment| assignment.batch.len());
-        let job_count = self.jobs.len() + self.primary_batch_size + batch_sizes.sum::<usize>();
+        self.jobs.len() + self.primary_batch_size + batch_sizes.sum::<usize>()
+    }
+
+    fn is_backlog_deep(&self) -> bool {
+        self.count_unfinished_jobs() >= DEEP_BACKLOG_FACTOR * self.settings.max_primary_job_count
+    }
+
+    fn get_needed_thread_count(&self) -> usize {
+        let job_count = self.count_unfinished_jobs();
         match self.settings.max_primary_job_count {
             limit if job_count <= limit => 0,
             limit => job_count.div_ceil(limit.max(1)).min(self.overflow_thread_limit),
@@ -168,7 +193,10 @@ impl<P: Ord + Copy, J: Job> Queue<P, J> {
         cpu_time: Option<Duration>,
     ) {
         let due_time = Some(now + CHECK_INTERVAL);
-        self.assignments.insert(index, Assignment { due_time, cpu_time, batch });
+        self.assignments.insert(
+            index,
+            Assignment { due_time, cpu_time, batch, repeat_time: now + REPEAT_DELAY },
+        );
     }
 
     /// Takes the first job, or more if that leaves as many for each of the other threads.

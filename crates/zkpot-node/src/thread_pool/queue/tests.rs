@@ -49,17 +49,24 @@ fn activates_overflow_threads_only_beyond_the_primary_job_count() {
 }
 
 #[test]
-fn leaves_a_backlog_to_the_overflow_thread_until_the_queue_is_empty() {
-    let (mut queue, now) = (create_queue(1, 2, 0..4), Instant::now());
+fn leaves_only_a_deep_backlog_to_the_overflow_threads() {
+    let (mut queue, now) = (create_queue(1, 1, 0..9), Instant::now());
     assert_eq!(queue.activate_overflow_thread(now), Some(0));
-    for expected in [vec![0, 1, 2], vec![3]] {
-        assert!(queue.take_primary_batch(now, |_| Duration::ZERO).is_empty());
-        assert_eq!(unwrap_jobs(queue.take_overflow_batch(0, now, Duration::ZERO)), expected);
-        queue.finish_overflow_batch(0, 1.0);
-    }
-    assert!(
-        queue.take_overflow_batch(0, now, Duration::ZERO).is_empty() && queue.is_primary_active()
-    );
+    assert_eq!(unwrap_jobs(queue.take_overflow_batch(0, now, Duration::ZERO)), [0, 1, 2]);
+    assert!(queue.take_primary_batch(now, |_| Duration::ZERO).is_empty());
+    queue.finish_overflow_batch(0, 1.0);
+    assert_eq!(unwrap_jobs(queue.take_primary_batch(now, |_| Duration::ZERO)), [3, 4, 5]);
+}
+
+#[test]
+fn repeats_a_slow_batch_early_if_the_primary_has_no_other_job() {
+    let (mut queue, now) = (create_queue(1, 1, [1, 2]), Instant::now());
+    activate_threads(&mut queue, now);
+    assert_eq!(unwrap_jobs(queue.take_overflow_batch(0, now, Duration::ZERO)), [1, 2]);
+    assert!(queue.take_primary_batch(now, |_| Duration::ZERO).is_empty());
+    assert_eq!(queue.get_wakeup_time(), Some(now + REPEAT_DELAY));
+    let batch = queue.take_primary_batch(now + REPEAT_DELAY, |_| Duration::ZERO);
+    assert_eq!(unwrap_jobs(batch), [1, 2]);
 }
 
 #[test]
