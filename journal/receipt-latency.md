@@ -102,6 +102,6 @@ handshakes. The first attempts left after the deadline.
 
 The price: during a backlog a bank makes two attempts before the deadline, so two failed or Byzantine gateways in a row lose it the round.
 
-**This is not fully solved.** On Zen 5 the first of three rounds lost 38 and the others none. The first attempts of those banks
-left over a second late. The load generator holds all 600 banks in one process, and its threads were seen blocked on the growth of
-the descriptor table, which is fixed, and of the heap, which is not. That the heap is the remaining cause is a guess.
+That did not solve it. On Zen 5 the first of three rounds lost 38, whose first attempts left over a second late. We guessed at the
+growth of the load generator's heap. The cause was the scheduler: see [saturation](saturation.md), which also replaced the overflow
+threads' nice value and the single hedge.
