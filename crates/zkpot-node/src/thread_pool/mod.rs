@@ -1,10 +1,10 @@
 //! A priority queue of CPU-bound jobs whose backlog does not delay the machine's other threads.
 //!
 //! A light load runs on one **primary** thread, and a backlog also on **overflow** threads. A deep
-//! one is left to those, because they run under `SCHED_IDLE`, whose cores the kernel treats as free when it wakes another thread. No nice value
-//! has that effect, and without it a saturated machine accepts attempts seconds late. Any busy
-//! process can starve those threads, so the primary thread watches them, and repeats the batch
-//! of one that gets no CPU time. See `journal/saturation.md`.
+//! one is left to those, because they run under `SCHED_IDLE`, whose cores the kernel treats as free
+//! when it wakes another thread. No nice value has that effect, and without it a saturated machine
+//! accepts attempts seconds late. Any busy process can starve those threads, so the primary thread
+//! watches them, and repeats the batch of one that gets no CPU time. See `journal/saturation.md`.
 
 mod cpu_clock;
 mod priority;
