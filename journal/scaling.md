@@ -55,6 +55,9 @@ on-time submission missing.
 | 13 | single hedges in the last second, and later probes | 986 | 1,187 | 16 | 32 |
 | 14 | no dead band in the overflow thread limit | 591 | 896 | 9 | 29 |
 
+The release, with further changes to the overflow threads, then had a p99 of 662, 780 and 682 ms on 31 other machines (runs 15 to 17).
+Single runs on shared machines cannot apportion that: the verifier's few percent hardly explain all of the step from run 10 to 11.
+
 **Hedges before the deadline.** In run 11 the live machines had 0.06 to 0.84 cores idle, and from the fault until the last second
 no receipt took 700 ms, except those caught by the fault itself. The tail was the last second. The client hedges after a third of
 the remaining time, which there is less than a healthy admission of 350 ms. So every bank raised its attempts to 11, each of which
@@ -76,7 +79,7 @@ No allocator or TLS cipher function reached 0.01 cores.
 
 ## What remains
 
-Catch-up has one thread on 4 cores, so batches shortened it only from 34 s to about 29. More threads would compete with receipts when
+Catch-up has one thread on 4 cores, so batches shortened it only from 34 s to about 30. More threads would compete with receipts when
 validators rejoin during a burst. About 30 submissions that are in flight at the fault take 0.7 to 2 s, the slowest because their hedges go to
 gateways that answered a probe just before they were paused.
 

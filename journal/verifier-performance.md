@@ -65,6 +65,11 @@ The first rows are cumulative.
 | Not adopted, by itself: `target-cpu=x86-64-v3`, which is not portable | 0.963 | 0.971 |
 | Not adopted, by itself: `target-cpu=native` | 0.972 | 0.992 |
 
+**On the idle Zen 3 we could not show a gain.** In seven alternating runs of `measure`, both builds ran either near 9 ms or near 13 ms.
+The old build took 9.10 to 9.37 ms five times and 12.4 and 13.0 ms once each. The new one took 9.01, 9.03 and 9.95 ms, and 12.7 to
+13.7 ms four times, so its median was the worse, 12.7 against 9.2 ms. The fastest batches were 6.43 against 6.34 ms per proof. We take
+the two levels for the host's other guests, but did not confirm that. The published verification figures therefore stay as they were.
+
 We had expected the loads of the limbs to limit the feature loop. The profile then showed 40% of it waiting for the features.
 
 In a batch, decompression is now about 40% of the profile and the two multi-scalar multiplications about 35%, all inside dalek.
