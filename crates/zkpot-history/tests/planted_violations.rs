@@ -8,9 +8,9 @@ use zkpot_history::*;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    Balances, BenchmarkDigest, Body, Commitment, Committee, Digest, Ed25519, Evaluation, Header,
-    LedgerState, Outcome, Receipt, Record, Registration, Round, ScheduledBenchmark, Signer,
-    Transaction,
+    Balances, BenchmarkDigest, Body, Change, Commitment, Committee, Digest, Ed25519, Edit,
+    Evaluation, Header, LedgerState, Outcome, Receipt, Record, Registration, Round,
+    ScheduledBenchmark, SignedChange, Signer, Transaction,
 };
 
 const SECOND_US: u64 = 1_000_000;
@@ -255,6 +255,27 @@ fn detects_each_false_reason_for_a_permanent_refusal() {
         let mut fixture = Fixture::new().finalize_rounds();
         fixture.submit(2, 1, 40, AttemptAnswer::Error(code));
         fixture.assert_broken(&[Promise::TruthfulRefusals]);
+    }
+}
+
+#[test]
+fn accepts_unknown_bank_only_for_a_key_that_has_been_retired() {
+    let mut fixture = Fixture::new();
+    let (genesis, operator_keys) = (&fixture.history.genesis, &fixture.consortium.validator_keys);
+    let edits = vec![Edit::RemoveBank { name: genesis.banks[2].name.clone() }];
+    let change = Change { parent_hash: genesis.get_hash(), edits: edits.into() };
+    let approvals = operator_keys.iter().map(|key| change.create_approval(key)).collect();
+    let body = Body::Change(Box::new(SignedChange { change, approvals }));
+    let change = Transaction::sign(&operator_keys[0], genesis.chain_id, 1, body, Bytes::new());
+    fixture.add_call(change.get_header().clone(), 40, AttemptAnswer::Saved);
+    let mut fixture = fixture.finalize_rounds();
+    // Bank 2 is a member until the deadline of round 2, at 120 s.
+    for (bank, second, expected) in [(2, 100, true), (2, 121, false), (3, 121, true)] {
+        fixture.submit(bank, 2, second, AttemptAnswer::Error(ErrorCode::UnknownBank));
+        let violations = check_history(&fixture.history);
+        let actual = violations.iter().any(|v| v.promise == Promise::TruthfulRefusals);
+        assert_eq!(actual, expected, "bank {bank} at {second} s: {violations:#?}");
+        fixture.history.submissions.pop();
     }
 }
 

@@ -70,7 +70,7 @@ impl RefusalContext<'_> {
             // The client does not send a transaction or an attempt with a wrong signature.
             ErrorCode::InvalidSignature => true,
             ErrorCode::InvalidProof => self.call.is_authentic,
-            ErrorCode::UnknownBank => configuration.find_bank_id(&header.sender).is_some(),
+            ErrorCode::UnknownBank => self.is_sender_member(attempt),
             ErrorCode::WrongChain => header.chain_id == configuration.chain_id,
             ErrorCode::WrongBenchmark => {
                 let scheduled = configuration.get_benchmark(header.round);
@@ -87,6 +87,16 @@ impl RefusalContext<'_> {
             }
             _ => false,
         }
+    }
+
+    /// Returns whether the sender is a bank both in its round and at the time of the answer. A
+    /// retired key loses all access, even to a round in which it was a member's.
+    fn is_sender_member(&self, attempt: &AttemptEvent) -> bool {
+        let Header { round, sender, .. } = self.call.header;
+        let open_round = self.history.genesis.timing.get_round_at(attempt.time.end_us / 1000);
+        [round, round.max(open_round)].into_iter().all(|round| {
+            self.ledger.get_committee(round).get_configuration().find_bank_id(&sender).is_some()
+        })
     }
 
     /// Returns whether the round is public, or the model was registered by its cut-off.
