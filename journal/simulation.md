@@ -26,6 +26,9 @@ The other options were not built, so they have no numbers.
 2. **A backoff outlasted the congestion that caused it** (1 of 480,000 seeds). The backoff multiplied the measured round trip too, so one
    request at a 2 s round trip could be followed by 131 s of silence. With exactly a quorum up, the ledger stalled for over 80 s on a
    healthy network. Now only the constant part doubles. The 1,200,000 seeds before, without lasting faults, had not shown it.
+3. **Validators nullified every view at the speed of the network** (1 of 1,030,200 seeds, in the release campaign). Only `Closed` and a few other kinds
+   were lost, so each validator took all others for stragglers and skipped their views: 3,250 views in 2 s, each with a stored certificate. The guard that limits
+   skipping to f proposers counted suspected validators, but not stragglers. Now it counts both.
 
 No seed has shown a fork, a lost receipt or a wrongly recorded transaction in unpatched code.
 

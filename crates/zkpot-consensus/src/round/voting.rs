@@ -292,13 +292,14 @@ impl OpenRound {
         let current_view = self.voting.get_current_view();
         let timeout_at = entered_at + self.compute_view_timeout(current_view, context);
         let timed_out_count = usize::from(context.clock.has_reached(timeout_at));
-        let is_inactive = |view: &View| {
-            let proposer = self.get_proposer(*view, ledger);
-            !self.is_active(&proposer, context) || self.sealing.is_straggler(&proposer, context)
+        let may_propose = |key: &PublicKey| {
+            self.is_active(key, context) && !self.sealing.is_straggler(key, context)
         };
+        let is_inactive = |view: &View| !may_propose(&self.get_proposer(*view, ledger));
         let later_views = (current_view..=View::MAX).take(self.members.len()).skip(timed_out_count);
         let mut inactive_count = later_views.take_while(is_inactive).count();
-        if inactive_count > 0 && !self.is_quorum(|key| self.is_active(key, context)) {
+        // Validators that each skip more than f proposers could nullify every view, without end.
+        if inactive_count > 0 && !self.is_quorum(may_propose) {
             inactive_count = 0;
         }
         for view in (current_view..=View::MAX).take(timed_out_count + inactive_count) {

@@ -154,3 +154,13 @@ fn slow_disks_do_not_make_views_time_out() {
     let record = cluster.nodes[0].disk.read_record(1).expect("round 1 is final");
     assert_eq!(record.certificate.claim.view, 0);
 }
+
+#[test]
+fn validators_that_miss_each_others_closed_do_not_nullify_every_view() {
+    let mut cluster = Cluster::start(7);
+    cluster.drop_messages(|_, to, message| {
+        to != 0 && matches!(message, Message::Round(_, RoundMessage::Closed(_)))
+    });
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, seconds(3)), []);
+}
