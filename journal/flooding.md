@@ -28,9 +28,28 @@ arrival, so an honest one waited behind the whole flood.
 | Polls and reads past the rate | refuse; delay; serve at a low priority | Move the connection's task to a runtime with one thread at nice 10. Refusing a poll costs as much as answering it, and an audit must not fail. |
 | A flooding validator | ignore it after invalid messages; pace its connections; shrink its window | Shrink the window to one message once it exceeds a share of the thread's CPU time. Valid replays cost as much as invalid messages, and pacing would cap a hot gateway even on an idle peer. |
 
-The rejected options were not built. With the quota, `concentrated-flood` gave 13 / 26 ms and missed nothing; its control gave 15 / 29 ms.
-Of the 200,000 duplicates, 192,300 were refused. The background runtime and the peers' share have tests but no figure of their own: no
-workload isolates them.
+The rejected options were not built. The background runtime and the peers' share have tests but no figure of their own: no workload isolates them.
+
+With the quota, `concentrated-flood` gave 13 / 26 ms and missed nothing, and its control 15 / 29 ms. Of the 200,000 duplicates, 192,300 were
+refused. We took that for the solution, but a slower machine did not confirm it. These are alternating runs on Zen 3, and the later commit also has other changes:
+
+| Three runs each | `9f39601`, before | `7709794`, after |
+| --- | --- | --- |
+| control, p99, ms | 55, 55, 49 | 49, 93, 52 |
+| flood, others' p50, ms | 1,499, 945, 323 | 2,212, 89, 25 |
+| flood, others' p99, ms | 5,099, 3,611, 3,208 | 7,920, 1,024, 656 |
+| missing of 276 | 29, 33, 0 | 43, 0, 0 |
+| load generator's lag, p99, ms | 494, 194, 84 | 751, 18, 2 |
+| violations | 0, 0, 0 | 7, 0, 0 |
+
+So the target is missed at this rate. The likely cause is the loop that the next section profiles: a late answer makes an open-loop flood open another
+connection, and a TLS handshake precedes the quota, because it is what proves the key. The honest banks also share the overloaded generator's process.
+
+The seven violations were not kept, so we repeated the workload on one 8-core machine at `0674a16`. At 4,000 and 5,000 duplicates a second the others' p99 was 502 and
+350 ms. From 6,000 on the generator fell over a second behind and submissions were missed. Three of eleven runs had violations, 41 in all, and each was `late_is_refused`: a late
+attempt had no answer within 5 s. In those runs, 3,348 of the 3,357 attempts that stayed unanswered that long were the flooders' own.
+
+Not tried: moving handshakes to the background runtime once one source address exceeds a rate. Banks behind one address would share that rate, as all do in these workloads.
 
 ## The start of a heavy flood: not solved
 
@@ -70,7 +89,13 @@ The first round, with 21 validators, had a p99 of 31 to 37 ms. The two slowest r
 next ones during warm-up and backfill. So catch-up still delays some receipts on a shared machine, and neither change has a measurable effect on that.
 
 What did improve is the start. It used to wait for 1.3 CPU-seconds of tables that recovery does not need. In exchange, after a restart of
-all validators the first receipt waits for one thread to build them instead of four.
+all validators the first receipt waits for one thread to build them instead of four. The same alternating runs on Zen 3:
+
+| `short-rejoin` | Before | After |
+| --- | --- | --- |
+| start to current, ms | 1,201, 1,128, 1,315 | 268, 330, 378 |
+| first round's p99, with 21 validators, ms | 93, 88, 79 | 97, 83, 75 |
+| second round's p99, with the catch-up, ms | 80, 95, 114 | 86, 94, 122 |
 
 ## A wrong refusal
 

@@ -31,6 +31,15 @@ wakes for its own timers, and shortly before its status would show the quorum as
 
 Fewer heartbeats were not tried: the detector's 750 ms is most of the finality time with dead proposers.
 
+## Result
+
+Alternating runs on an idle Zen 3, in percent of a core:
+
+| Commit | Mean of 31 validators | Busiest |
+| --- | --- | --- |
+| `9f39601`, before | 1.98, 1.82, 1.70 | 2.19, 1.91, 1.82 |
+| `7709794`, after | 1.20, 1.27, 1.23 | 1.27, 1.38, 1.32 |
+
 ## A test that depended on its seed
 
 The slots changed the simulator's random draws, and the test of ten crashes in a broadcast saw only nine. A validator that receives the finality certificate
