@@ -66,3 +66,7 @@ certificates, which the second relies on.
 
 After the speed work and the safety review, commit f131148 ran 1,020,000 new seeds at 4 to 7 validators and 10,200 at 31, from seed
 2,000,000, with no violation and no stall. All 24 rule removals were detected again. Later commits changed only comments in the consensus crate.
+
+Commit `0674a16` then ran as many new seeds, and one of them found the third bug above. After the fix, `546e201` ran the same 1,020,000 seeds at 4 to 7
+validators and 9,350 of those at 31 without a failure; one machine was stopped before it had finished the rest. The 24 rule removals were last
+detected at `fc3778c`, before that fix.
