@@ -1,8 +1,8 @@
 # Release check
 
 The problem: the [fault campaign](fault-campaign.md) checked code that has since changed, and its workloads mostly injected one kind of
-fault, 15 s before the deadline. This check was made twice by an author of none of the validator, client or runner code: on bc55bbd, and on
-0674a16, the last commit that changes the behaviour of a validator or client.
+fault, 15 s before the deadline. This check was made by an author of none of the validator, client or runner code: on bc55bbd, on 0674a16,
+and in part again on 546e201. That commit differs by one condition for skipping views, and is the last to change a validator's or client's behaviour.
 
 Unless stated, a run has 31 validators on three 8-core machines and the load generator on a fourth. They are AMD EPYC virtual machines whose
 traffic passes through tunnels that use their own cores, and their speeds differ by up to a factor of 2, so the times here are not the headline
@@ -11,7 +11,7 @@ figures. "Missing" counts submissions that were first sent at least 1 s before t
 ## Promises and evidence
 
 The list was written from the brief, the README and `docs/`, before reading the table in `docs/security.md`. The evidence is the 22 runs on
-0674a16, with 154 rounds.
+0674a16, with 154 rounds. The [9 runs on 546e201](#third-pass), with 88 rounds, had no violation.
 
 | Promise | Check | Evidence |
 | --- | --- | --- |
@@ -107,7 +107,10 @@ The consequence for a bank is in `docs/security.md`: it cannot settle an `unknow
 **5. Locks that a starved thread can hold. Found by reading, not measured, not fixed.** A `SCHED_IDLE` thread can hold the `OnceLock` of a verifier table that is
 still being built, or the lock of the log. The primary or the consensus thread then waits for that thread's next time slice. This needs other busy processes.
 
-## Final pass
+**6. A flood of new connections. Not fixed.** It was found outside this check, and not repeated here. At thousands of requests a second, `concentrated-flood`
+misses on-time submissions and violates `late_is_refused`; [the flooding entry](flooding.md) has the runs.
+
+## Second pass
 
 The commit is 0674a16. Only `all-faults` reported a violation (finding 4). "Last second" counts the missing among those first sent in the last second.
 
@@ -151,6 +154,31 @@ are 70 ms (A to B), 140 ms (B to C) and 210 ms (A to C). All banks are in C, and
 The history has 1,608 submit calls and 70,998 reads, and no violation with or without `check --faults`. All 1,188 honest submissions before the deadlines
 were saved, the 12 after them got `late`, and none of the 160 forged proofs was recorded. `zkpot audit`, run on the replaced machine, passed with 1,301 proofs.
 
+## Third pass
+
+After the second pass, the simulator found that validators which all miss each other's `Closed` could nullify views without end. The commit is 546e201,
+which has that fix and the corrected check of finding 4. No run had a violation. The other workloads of the second pass were not repeated.
+
+| Workload | Seed | Missing | Last second | Receipt p50 / p99, ms | Slowest finality, ms |
+| --- | --- | --- | --- | --- | --- |
+| `last-seconds-churn` | 9001 | 0 of 1,620 | 7 of 180 | 3,434 / 5,324 | 4,794 |
+| `dead-proposers` | 9001 | 0 of 1,746 | 5 of 54 | 47 / 84 | 842 |
+| `byzantine` | 9001 | 0 of 1,746 | 5 of 54 | 62 / 317 | 9,694 |
+| `quorum-loss` | 9001 | 1,259 of 2,262, all sent without a quorum | 101 of 138 | 74 / 6,661 | 45,535; current 1.2 s after the outage |
+| `all-faults` | 9004 | 0 of 661 | 7 of 74 | 67 / 356 | 8,750 |
+| `deadline-faults` | 9004 | 0 of 1,280 | 14 of 240 | 145 / 395 | 3,255 |
+| `random-byzantine` | 9105 | 0 of 1,275 | 31 of 435 | 90 / 265 | 2,274 |
+| `random-outages` | 9106 | 0 of 1,286 | 22 of 424 | 142 / 3,196 | 7,814 |
+| Regions, round 1 | 9201 | 0 of 578 | 0 of 31 in the run | 466 / 549 | 1,200; B 14,400 |
+| Regions, round 2 | | 0 of 579 | | 747 / 7,177 | 1,900; B 9,500 |
+
+The regions run had new machines, two rounds of 600 s and the same faults, except that the replaced machine was in C. Its history has 1,608 submit calls and
+73,660 reads, and no violation with or without `check --faults`. All 1,188 honest submissions before the deadlines were saved, the 12 after them got `late`,
+and none of the 160 forged proofs was recorded. `zkpot audit` passed with 1,307 proofs.
+
+`byzantine` and `all-faults` finalized more slowly than in the second pass. The fix waits for view timeouts in more cases, but the seeds also differ, and the
+fault campaign saw up to 11.2 s in `byzantine` without it. One run each cannot tell these apart.
+
 ## Second reads
 
 | Change | Verdict |
@@ -162,6 +190,7 @@ were saved, the 12 after them got `late`, and none of the 160 forged proofs was 
 | a1e1f9d, 7e59957, 1cf35a6, dd10e33, 73d6d84, 36e19d2: quotas, heartbeats, dialling, `no_benchmark` | Accepted. They change timing and transient refusals only |
 | e2ad09e, 3cf49f2, 1de10e5, fc3778c, 0674a16: the thread pool | No lost wake-up was found. A timeout on wall time would have repeated every long batch, which 3cf49f2 fixed. See findings 2 and 5 |
 | e2ad09e, 52bb4b4, 2967c4d, 0674a16: failover | The first reading of e2ad09e missed the late hedge of finding 1, which only the trace showed. Accepted since 2967c4d |
+| The condition in `nullify_views` of 546e201 | Accepted. It only withholds early `Nullify` ballots, so it cannot affect safety, and the view timeout still applies |
 | 3ca97e4, three seeds per crash in a broadcast | As strict. The old seed still has the same time limit, and each kind still needs a run with all ten crashes |
 | 547de53, the status before the benchmark's release | Stricter. It asserts `no_benchmark`, and then a healthy status |
 | `hedges_once_before_the_deadline…`, 502 for 501 ms | Accepted. The difference is the new probe's round trip |
