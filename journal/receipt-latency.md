@@ -105,3 +105,13 @@ The price: during a backlog a bank makes two attempts before the deadline, so tw
 That did not solve it. On Zen 5 the first of three rounds lost 38, whose first attempts left over a second late. We guessed at the
 growth of the load generator's heap. The cause was the scheduler: see [saturation](saturation.md), which also replaced the overflow
 threads' nice value and the single hedge.
+
+## The release against the roofline
+
+Three runs of `burst` on Zen 5 at `0674a16` had a p99 of 38, 49 and 56 ms, with a p50 of 22 to 25. The slowest receipts fall at the same
+offsets in different runs, which points to clusters of arrivals: the queue of the roofline. Its length seems to
+follow the speed of the shared host: the second run had its 18 slowest receipts all in one round. So the 50 ms target has
+no margin. The remaining lever is verification itself; the vector verifier in `experiments/` is 37% faster, and is
+not shipped because the verifier's group operations stay on one reviewed library.
+
+An earlier comparison with the baseline, at `cd1a562` on Zen 3, used `short-churn`: a p99 of 193, 192 and 184 ms against 90, 94 and 118.
