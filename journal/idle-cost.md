@@ -21,7 +21,7 @@ Single runs on Zen 5 at a load average of 20 to 40, in percent of a core. The fi
 | in 4 slots | 0.84 | 0.19 | 1.10 | kept |
 | in 1 slot | 0.57 | 0.15 | 0.78 | dropped |
 
-The first two rows are 3% too low, because the script then counted one idle helper process as a validator. The last total leaves out a proof that was verified during the sample.
+The first two rows are 3% too low, because the script then counted one idle watchdog process as a validator. The last total leaves out a proof that was verified during the sample.
 
 **Deferring.** Every event carries its time of arrival, so the replica computes the same timeouts and round trips whenever it handles a heartbeat. The thread
 wakes for its own timers, and shortly before its status would show the quorum as overdue. A heartbeat with news, or after a long silence, wakes it at once.

@@ -114,4 +114,7 @@ follow the speed of the shared host: the second run had its 18 slowest receipts 
 no margin. The remaining lever is verification itself; the vector verifier in `experiments/` is 37% faster, and is
 not shipped because the verifier's group operations stay on one reviewed library.
 
+At `546e201` the same machine gave 54, 35 and 50 ms. `churn` gave 36, 42 and 41 ms at `0674a16`, and 67, 55 and 41 at `546e201`; the first of
+those followed a full build and overlapped other light work. The commits do not differ on the receipt path.
+
 An earlier comparison with the baseline, at `cd1a562` on Zen 3, used `short-churn`: a p99 of 193, 192 and 184 ms against 90, 94 and 118.
