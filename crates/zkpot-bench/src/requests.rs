@@ -9,7 +9,7 @@ use zkpot_model::ConfusionMatrix;
 
 use crate::proof_cache::{ProvenStatement, obtain_proofs};
 use crate::scenario::Scenario;
-use crate::schedule::{Purpose, ScheduledRequest, build_schedule};
+use crate::schedule::{Purpose, ScheduledRequest};
 use crate::workload::TrafficKind;
 
 const SCALAR_LENGTH: usize = 32;
@@ -33,12 +33,12 @@ impl Request {
     }
 }
 
-/// Returns the scenario's requests in the order of sending.
+/// Returns the requests of `schedule`, in its order.
 pub fn prepare_requests(
     scenario: &Scenario,
+    schedule: Vec<ScheduledRequest>,
     cache_directory: &Path,
 ) -> anyhow::Result<Vec<Request>> {
-    let schedule = build_schedule(scenario);
     let specs = schedule.iter().filter_map(|request| request.proof).collect();
     let proofs = obtain_proofs(scenario, specs, cache_directory)?;
     let requests = schedule.into_par_iter().map(|scheduled| {
@@ -101,6 +101,7 @@ mod tests {
     use zkpot_proof::Verifier;
 
     use super::*;
+    use crate::schedule::build_schedule;
     use crate::workload::tests::parse_workload;
 
     #[test]
@@ -114,13 +115,14 @@ mod tests {
         (workload.bank_count, workload.last_round) = (2, 1);
         let scenario = Scenario::new(workload).unwrap();
         let cache = tempfile::tempdir().unwrap();
-        prepare_requests(&scenario, cache.path()).unwrap();
+        prepare_requests(&scenario, build_schedule(&scenario), cache.path()).unwrap();
         let path = cache.path().join("proofs").read_dir().unwrap().next().unwrap().unwrap().path();
         let mut cached = ProvenStatement::read_file(&path).unwrap();
         cached.proof = corrupt_proof(&cached.proof, 0);
         fs::write(&path, cached.encode_file()).unwrap();
 
-        let requests = prepare_requests(&scenario, cache.path()).unwrap();
+        let requests =
+            prepare_requests(&scenario, build_schedule(&scenario), cache.path()).unwrap();
         assert_eq!(requests.len(), 14);
         let genesis = scenario.consortium.build_genesis().unwrap();
         for request in requests {

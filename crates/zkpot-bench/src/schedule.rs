@@ -89,6 +89,18 @@ pub fn build_schedule(scenario: &Scenario) -> Vec<ScheduledRequest> {
     requests
 }
 
+/// Returns the requests of load generator `index` of `count`. Generator 0 keeps all reads, because
+/// the history numbers their answers.
+pub fn build_shard_schedule(
+    scenario: &Scenario,
+    index: usize,
+    count: usize,
+) -> Vec<ScheduledRequest> {
+    let mut requests = build_schedule(scenario);
+    requests.retain(|request| index == request.proof.map_or(0, |_| request.bank % count));
+    requests
+}
+
 fn draw_seconds(from: f64, to: f64, rng: &mut ChaCha8Rng) -> f64 {
     from + (to - from) * rng.random::<f64>()
 }

@@ -1,6 +1,5 @@
 //! `zkpot-bench prepare`.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -11,7 +10,7 @@ use zkpot_output::Output;
 
 use super::options::{CacheOptions, WorkloadOptions};
 use crate::proof_cache::obtain_proofs;
-use crate::schedule::build_schedule;
+use crate::schedule::build_shard_schedule;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -22,7 +21,7 @@ pub struct Arguments {
     /// Split the proofs among this many machines, whose caches can then be copied into one.
     #[arg(long, value_name = "N", default_value_t = 1)]
     shard_count: usize,
-    /// This machine's shard, from 0.
+    /// This machine's shard, from 0: the proofs that the load generator of that index sends.
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     shard_index: usize,
 }
@@ -42,10 +41,9 @@ impl Arguments {
         );
         let (scenario, cache_directory) =
             (self.workload.load_scenario()?, self.cache.get_directory()?);
-        let specs: BTreeSet<_> =
-            build_schedule(&scenario).iter().filter_map(|request| request.proof).collect();
-        let shard = specs.into_iter().skip(shard_index).step_by(shard_count).collect();
-        let proof_count = obtain_proofs(&scenario, shard, &cache_directory)?.len();
+        let schedule = build_shard_schedule(&scenario, shard_index, shard_count);
+        let specs = schedule.iter().filter_map(|request| request.proof).collect();
+        let proof_count = obtain_proofs(&scenario, specs, &cache_directory)?.len();
         output.print_report(&Report { proof_count, cache_directory })?;
         Ok(true)
     }

@@ -19,6 +19,7 @@ use crate::run::{
     RunRecord, Session, Shard, Summary, execute_workload, get_first_offset_us, write_trace,
 };
 use crate::scenario::Scenario;
+use crate::schedule::build_shard_schedule;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -68,8 +69,8 @@ impl Arguments {
             self.generator_directory.as_deref().map(|directory| Shard { index, count, directory });
         let scenario = self.workload.load_scenario()?;
         let cache_directory = self.cache.get_directory()?;
-        let mut requests = prepare_requests(&scenario, &cache_directory)?;
-        requests.retain(|request| shard.is_none_or(|shard| shard.is_sender(request)));
+        let schedule = build_shard_schedule(&scenario, index, count);
+        let requests = prepare_requests(&scenario, schedule, &cache_directory)?;
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -40,12 +40,6 @@ pub struct Shard<'a> {
 }
 
 impl Shard<'_> {
-    /// Generator 0 keeps all reads, because the history numbers their answers.
-    pub fn is_sender(self, request: &Request) -> bool {
-        self.index
-            == request.transaction.as_ref().map_or(0, |_| request.scheduled.bank % self.count)
-    }
-
     /// Sends the requests of a generator other than 0, and writes its file.
     pub async fn send_requests(
         self,
