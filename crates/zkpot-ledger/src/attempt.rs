@@ -11,8 +11,19 @@ use crate::{
 define_byte_array! {
     /// A random value that a validator draws at each start.
     BootId[16];
-    /// A random value that a sender draws for each attempt.
+    /// A random value that a sender draws to make its attempts distinct.
     Nonce[16];
+    /// A random secret that a sender draws for one request to one validator. Validators never
+    /// forward it, so a peer that receives the attempt cannot repeat the request.
+    Token[32];
+}
+
+impl Token {
+    /// Returns the hash that the token's attempt has as its boot id.
+    pub fn compute_boot_id(&self) -> BootId {
+        let hash: [u8; 32] = compute_hash(Domain::Token, self);
+        BootId(std::array::from_fn(|index| hash[index]))
+    }
 }
 
 /// One try to admit a transaction. A gateway that refused it never completes it later: while it
@@ -23,7 +34,7 @@ pub struct Attempt {
     pub transaction_id: TransactionId,
     /// The only validator that receives the votes.
     pub gateway: PublicKey,
-    /// The gateway's current boot id.
+    /// The gateway's current boot id, or the hash of a [`Token`].
     pub boot_id: BootId,
     /// Distinguishes this attempt from the sender's others.
     pub nonce: Nonce,
@@ -39,6 +50,21 @@ pub struct SignedAttempt {
 }
 
 impl Attempt {
+    /// Returns the attempt that `gateway` accepts only together with `token`.
+    pub fn new_standby(
+        transaction_id: TransactionId,
+        gateway: PublicKey,
+        token: &Token,
+        nonce: Nonce,
+    ) -> Self {
+        Self { transaction_id, gateway, boot_id: token.compute_boot_id(), nonce }
+    }
+
+    /// Returns the attempt whose votes `sender` collects itself, for standbys that share `nonce`.
+    pub fn new_direct(transaction_id: TransactionId, sender: PublicKey, nonce: Nonce) -> Self {
+        Self { transaction_id, gateway: sender, boot_id: BootId([0; 16]), nonce }
+    }
+
     /// Returns the attempt's id, which is also the digest that the sender signs.
     pub fn compute_id(&self) -> AttemptId {
         compute_hash(Domain::Attempt, self)

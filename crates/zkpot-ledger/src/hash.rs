@@ -44,6 +44,7 @@ pub enum Domain {
     Balances = 8,
     BenchmarkRelease = 9,
     ManifestContent = 10,
+    Token = 31,
     Vote = 32,
     Ack = 33,
     Closed = 34,

@@ -19,6 +19,7 @@ pub mod claims;
 mod committee;
 mod configuration;
 mod context;
+mod direct;
 mod edit_list;
 mod hash;
 mod keys;
@@ -31,7 +32,7 @@ pub mod testing;
 mod transaction;
 mod verified;
 
-pub use attempt::{Attempt, BootId, Nonce, SignedAttempt};
+pub use attempt::{Attempt, BootId, Nonce, SignedAttempt, Token};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
 pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
@@ -43,6 +44,7 @@ pub use configuration::{
     MAX_VALIDATOR_COUNT, Participant, Settings, Validator,
 };
 pub use context::{HeaderError, RoundContext};
+pub use direct::{Admission, DirectRequest, DirectResponse, Goal, Progress};
 pub use edit_list::EditList;
 pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
