@@ -6,6 +6,7 @@
 //!
 //! Session resumption is disabled, so every connection proves possession of the key again.
 
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod verifier;
@@ -25,6 +26,7 @@ use zeroize::Zeroizing;
 
 pub use rustls;
 
+pub use crate::tcp::connect_tcp;
 use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
 
 /// An encoded Ed25519 public key.

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use rand::RngExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use zkpot_consensus::{Event, TrafficClass};
@@ -28,8 +27,6 @@ use crate::ByteStream;
 const FIRST_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// Short, because the kernel doubles the interval between its own connection attempts.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that accepts no byte for this long is disconnected, which frees its queues.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The most buffers in one vectored write.
@@ -75,8 +72,7 @@ async fn open_connection(
     connector: &TlsConnector,
     class: TrafficClass,
 ) -> Result<(Connection, BootId), ConnectionError> {
-    let connect = async { Ok(TcpStream::connect(&peer.address).await?) };
-    let stream = run_with_timeout("connection attempt", CONNECT_TIMEOUT, connect).await?;
+    let stream = zkpot_tls::connect_tcp(&peer.address).await?;
     configure_socket(&stream)?;
     let mut stream = context.decorate_stream(peer.public_key, stream);
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
