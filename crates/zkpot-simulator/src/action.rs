@@ -30,6 +30,8 @@ pub enum Action {
     SnapshotDisks(HostSet),
     /// Each write of the hosts takes up to this long.
     SlowDisks(HostSet, u64),
+    /// The hosts verify one proof at a time, each for this long. A healthy host may be that slow.
+    SlowVerifiers(HostSet, u64),
     /// The wall clocks of the hosts jump to this offset from the true time.
     SetClocks(HostSet, i64),
     /// These hosts see the second instance of each Byzantine validator, and the others the first.

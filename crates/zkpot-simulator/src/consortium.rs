@@ -18,15 +18,19 @@ use crate::{HostIndex, Request, Setup, TransactionKind};
 
 /// The Unix time at which every simulation and its round 1 start.
 pub(crate) const START_TIME_MS: u64 = 1_800_000_000_000;
-/// The number of member banks.
+/// The number of member banks, unless a scenario needs more for a spike.
 pub(crate) const BANK_COUNT: usize = 8;
+const MAX_BANK_COUNT: usize = 128;
+/// The indexes of the keys that follow the member banks'.
+const UNKNOWN_KEY_INDEX: usize = MAX_BANK_COUNT;
+const CURATOR_KEY_INDEX: usize = MAX_BANK_COUNT + 1;
+const FIRST_ROTATED_KEY_INDEX: usize = MAX_BANK_COUNT + 2;
 /// The digest of the benchmark that hosts lack until it is released.
 pub(crate) const HOLDOUT_DIGEST: BenchmarkDigest = BenchmarkDigest([3; 32]);
 
-/// Real curve points, because a configuration accepts no other keys. Bank key `BANK_COUNT + i`
-/// replaces key i in a rotation, and the last one is never a member's.
+/// Real curve points, because a configuration accepts no other keys.
 static KEYS: LazyLock<TestConsortium> =
-    LazyLock::new(|| TestConsortium::new(0, 64, 2 * BANK_COUNT + 1));
+    LazyLock::new(|| TestConsortium::new(0, 64, FIRST_ROTATED_KEY_INDEX + BANK_COUNT));
 
 static VALIDATOR_INDEXES: LazyLock<BTreeMap<PublicKey, HostIndex>> =
     LazyLock::new(|| KEYS.settings.validators.iter().map(|v| v.public_key).zip(0..).collect());
@@ -64,12 +68,12 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     settings.timing =
         Timing { start_time_ms: START_TIME_MS, round_duration_ms: setup.round_duration_ms };
     settings.validators.truncate(setup.validator_count);
-    settings.banks.truncate(BANK_COUNT);
+    settings.banks.truncate(setup.bank_count.min(MAX_BANK_COUNT));
     for (index, bank) in settings.banks.iter_mut().enumerate() {
         bank.delegate = Some(settings.validators[index % setup.validator_count].name.clone());
     }
     if let Some(first_round) = setup.holdout_round {
-        let curator = get_bank_key(2 * BANK_COUNT - 1);
+        let curator = get_bank_key(CURATOR_KEY_INDEX);
         let evaluation =
             Evaluation::Holdout { cutoff_round: first_round - ACTIVATION_DELAY, curator };
         let public = ScheduledBenchmark { first_round: first_round + 1, ..settings.schedule[0] };
@@ -116,7 +120,9 @@ pub(crate) fn build_transaction(request: &Request, configuration: &Configuration
         TransactionKind::ReplayedProof => {
             proven_statement = Some(build_statement(configuration, bank, round - 1, bank_key));
         }
-        TransactionKind::UnknownBank => statement.context.bank_key = get_bank_key(2 * BANK_COUNT).0,
+        TransactionKind::UnknownBank => {
+            statement.context.bank_key = get_bank_key(UNKNOWN_KEY_INDEX).0
+        }
         TransactionKind::InvalidSignature => statement.score = build_score(98),
     }
     let benchmark = configuration.get_benchmark(round).expect("every round has a benchmark");
@@ -166,7 +172,7 @@ fn build_change(
         }),
         Membership::RotateBankKey(bank) => Edit::RotateBankKey {
             name: parent.banks[bank].name.clone(),
-            public_key: get_bank_key(BANK_COUNT + bank),
+            public_key: get_bank_key(FIRST_ROTATED_KEY_INDEX + bank),
         },
     });
     let change = Change { parent_hash: parent.get_hash(), edits: edits.collect() };

@@ -49,6 +49,9 @@ pub enum Counter {
     GarbageSent,
     // Paths of the replicas.
     Input,
+    ProofQueued,
+    ProofDemoted,
+    RoundClosedEarly,
     RoundFinalized,
     RoundFinalizedAfterViewZero,
     ViewNullified,

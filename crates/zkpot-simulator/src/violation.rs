@@ -33,6 +33,8 @@ pub enum Violation {
     InvalidEffect { host: HostIndex, cause: &'static str },
     #[error("healthy host {host} answered the on-time transaction {id:.8} with {response:?}")]
     ReceiptDenied { host: HostIndex, id: TransactionId, response: Box<Response> },
+    #[error("round {round} was closed {early_ms} ms before its deadline, but {cause}")]
+    ClosedEarly { round: Round, early_ms: u64, cause: &'static str },
     #[error("no progress towards {goal} for {stalled_ms} ms:\n{statuses}")]
     Stall { goal: &'static str, stalled_ms: u64, statuses: String },
     #[error("{task_count} inputs within {duration_ms} ms")]

@@ -1,19 +1,14 @@
 //! Banks and operators: their attempts, their retries, and the responses that they are owed.
 
 use rand::RngExt;
-use zkpot_consensus::{Event, RequestId, Response};
+use zkpot_consensus::{Event, Refusal, RequestId, Response};
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{Attempt, Nonce, SignedAttempt, Signer, Transaction};
 
 use super::{Cluster, Input, Task};
-use crate::consortium::{HOLDOUT_DIGEST, build_transaction, find_validator};
+use crate::consortium::{build_transaction, find_validator};
 use crate::crypto::PlainSigner;
-use crate::{Counter, HostIndex, HostSet, Request, Violation, get_validator_signer};
-
-/// How long after a fault or a recovery a validator may still be suspected or slow.
-const SETTLING_TIME_MS: u64 = 2_000;
-/// A receipt is owed only this far inside a round, because healthy clocks differ slightly.
-const ROUND_MARGIN_MS: u64 = 300;
+use crate::{Counter, HostIndex, Request, Violation, get_validator_signer};
 
 /// One delivery of an attempt to a gateway.
 #[derive(Clone, Debug)]
@@ -86,8 +81,13 @@ impl Cluster {
         if self.hosts[host].is_byzantine {
             return Ok(());
         }
+        let log = &self.requests[request_id as usize];
         let vote = log.get_vote();
-        if log.is_receipt_owed && !matches!(response, Response::Saved(_)) {
+        let is_excused = || {
+            !matches!(response, Response::Refused(Refusal::Late { .. }))
+                && self.is_overloaded(log.transaction.get_header(), log.sent_at_ms)
+        };
+        if log.is_receipt_owed && !matches!(response, Response::Saved(_)) && !is_excused() {
             let (id, response) = (vote.transaction_id, Box::new(response));
             return Err(Violation::ReceiptDenied { host, id, response });
         }
@@ -95,29 +95,6 @@ impl Cluster {
         // The refusal of a replay says nothing about the first delivery.
         let refusal_scope = (!log.is_replay).then_some(vote.attempt_id);
         self.monitor.observe_response(host, vote.transaction_id, refusal_scope, &response)
-    }
-
-    /// Returns the gateways that owe a receipt for any valid transaction of `round` sent now.
-    pub(super) fn list_obliged_gateways(&self, round: u64) -> HostSet {
-        let now_ms = self.get_time_ms();
-        let (Some((healthy, since_ms)), Some(log)) = (self.healthy, self.monitor.get_round(round))
-        else {
-            return HostSet::EMPTY;
-        };
-        let is_holdout = log.context.get_benchmark().is_some_and(|b| b.digest == HOLDOUT_DIGEST);
-        let is_ready = |&index: &HostIndex| {
-            let host = &self.hosts[index];
-            let recovered_at_ms = host.process.as_ref().and_then(|process| process.recovered_at_ms);
-            recovered_at_ms.is_some_and(|time_ms| time_ms.max(since_ms) + SETTLING_TIME_MS < now_ms)
-                && self.monitor.get_host(index).stored_round + 2 >= round
-                && (host.has_holdout_rows || !is_holdout)
-        };
-        let ready = HostSet::of((healthy & log.members).iter().filter(is_ready));
-        let is_on_time = self.get_round_at(now_ms.saturating_sub(ROUND_MARGIN_MS)) == round
-            && self.get_round_at(now_ms + ROUND_MARGIN_MS) == round;
-        // Only more than f faulty clocks can have made a healthy validator close the round early.
-        let is_open = (self.monitor.list_closed_hosts(round) & healthy).is_empty();
-        if is_on_time && is_open && log.is_quorum(ready) { ready } else { HostSet::EMPTY }
     }
 
     fn send_attempt(

@@ -46,6 +46,9 @@ impl Cluster {
             Action::SlowDisks(hosts, delay_ms) => {
                 list_hosts(hosts).for_each(|index| self.hosts[index].max_disk_delay_ms = delay_ms);
             }
+            Action::SlowVerifiers(hosts, cost_ms) => {
+                list_hosts(hosts).for_each(|i| self.hosts[i].verification_cost_ms = cost_ms);
+            }
             Action::SetClocks(hosts, offset_ms) => {
                 for index in list_hosts(hosts) {
                     let jump_ms = self.hosts[index].clock_offset_ms.abs_diff(offset_ms);

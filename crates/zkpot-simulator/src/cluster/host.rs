@@ -5,18 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_consensus::{
-    Effect, Event, Identity, MemoryStorage, Message, Replica, Timestamp, Verdict, VerificationJob,
-    Write,
-};
+use zkpot_consensus::{Effect, Event, Identity, MemoryStorage, Message, Replica, Timestamp, Write};
 use zkpot_ledger::{BootId, Configuration, Signer};
 
+use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
-use crate::consortium::{HOLDOUT_DIGEST, START_TIME_MS, find_validator};
-use crate::crypto::{PlainScheme, compute_proof};
-use crate::{
-    Behavior, Counter, Crash, CrashTrigger, HostIndex, HostSet, Violation, get_validator_signer,
-};
+use crate::consortium::{START_TIME_MS, find_validator};
+use crate::crypto::PlainScheme;
+use crate::{Counter, Crash, CrashTrigger, HostIndex, HostSet, Violation, get_validator_signer};
 
 /// The most entries that a replica may buffer, per validator and squared. The workloads of the
 /// simulator are small, so only a leak reaches it.
@@ -37,6 +33,10 @@ pub(super) struct Host {
     /// It has lost its disk, and has not yet made up for that.
     pub is_rebuilding: bool,
     pub max_disk_delay_ms: u64,
+    /// How long one proof occupies the verifier.
+    pub verification_cost_ms: u64,
+    /// When the last job that occupied the verifier ends.
+    pub verifier_busy_until_ms: u64,
     pub clock_offset_ms: i64,
     /// A crash that waits for its trigger.
     pub armed_crash: Option<Crash>,
@@ -49,6 +49,7 @@ pub(super) struct Process {
     /// The validators that it keeps links to.
     pub peers: HostSet,
     pub outstanding_batch: Option<Vec<Write>>,
+    pub verifier: VerifierQueue,
     timer_at_ms: u64,
     /// While it is paused, the inputs that have arrived.
     pub backlog: Option<Vec<Input>>,
@@ -69,6 +70,8 @@ impl Host {
             has_holdout_rows: false,
             is_rebuilding: false,
             max_disk_delay_ms: setup.max_disk_delay_ms,
+            verification_cost_ms: 0,
+            verifier_busy_until_ms: 0,
             clock_offset_ms: 0,
             armed_crash: None,
         }
@@ -97,6 +100,7 @@ impl Cluster {
             recovered_at_ms: None,
             peers: HostSet::EMPTY,
             outstanding_batch: None,
+            verifier: VerifierQueue::default(),
             timer_at_ms: u64::MAX,
             backlog: None,
         });
@@ -140,6 +144,10 @@ impl Cluster {
             Input::WriteCompleted => {
                 self.complete_write(index)?;
                 Some(Event::WriteCompleted)
+            }
+            Input::JobFinished(job) => {
+                self.finish_verification(index, &job);
+                return Ok(());
             }
             Input::Timer => None,
         };
@@ -213,9 +221,8 @@ impl Cluster {
                     let delay_ms = self.random.random_range(0..=self.setup.max_disk_delay_ms);
                     self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
                 }
-                Effect::Verify(job) => self.start_verification(index, &job),
-                // Verdicts arrive in random order anyway.
-                Effect::DeferVerification(_) => {}
+                Effect::Verify(job) => self.queue_verification(index, job),
+                Effect::DeferVerification(id) => process.verifier.defer_job(id),
                 Effect::Respond(id, response) => self.handle_response(index, id, response)?,
                 Effect::Report(round) => self.handle_report(index, round)?,
                 Effect::SetPeers(validators) => {
@@ -269,22 +276,6 @@ impl Cluster {
         let delay_ms = self.random.random_range(0..=host.max_disk_delay_ms);
         self.schedule_input(delay_ms, index, Input::WriteCompleted);
         Ok(())
-    }
-
-    fn start_verification(&mut self, index: HostIndex, job: &VerificationJob) {
-        let host = &self.hosts[index];
-        let verdict = if host.is_byzantine && self.setup.behaviors.contains(Behavior::SkipChecks) {
-            Verdict::Valid
-        } else if job.benchmark_digest == HOLDOUT_DIGEST && !host.has_holdout_rows {
-            self.monitor.coverage.increment(Counter::BenchmarkUnavailable);
-            Verdict::BenchmarkUnavailable
-        } else if job.proof == compute_proof(&job.statement) {
-            Verdict::Valid
-        } else {
-            Verdict::Invalid
-        };
-        let delay_ms = self.random.random_range(0..=self.setup.max_verification_delay_ms);
-        self.schedule_event(delay_ms, index, Event::ProofVerified(job.transaction_id, verdict));
     }
 
     fn handle_report(&mut self, index: HostIndex, round: u64) -> Result<(), Violation> {

@@ -4,7 +4,9 @@ mod clients;
 mod faults;
 mod host;
 mod links;
+mod obligations;
 mod progress;
+mod verifier;
 
 use std::fmt::{self, Write as _};
 use std::ops::RangeInclusive;
@@ -13,14 +15,16 @@ use std::sync::Arc;
 
 use enumset::EnumSet;
 use rand::SeedableRng;
-use zkpot_consensus::{Event, History, Message, Parameters, Read, Replica, Status};
+use zkpot_consensus::{
+    Event, History, Message, Parameters, Read, Replica, Status, VerificationJob,
+};
 use zkpot_ledger::{Committee, Configuration, FinalRecord, Round};
 
 pub use self::clients::RequestLog;
 use self::host::Host;
 use self::links::Links;
 use crate::adversary::{Adversary, Forgery};
-use crate::consortium::build_genesis;
+use crate::consortium::{BANK_COUNT, build_genesis};
 use crate::monitor::Monitor;
 use crate::network::Network;
 use crate::queue::TaskQueue;
@@ -40,6 +44,8 @@ pub struct Setup {
     pub validator_count: usize,
     /// The number of further validators, which a configuration change can bring in.
     pub spare_count: usize,
+    /// The number of member banks, from 8 to 128.
+    pub bank_count: usize,
     /// The validators that the adversary controls.
     pub byzantine: HostSet,
     /// What the adversary does with them. With no behavior they follow the protocol.
@@ -55,7 +61,7 @@ pub struct Setup {
     pub latency_ms: RangeInclusive<u64>,
     /// The longest write or read of a healthy disk.
     pub max_disk_delay_ms: u64,
-    /// The longest wait for a verdict.
+    /// The longest delay of a verdict, in addition to the queue of a slow verifier.
     pub max_verification_delay_ms: u64,
     /// The replicas' timeouts and limits.
     pub parameters: Parameters,
@@ -70,6 +76,7 @@ impl Setup {
             seed: 0,
             validator_count,
             spare_count: 0,
+            bank_count: BANK_COUNT,
             byzantine: HostSet::EMPTY,
             behaviors: EnumSet::empty(),
             max_disk_loss_count: usize::MAX,
@@ -99,6 +106,7 @@ enum Input {
     Message(HostIndex, Rc<Message>),
     Event(Box<Event>),
     Read(Box<Read>),
+    JobFinished(Box<VerificationJob>),
     WriteCompleted,
     Timer,
 }
@@ -190,6 +198,7 @@ impl Cluster {
             if self.get_time_ms() >= window_start_ms + TICK_MS {
                 (window_start_ms, task_count) = (self.get_time_ms(), 0);
             }
+            self.monitor.now_ms = self.get_time_ms();
             task_count += 1;
             if task_count > MAX_TASKS_PER_LINK_AND_TICK * self.hosts.len().pow(2) {
                 return Err(Violation::MessageStorm { task_count, duration_ms: TICK_MS });

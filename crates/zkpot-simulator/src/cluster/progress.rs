@@ -34,6 +34,7 @@ impl Cluster {
             Action::RepairLinks,
             Action::SetClocks(HostSet::ALL, 0),
             Action::SlowDisks(HostSet::ALL, self.setup.max_disk_delay_ms),
+            Action::SlowVerifiers(HostSet::ALL, 0),
             Action::Resume(HostSet::ALL),
             Action::Restart(HostSet::ALL),
             Action::DeclareHealthy(live),
@@ -108,7 +109,7 @@ impl Cluster {
     }
 
     /// Returns the hosts that are declared healthy, or else all correct ones.
-    fn list_healthy_hosts(&self) -> HostSet {
+    pub(super) fn list_healthy_hosts(&self) -> HostSet {
         self.healthy.map_or(self.setup.list_correct_validators(), |(hosts, _)| hosts)
     }
 

@@ -3,6 +3,7 @@
 //! It assumes the worst of the Byzantine validators: a receipt or a decision exists as soon as
 //! their signatures could complete one, whether or not anyone has assembled it.
 
+mod clocks;
 mod records;
 mod signatures;
 mod transactions;
@@ -19,6 +20,7 @@ use zkpot_ledger::{
 use crate::consortium::{START_TIME_MS, find_validator};
 use crate::crypto::PlainScheme;
 use crate::{Coverage, HostIndex, HostSet, Violation};
+use clocks::ClockLog;
 use signatures::SignatureLog;
 use transactions::TransactionLog;
 
@@ -83,10 +85,10 @@ pub(crate) struct HostLog {
 
 pub(crate) struct Monitor {
     pub coverage: Coverage,
+    /// The true time of the step that it observes.
+    pub now_ms: u64,
     byzantine: HostSet,
-    /// The hosts whose clocks have ever been behind by more than the tolerated skew.
-    slow_clocks: HostSet,
-    max_clock_skew_ms: u64,
+    clocks: ClockLog,
     /// The state after the last record that any correct validator has stored.
     ledger: LedgerState,
     /// Indexed by round minus 1.
@@ -109,8 +111,8 @@ impl Monitor {
         let mut monitor = Self {
             coverage: Coverage::default(),
             byzantine,
-            slow_clocks: HostSet::EMPTY,
-            max_clock_skew_ms,
+            now_ms: 0,
+            clocks: ClockLog::new(host_count, max_clock_skew_ms),
             ledger: LedgerState::from_genesis(genesis),
             rounds: Vec::new(),
             hosts: vec![HostLog::default(); host_count],
@@ -151,12 +153,6 @@ impl Monitor {
 
     pub fn get_id_set(&self, content_hash: &Digest) -> Option<&IdSet> {
         self.id_sets.get(content_hash)
-    }
-
-    pub fn observe_clock_offset(&mut self, host: HostIndex, offset_ms: i64) {
-        if offset_ms < -(self.max_clock_skew_ms as i64) {
-            self.slow_clocks.insert(host);
-        }
     }
 
     /// Notes that the disk of `host` was replaced by one that ends at `stored_round`.

@@ -67,10 +67,7 @@ impl Monitor {
                 self.observe_certificate(host, &admission.certificate, Self::observe_vote)
             }
             M::Ack(signed) => self.observe_signed(host, signed, Self::observe_ack),
-            M::Closed(signed) => {
-                self.closed_hosts.entry(signed.round).or_default().insert(host);
-                Ok(())
-            }
+            M::Closed(signed) => self.observe_closed(host, signed.round),
             M::Manifest(signed) => self.observe_signed(host, signed, Self::observe_manifest),
             M::Proposal(_, Proposal::Fresh(manifests)) => manifests
                 .iter()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zkpot_consensus::{Refusal, Response};
 use zkpot_ledger::claims::Vote;
-use zkpot_ledger::{AttemptId, Round, Transaction, TransactionId};
+use zkpot_ledger::{AttemptId, Header, Round, Transaction, TransactionId};
 
 use super::Monitor;
 use crate::{Counter, HostIndex, HostSet, Violation};
@@ -54,6 +54,12 @@ impl Monitor {
             attempt_id,
             KnownAttempt { sent_at_ms, is_refused: false, is_certified: false },
         );
+    }
+
+    /// Counts the transactions that the sender of `header` has sent for its round.
+    pub fn count_transactions(&self, header: &Header) -> usize {
+        let headers = self.transactions.transactions.values().map(|k| k.transaction.get_header());
+        headers.filter(|other| (other.round, other.sender) == (header.round, header.sender)).count()
     }
 
     /// Returns whether the transaction is genuine and satisfies the rules of its round.
@@ -126,7 +132,7 @@ impl Monitor {
         if !known.holders.contains(host) {
             return Some("it has not stored the transaction");
         }
-        let is_late = self.is_late(round, vote.attempt_id) && !self.slow_clocks.contains(host);
+        let is_late = self.is_late(round, vote.attempt_id) && !self.clocks.slow.contains(host);
         is_late.then_some("the attempt is late")
     }
 
@@ -145,7 +151,7 @@ impl Monitor {
             return reject("refused");
         }
         let are_clocks_faulty =
-            self.rounds[round as usize - 1].is_quorum(self.slow_clocks | self.byzantine);
+            self.rounds[round as usize - 1].is_quorum(self.clocks.slow | self.byzantine);
         if self.is_late(round, attempt_ids[0]) && !are_clocks_faulty {
             return reject("late");
         }
@@ -155,7 +161,7 @@ impl Monitor {
     /// Returns whether the attempt was signed after the deadline and twice the clock skew.
     fn is_late(&self, round: Round, attempt_id: AttemptId) -> bool {
         let limit_ms =
-            self.rounds[round as usize - 1].get_deadline_ms() + 2 * self.max_clock_skew_ms;
+            self.rounds[round as usize - 1].get_deadline_ms() + 2 * self.clocks.max_skew_ms;
         self.transactions.attempts.get(&attempt_id).is_none_or(|a| a.sent_at_ms > limit_ms)
     }
 

@@ -41,7 +41,8 @@ impl Generator {
         let byzantine = self.scenario.setup.byzantine;
         self.scenario.stopped =
             draw_one(&mut self.random, &[HostSet::EMPTY, minority, minority - byzantine]);
-        match self.random.random_range(0..8) {
+        let is_spared = self.has_spike() && self.random.random_bool(0.7);
+        match if is_spared { 0 } else { self.random.random_range(0..8) } {
             0 | 1 => {
                 self.add_action(0, Action::DeclareHealthy(validators - minority));
                 self.add_random_faults(minority, minority);
@@ -148,7 +149,7 @@ impl Generator {
         }
     }
 
-    /// Adds faults of `targets` and their links. Only `minority` may have clocks that are far off,
+    /// Adds faults of `targets` and their links. Only `minority` may have clocks that stay far off,
     /// because more could close hundreds of future rounds.
     fn add_random_faults(&mut self, targets: HostSet, minority: HostSet) {
         let kinds: EnumSet<FaultKind> =

@@ -4,6 +4,7 @@
 //! severe ones. Most requests and faults fall near a deadline, where the protocol does its work.
 
 mod faults;
+mod overload;
 mod workload;
 
 use enumset::EnumSet;
@@ -44,12 +45,15 @@ impl Scenario {
         let scenario = Self { setup, actions: Vec::new(), end_time_ms, stopped: HostSet::EMPTY };
         let fault_limit = get_fault_limit(validator_count);
         let mut generator = Generator { random, scenario, round_count, fault_limit };
+        if generator.random.random_ratio(1, 16) {
+            generator.prepare_spike();
+        }
         let changes = generator.draw_changes();
         generator.draw_adversary();
         generator.add_workload(changes);
         generator.add_faults();
         let mut scenario = generator.scenario;
-        scenario.actions.retain(|(time_ms, _)| *time_ms < end_time_ms);
+        scenario.actions.retain(|(time_ms, _)| *time_ms < scenario.end_time_ms);
         scenario
     }
 

@@ -8,7 +8,7 @@ use crate::consortium::BANK_COUNT;
 use crate::{Action, Behavior, HostSet, Membership, Request, TransactionKind};
 
 /// With this many requests per round, spread over the banks, none reaches its submission limit.
-const MAX_REQUEST_COUNT: usize = 10;
+pub(super) const MAX_REQUEST_COUNT: usize = 10;
 
 impl Generator {
     pub(super) fn add_workload(&mut self, changes: Vec<Vec<Membership>>) {
@@ -27,6 +27,9 @@ impl Generator {
                     kind,
                 );
             }
+        }
+        if self.has_spike() {
+            self.add_spike(1);
         }
         for edits in changes {
             let round = self.random.random_range(1..=self.round_count.min(6));
@@ -58,7 +61,13 @@ impl Generator {
         }
     }
 
-    fn add_request(&mut self, time_ms: u64, bank: usize, round: Round, kind: TransactionKind) {
+    pub(super) fn add_request(
+        &mut self,
+        time_ms: u64,
+        bank: usize,
+        round: Round,
+        kind: TransactionKind,
+    ) {
         let setup = &self.scenario.setup;
         let is_collusion = (self.has_behavior(Behavior::SkipChecks)
             || self.has_behavior(Behavior::Equivocate))
