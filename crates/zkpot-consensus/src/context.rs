@@ -63,6 +63,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub verifications: Verifications,
     pub is_recovering: bool,
+    /// The arrival time of the oldest client request that the host has yet to pass.
+    pub request_backlog: Option<Timestamp>,
 }
 
 impl Context {
@@ -75,6 +77,7 @@ impl Context {
             peers: Peers::new(own_key, identity.boot_id, &parameters),
             verifications: Verifications::default(),
             is_recovering: true,
+            request_backlog: None,
             identity,
             parameters,
         }

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    BenchmarkDigest, BootId, Certificate, HeaderError, PublicKey, Round, SignedAttempt,
-    Transaction, TransactionId, Validator,
+    BenchmarkDigest, BootId, Certificate, CertificateError, DirectRequest, HeaderError, Progress,
+    PublicKey, Round, SignedAttempt, Transaction, TransactionId, Validator,
 };
 use zkpot_proof::Statement;
 
-use crate::{Message, Read, ReadResult, Write};
+use crate::{Message, Read, ReadResult, RoundMessage, Write};
 
 /// The host's handle of one client request.
 pub type RequestId = u64;
@@ -26,6 +26,13 @@ pub enum Event {
         /// The transaction, not yet checked in any way.
         transaction: Transaction,
     },
+    /// A client sent a request of direct admission. Exactly one [`Effect::Respond`] follows.
+    Direct {
+        /// Identifies the request in the response.
+        request_id: RequestId,
+        /// The request, not yet checked in any way.
+        request: DirectRequest,
+    },
     /// An authenticated peer sent a message.
     Message(PublicKey, Message),
     /// The link to a peer can carry messages, but earlier ones may have been lost in either
@@ -42,6 +49,20 @@ pub enum Event {
     ProofVerified(TransactionId, Verdict),
     /// The host now holds this benchmark durably, so the proofs that waited for it are retried.
     BenchmarkAvailable(BenchmarkDigest),
+}
+
+impl Event {
+    /// Returns whether the [`Checker`](crate::Checker) may have signatures to verify in it.
+    pub fn has_signatures(&self) -> bool {
+        match self {
+            Self::Submit { .. } | Self::Message(_, Message::Transactions(..)) => true,
+            Self::Direct { request, .. } => !matches!(request, DirectRequest::Poll { .. }),
+            Self::Message(_, Message::Round(_, message)) => {
+                !matches!(message, RoundMessage::Drained)
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Something that the host must do.
@@ -109,9 +130,11 @@ pub enum Verdict {
     /// The host does not hold the benchmark durably. It should obtain it, and then report
     /// [`Event::BenchmarkAvailable`].
     BenchmarkUnavailable,
+    /// The verifier failed, which says nothing about the proof. The validator does not vote.
+    Failed,
 }
 
-/// A gateway's answer to an attempt.
+/// A validator's answer to a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
     /// The receipt: the transaction will be in its round's record.
@@ -124,6 +147,8 @@ pub enum Response {
     /// the host answers with the inclusion proof if the record has the transaction, and otherwise
     /// refuses it as late.
     RoundFinal(Round),
+    /// A step toward a receipt, in answer to an [`Event::Direct`] only.
+    Progress(Progress),
 }
 
 /// Why a gateway refused an attempt.
@@ -158,4 +183,12 @@ pub enum Refusal {
     AttemptLimit { max: usize },
     #[error("the validators are overloaded")]
     Overloaded,
+    #[error("the attempt was on time, but round {round} was sealed before a quorum voted for it")]
+    Sealed { round: Round },
+    #[error("this validator's verifier failed on the proof")]
+    VerifierFailed,
+    #[error("the attempt's boot id is not the hash of the request's token")]
+    WrongToken,
+    #[error("the admission certificate is invalid: {0}")]
+    InvalidCertificate(#[from] CertificateError),
 }

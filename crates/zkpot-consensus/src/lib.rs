@@ -16,6 +16,7 @@
 mod agreement;
 mod backfill;
 mod catch_up;
+mod checker;
 mod checkpoint;
 mod clock;
 mod context;
@@ -34,13 +35,15 @@ mod token_bucket;
 mod verification;
 
 pub use agreement::{Agreement, Ballot, Justification};
+pub use checker::{CheckedEvent, Checker};
 pub use clock::Timestamp;
 pub use context::Identity;
 pub use event::{Effect, Event, Priority, Refusal, RequestId, Response, Verdict, VerificationJob};
 pub use id_set::IdSet;
 pub use message::{
-    Admission, BallotCertificate, DeclineReason, Heartbeat, Message, Proposal, RecoveryAnswer,
-    RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, TrafficClass, WIRE_VERSION,
+    BallotCertificate, DeclineReason, Heartbeat, Message, NEWEST_WIRE_VERSION, Proposal,
+    RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, TrafficClass,
+    WIRE_VERSION,
 };
 pub use parameters::Parameters;
 pub use replica::Replica;
@@ -49,3 +52,4 @@ pub use storage::{
     Checkpoint, DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, Write,
 };
 pub use token_bucket::TokenBucket;
+pub use zkpot_ledger::Admission;

@@ -3,14 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
 use zkpot_ledger::{
-    AttemptId, BootId, Certificate, Digest, FinalRecord, Header, PublicKey, RecordHash, Round,
+    Admission, AttemptId, BootId, Certificate, Digest, FinalRecord, PublicKey, RecordHash, Round,
     Signature, Signed, SignedAttempt, SignedHeader, Transaction, TransactionId,
 };
 
 use crate::IdSet;
 
-/// The version of the encoding of [`Message`], which the host checks when a link opens.
+/// The version of the encoding of [`Message`] that every peer must support.
 pub const WIRE_VERSION: u32 = 2;
+/// The highest version that the hosts of a link may negotiate.
+pub const NEWEST_WIRE_VERSION: u32 = 3;
 
 /// The connection that a message travels on. Each class is delivered in order, and never waits
 /// behind a later class.
@@ -62,6 +64,14 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the first wire version that has this message. The host drops it on an older link.
+    pub fn get_wire_version(&self) -> u32 {
+        match self {
+            Self::Round(_, RoundMessage::Announcement(_)) => 3,
+            _ => WIRE_VERSION,
+        }
+    }
+
     /// Returns the connection that the message travels on.
     pub fn get_class(&self) -> TrafficClass {
         match self {
@@ -148,6 +158,8 @@ pub enum RoundMessage {
     AdmissionRequest(Vec<TransactionId>),
     /// Requested admissions.
     Admissions(Vec<Admission>),
+    /// Admitted transactions that the recipient should fetch before it seals. It precedes `Closed`.
+    Announcement(IdSet),
 }
 
 impl RoundMessage {
@@ -170,15 +182,6 @@ pub enum DeclineReason {
     SubmissionLimit(Vec<SignedHeader>),
     /// Too many proofs await verification.
     Overloaded,
-}
-
-/// A transaction's header with its admission certificate.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Admission {
-    /// The header. It needs no signature, because the voters checked that.
-    pub header: Header,
-    /// A quorum's votes for one attempt of it.
-    pub certificate: Certificate<Vote>,
 }
 
 /// What a proposer asks the validators to notarize.

@@ -19,8 +19,8 @@ use crate::recovery::{self, Recovery};
 use crate::round::{OpenRounds, Request};
 use crate::storage::{Query, QueryResult};
 use crate::{
-    DurableState, Effect, Event, IdSet, Identity, Message, Parameters, Read, ReadResult, Refusal,
-    RequestId, Response, Status, Timestamp, Verdict, Write,
+    CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity, Message, Parameters, Read,
+    ReadResult, Refusal, RequestId, Response, Status, Timestamp, Verdict, Write,
 };
 
 /// How many attempts that were refused on arrival are remembered. No validator but the gateway has
@@ -91,6 +91,9 @@ impl Replica {
             Event::Submit { request_id, attempt, transaction } => {
                 self.handle_submit(request_id, attempt, transaction, arrival);
             }
+            Event::Direct { request_id, .. } => {
+                context.outbox.emit_effect(Effect::Respond(request_id, Response::Unknown));
+            }
             Event::Message(peer, _) | Event::PeerConnected(peer) if peer == context.own_key => {}
             Event::Message(peer, message) => {
                 context.peers.record_arrival(peer, now);
@@ -115,6 +118,21 @@ impl Replica {
             }
         }
         self.run_enabled_steps(arrival);
+    }
+
+    /// Returns the checker of this replica's events.
+    pub fn get_checker(&self) -> Checker {
+        Checker(())
+    }
+
+    /// Like [`handle_event`](Self::handle_event), for an event that has passed the checker.
+    pub fn handle_checked_event(&mut self, arrival: Timestamp, event: CheckedEvent) {
+        self.handle_event(arrival, event.0);
+    }
+
+    /// Sets the arrival time of the oldest client request that the host has yet to pass.
+    pub fn set_request_backlog(&mut self, oldest_arrival: Option<Timestamp>) {
+        self.context.request_backlog = oldest_arrival;
     }
 
     /// Handles the passing of time. The host first passes the events that arrived before `now`.

@@ -74,6 +74,7 @@ impl MessageKind {
             | RoundMessage::IdSetRequest(_)
             | RoundMessage::IdSet(_)
             | RoundMessage::AdmissionRequest(_)
+            | RoundMessage::Announcement(_)
             | RoundMessage::Admissions(_) => Self::RoundData,
         }
     }

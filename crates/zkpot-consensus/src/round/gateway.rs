@@ -224,6 +224,7 @@ impl OpenRound {
         match verdict {
             Verdict::Valid => self.forward_attempt(id, context),
             Verdict::Invalid => self.refuse_flight(id, Refusal::InvalidProof, context),
+            Verdict::Failed => self.refuse_flight(id, Refusal::VerifierFailed, context),
             Verdict::BenchmarkUnavailable => {
                 self.refuse_flight(id, Refusal::BenchmarkUnavailable, context);
             }
@@ -321,6 +322,7 @@ impl OpenRound {
         let validity = self.examine_transaction(id, &transaction, false, context);
         let is_verified_first = match validity.map_err(|reason| self.build_refusal(reason))? {
             Validity::Invalid => return Err(Refusal::InvalidProof),
+            Validity::Failed => return Err(Refusal::VerifierFailed),
             _ if context.verifications.is_awaiting_benchmark(&id) => {
                 return Err(Refusal::BenchmarkUnavailable);
             }

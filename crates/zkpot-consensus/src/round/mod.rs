@@ -198,7 +198,9 @@ impl OpenRound {
                 self.handle_ballot_certificate(certificate, context)?;
             }
             RoundMessage::Candidate(hash) => self.handle_candidate(peer, hash, context),
-            RoundMessage::Inventory(ids) => self.handle_inventory(peer, ids)?,
+            RoundMessage::Inventory(ids) | RoundMessage::Announcement(ids) => {
+                self.handle_inventory(peer, ids)?
+            }
         }
         Ok(())
     }

@@ -203,7 +203,10 @@ impl OpenRound {
                 && !self.sealing.drained_members.contains(gateway)
                 && !context.peers.is_suspected(gateway)
         };
-        let is_drained = self.gateway.is_drained();
+        let is_drained = self.gateway.is_drained()
+            && context
+                .request_backlog
+                .is_none_or(|arrival| arrival.wall_ms >= self.get_deadline_ms());
         let is_sealed = self.sealing.own_manifest.is_some();
         if (is_overdue
             || is_sealed

@@ -23,6 +23,7 @@ pub(super) enum Validity {
     Pending(Priority),
     Valid,
     Invalid,
+    Failed,
 }
 
 #[derive(Debug)]
@@ -198,6 +199,7 @@ impl OpenRound {
                     true;
                 self.voter.resolve_attempts(&id);
             }
+            Verdict::Failed => examined.validity = Validity::Failed,
             Verdict::BenchmarkUnavailable => {}
         }
         self.handle_flight_verdict(id, verdict, context);

@@ -63,7 +63,7 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
         }
         Response::Refused(refusal) => Err(describe_refusal(refusal).into()),
         Response::RoundFinal(round) => consult_record(api, client, round, &header).await,
-        Response::Unknown => Err(describe_unknown_outcome()),
+        Response::Unknown | Response::Progress(_) => Err(describe_unknown_outcome()),
     }
 }
 
@@ -105,7 +105,12 @@ fn describe_refusal(refusal: Refusal) -> ApiError {
         Refusal::InvalidProof => ErrorCode::InvalidProof,
         Refusal::BenchmarkUnavailable => ErrorCode::BenchmarkUnavailable,
         Refusal::SubmissionLimit => ErrorCode::SubmissionLimit,
-        Refusal::AttemptLimit { .. } | Refusal::Overloaded => ErrorCode::Overloaded,
+        Refusal::AttemptLimit { .. }
+        | Refusal::Overloaded
+        | Refusal::Sealed { .. }
+        | Refusal::VerifierFailed => ErrorCode::Overloaded,
+        Refusal::WrongToken => ErrorCode::MalformedRequest,
+        Refusal::InvalidCertificate(_) => ErrorCode::InvalidSignature,
     };
     ApiError::new(code, refusal)
 }

@@ -98,7 +98,7 @@ impl Monitor {
                 }
                 self.observe_certificate(host, receipt, Self::observe_ack)
             }
-            Response::Unknown | Response::RoundFinal(_) => Ok(()),
+            Response::Unknown | Response::RoundFinal(_) | Response::Progress(_) => Ok(()),
         }
     }
 
@@ -182,7 +182,7 @@ impl Monitor {
 fn classify_response(response: &Response) -> Counter {
     match response {
         Response::Saved(_) => Counter::Receipt,
-        Response::Unknown => Counter::OutcomeUnknown,
+        Response::Unknown | Response::Progress(_) => Counter::OutcomeUnknown,
         Response::RoundFinal(_) => Counter::AnsweredFromRecord,
         Response::Refused(Refusal::Late { .. }) => Counter::RefusedLate,
         Response::Refused(Refusal::NoQuorum { .. }) => Counter::RefusedNoQuorum,
