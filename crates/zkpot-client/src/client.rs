@@ -14,7 +14,7 @@ use zkpot_ledger::{
 use zkpot_tls::Identity;
 
 use crate::reads::check_answer;
-use crate::{Endpoint, RequestError};
+use crate::{Connector, Endpoint, RequestError, TcpConnector};
 
 /// Returns the wall clock, in Unix milliseconds.
 pub fn get_time_ms() -> u64 {
@@ -26,6 +26,7 @@ pub fn get_time_ms() -> u64 {
 #[derive(Clone, Debug)]
 pub struct Client {
     identity: Option<Identity>,
+    connector: Arc<dyn Connector>,
     state: Arc<Mutex<State>>,
 }
 
@@ -48,7 +49,12 @@ impl Client {
         let state =
             State { chain, transitions: Vec::new(), final_round: 0, endpoints: HashMap::new() };
         let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
-        Self { identity, state: Arc::new(Mutex::new(state)) }
+        Self { identity, connector: Arc::new(TcpConnector), state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Returns this client, which has made no request yet, with another transport below TLS.
+    pub fn with_connector(self, connector: Arc<dyn Connector>) -> Self {
+        Self { connector, ..self }
     }
 
     /// Returns the configurations that are known so far. [`Client::synchronize`] completes them.
@@ -88,7 +94,10 @@ impl Client {
     /// Returns the shared connections to `validator`.
     pub fn get_endpoint(&self, validator: &Validator) -> Arc<Endpoint> {
         let key = (validator.public_key, validator.api_url.clone());
-        let create_endpoint = || Arc::new(Endpoint::new(validator.clone(), self.identity.as_ref()));
+        let create_endpoint = || {
+            let (identity, connector) = (self.identity.as_ref(), Arc::clone(&self.connector));
+            Arc::new(Endpoint::with_connector(validator.clone(), identity, connector))
+        };
         Arc::clone(self.lock_state().endpoints.entry(key).or_insert_with(create_endpoint))
     }
 

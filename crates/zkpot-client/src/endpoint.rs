@@ -1,17 +1,17 @@
 //! The HTTP API of one validator. Nothing that it returns is verified.
 
-use std::error::Error;
 use std::fmt::{self, Display};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use reqwest::{Method, RequestBuilder, Response, redirect};
+use hyper::header::ACCEPT;
+use hyper::{Method, Request};
+use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
-    AdmissionProof, ApiError, AttemptRequest, BORSH_MEDIA_TYPE, BalancesResponse, BenchmarkRelease,
+    AdmissionProof, ApiError, AttemptRequest, BalancesResponse, BenchmarkRelease,
     ConfigurationQuery, ErrorCode, GatewayStatus, Status, WaitQuery,
     get_max_configuration_page_length, paths,
 };
@@ -21,22 +21,24 @@ use zkpot_ledger::{
     Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
-use zkpot_tls::{Identity, create_client_config};
+use zkpot_tls::Identity;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::connection::{Connection, ConnectionPool};
+use crate::{Connector, TcpConnector};
+
 /// Bounds the sockets that one paused validator can occupy.
 const MAX_CONCURRENT_REQUESTS: usize = 512;
-const MAX_IDLE_CONNECTIONS: usize = 64;
 const MAX_MESSAGE_LENGTH: usize = 500;
 
 /// The limits on one response.
 #[derive(Clone, Copy)]
 struct Limits {
+    /// It starts once there is a connection, so that a slow name look-up cannot use it up.
     timeout: Duration,
     max_length: usize,
 }
 
-/// A receipt, a record's header, an entry, a status or an error, which may quote a transaction.
+/// A receipt, a record's header, an entry or a status.
 const SMALL_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(5), max_length: 2 * MAX_HEADER_LENGTH };
 /// Its Borsh encoding has a fixed length, and no padding.
@@ -55,6 +57,9 @@ pub enum RequestError {
     /// There was no connection, so the validator did not receive the request.
     #[error("cannot connect: {0}")]
     NotSent(String),
+    /// The TLS server does not hold the validator's key, so no request was sent.
+    #[error("the server does not hold the validator's key: {0}")]
+    WrongKey(String),
     /// The validator may have received the request.
     #[error("no answer: {0}")]
     Unanswered(String),
@@ -80,18 +85,6 @@ impl RequestError {
     }
 }
 
-impl From<reqwest::Error> for RequestError {
-    fn from(error: reqwest::Error) -> Self {
-        let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
-        let root_cause = causes.last().map(ToString::to_string).unwrap_or_default();
-        if error.is_connect() || error.is_builder() {
-            Self::NotSent(root_cause)
-        } else {
-            Self::Unanswered(root_cause)
-        }
-    }
-}
-
 /// Which record to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RoundSelector {
@@ -113,8 +106,7 @@ impl Display for RoundSelector {
 /// A pool of connections to one validator. An `https` URL is pinned to the validator's key.
 #[derive(Debug)]
 pub struct Endpoint {
-    validator: Validator,
-    http_client: reqwest::Client,
+    pool: ConnectionPool,
     request_permits: Semaphore,
     response_time: Mutex<Option<Duration>>,
 }
@@ -122,22 +114,25 @@ pub struct Endpoint {
 impl Endpoint {
     /// Creates the pool without connecting. `identity` authenticates this side of TLS connections.
     pub fn new(validator: Validator, identity: Option<&Identity>) -> Self {
-        // A redirect or a proxy would let another party choose where requests go.
-        let http_client = reqwest::Client::builder()
-            .tls_backend_preconfigured(create_client_config(identity, validator.public_key.0))
-            .no_proxy()
-            .redirect(redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
-            .build()
-            .expect("the settings are constant, and reqwest links the same rustls version");
-        let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-        Self { validator, http_client, request_permits, response_time: Mutex::new(None) }
+        Self::with_connector(validator, identity, Arc::new(TcpConnector))
+    }
+
+    /// Creates a pool whose streams `connector` opens.
+    pub fn with_connector(
+        validator: Validator,
+        identity: Option<&Identity>,
+        connector: Arc<dyn Connector>,
+    ) -> Self {
+        Self {
+            pool: ConnectionPool::new(validator, identity, connector),
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            response_time: Mutex::new(None),
+        }
     }
 
     /// Returns the validator's entry in the configuration.
     pub fn get_validator(&self) -> &Validator {
-        &self.validator
+        self.pool.get_validator()
     }
 
     /// Returns what an attempt needs to know about this gateway.
@@ -145,10 +140,12 @@ impl Endpoint {
         self.fetch_value(self.build_get(paths::GATEWAY, &[]), GATEWAY_RESPONSE).await
     }
 
-    /// Returns the validator's own account of its state.
+    /// Returns the validator's own account of its state. Only its JSON form has every field.
     pub async fn fetch_status(&self) -> Result<Status, RequestError> {
+        let request = RequestBuilder { is_json: true, ..self.build_get(paths::STATUS, &[]) };
+        let body = self.fetch_bytes(request, SMALL_RESPONSE).await?;
         let mut status: Status =
-            self.fetch_value(self.build_get(paths::STATUS, &[]), SMALL_RESPONSE).await?;
+            serde_json::from_slice(&body).map_err(RequestError::from_invalid)?;
         let Status { name, version, stall_reason, peers, .. } = &mut status;
         let peer_names = peers.iter_mut().map(|peer| &mut peer.name);
         for text in peer_names.chain(name).chain([version]).chain(stall_reason) {
@@ -164,8 +161,7 @@ impl Endpoint {
         timeout: Duration,
     ) -> Result<AdmissionProof, RequestError> {
         let body = borsh::to_vec(attempt).expect("an attempt has a total Borsh encoding");
-        let request = self.build_request(Method::POST, paths::ATTEMPTS, &[]);
-        let request = request.header(CONTENT_TYPE, BORSH_MEDIA_TYPE).body(body);
+        let request = self.build_request(Method::POST, paths::ATTEMPTS, &[]).body(body.into());
         self.fetch_value(request, Limits { timeout, ..SMALL_RESPONSE }).await
     }
 
@@ -230,7 +226,7 @@ impl Endpoint {
         file: Bytes,
     ) -> Result<(), RequestError> {
         let request = self.build_request(Method::PUT, paths::BENCHMARK, &[&digest]);
-        let request = request.query(&release).header(CONTENT_TYPE, BORSH_MEDIA_TYPE).body(file);
+        let request = request.query(&release).body(file);
         self.fetch_value(request, Limits { timeout: LARGE_RESPONSE.timeout, ..SMALL_RESPONSE })
             .await
     }
@@ -288,12 +284,12 @@ impl Endpoint {
         parameters: &[&dyn Display],
     ) -> RequestBuilder {
         let mut parameters = parameters.iter();
-        let mut url = self.validator.api_url.trim_end_matches('/').to_owned();
+        let mut path = String::new();
         for segment in template.split('/').skip(1) {
             let parameter = segment.starts_with('{').then(|| parameters.next()).flatten();
-            url += &format!("/{}", parameter.copied().unwrap_or(&segment));
+            path += &format!("/{}", parameter.copied().unwrap_or(&segment));
         }
-        self.http_client.request(method, url).header(ACCEPT, BORSH_MEDIA_TYPE)
+        RequestBuilder { method, path, body: Bytes::new(), is_json: false }
     }
 
     async fn fetch_value<T: BorshDeserialize>(
@@ -310,21 +306,59 @@ impl Endpoint {
         request: RequestBuilder,
         Limits { timeout, max_length }: Limits,
     ) -> Result<Vec<u8>, RequestError> {
-        let exchange = async {
-            let _permit = self.request_permits.acquire().await;
-            let response = request.send().await?;
-            let status = response.status();
-            if status.is_success() {
-                return read_body(response, max_length).await;
-            }
-            let body = read_body(response, SMALL_RESPONSE.max_length).await?;
-            let error: ApiError = serde_json::from_slice(&body)
-                .map_err(|_| RequestError::from_invalid(format_args!("HTTP status {status}")))?;
-            Err(ApiError { message: sanitize_text(&error.message), ..error }.into())
+        let RequestBuilder { method, path, body, is_json } = request;
+        let mut request = self.pool.build_request(method, &path, body)?;
+        if is_json {
+            request.headers_mut().remove(ACCEPT);
+        }
+        let report_timeout = |_| RequestError::Unanswered(format!("timeout of {timeout:?}"));
+        let permit = tokio::time::timeout(timeout, self.request_permits.acquire()).await;
+        let _permit = permit.map_err(report_timeout)?;
+        let send_request = |connection| {
+            let exchange = self.send_request(connection, request.clone(), max_length);
+            tokio::time::timeout(timeout, exchange)
         };
-        tokio::time::timeout(timeout, exchange)
-            .await
-            .unwrap_or_else(|_| Err(RequestError::Unanswered(format!("timeout of {timeout:?}"))))
+        if let Some(connection) = self.pool.take_idle_connection() {
+            match send_request(connection).await.map_err(report_timeout)? {
+                // The validator may have closed the idle connection while the request was in flight.
+                Err(RequestError::Unanswered(_)) if request.method().is_idempotent() => {}
+                result => return result,
+            }
+        }
+        send_request(self.pool.open_connection().await?).await.map_err(report_timeout)?
+    }
+
+    async fn send_request(
+        &self,
+        mut connection: Connection,
+        request: Request<Bytes>,
+        max_length: usize,
+    ) -> Result<Vec<u8>, RequestError> {
+        let result = connection.send_request(request, max_length).await;
+        if matches!(result, Ok(_) | Err(RequestError::Api(_))) {
+            self.pool.release_connection(connection);
+        }
+        result
+    }
+}
+
+/// A request, without the validator's address.
+struct RequestBuilder {
+    method: Method,
+    path: String,
+    body: Bytes,
+    /// Whether the response is JSON instead of Borsh.
+    is_json: bool,
+}
+
+impl RequestBuilder {
+    fn query(self, query: &impl Serialize) -> Self {
+        let query = serde_urlencoded::to_string(query).expect("a query has only scalar fields");
+        Self { path: format!("{}?{query}", self.path), ..self }
+    }
+
+    fn body(self, body: Bytes) -> Self {
+        Self { body, ..self }
     }
 }
 
@@ -342,24 +376,8 @@ impl Drop for Measurement<'_> {
     }
 }
 
-async fn read_body(mut response: Response, max_length: usize) -> Result<Vec<u8>, RequestError> {
-    let check_length = |length: u64| {
-        let describe_excess = || format!("the body exceeds the limit of {max_length} bytes");
-        (length <= max_length as u64)
-            .then_some(())
-            .ok_or_else(|| RequestError::InvalidAnswer(describe_excess()))
-    };
-    check_length(response.content_length().unwrap_or(0))?;
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        check_length((body.len() + chunk.len()) as u64)?;
-        body.extend_from_slice(&chunk);
-    }
-    Ok(body)
-}
-
 /// Makes a validator's text safe to print in a terminal.
-fn sanitize_text(text: &str) -> String {
+pub(crate) fn sanitize_text(text: &str) -> String {
     let characters = text.chars().take(MAX_MESSAGE_LENGTH);
     characters.map(|character| if character.is_control() { ' ' } else { character }).collect()
 }

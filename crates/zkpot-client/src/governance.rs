@@ -250,7 +250,7 @@ fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
         let (name, value) = (name.clone(), value.clone());
         Err(GovernanceError::InvalidAddress { name, field, value, expected })
     };
-    let peer_url = reqwest::Url::parse(&format!("tcp://{peer_address}"));
+    let peer_url = url::Url::parse(&format!("tcp://{peer_address}"));
     if !peer_url.is_ok_and(|url| url.port().is_some() && url.authority() == peer_address) {
         return reject("peer_address", peer_address, "host:port");
     }
@@ -266,7 +266,7 @@ fn has_served_scheme(api_url: &str) -> bool {
         let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
         host == "localhost" || address.is_ok_and(|address| address.is_loopback())
     };
-    reqwest::Url::parse(api_url).is_ok_and(|url| {
+    url::Url::parse(api_url).is_ok_and(|url| {
         api_url.starts_with("https://")
             || api_url.starts_with("http://") && url.host_str().is_some_and(is_loopback)
     })

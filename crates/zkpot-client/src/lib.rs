@@ -13,6 +13,7 @@
 pub mod audit;
 mod client;
 mod config;
+mod connection;
 mod endpoint;
 mod files;
 pub mod governance;
@@ -28,6 +29,7 @@ pub mod treasury;
 
 pub use client::{Client, get_time_ms};
 pub use config::ClientConfig;
+pub use connection::{ByteStream, Connector, TcpConnector};
 pub use endpoint::{Endpoint, RequestError, RoundSelector};
 pub use files::prepare_output_path;
 pub use outbox::{Outbox, TransactionKind};

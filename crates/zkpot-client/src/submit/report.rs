@@ -28,7 +28,7 @@ impl From<RequestError> for Answer {
     fn from(error: RequestError) -> Self {
         match error {
             RequestError::Api(error) if error.code.is_refusal() => Self::Refused(error),
-            RequestError::NotSent(_) => Self::NotSent(error),
+            RequestError::NotSent(_) | RequestError::WrongKey(_) => Self::NotSent(error),
             _ => Self::Unknown(error),
         }
     }

@@ -1,0 +1,37 @@
+//! The transport below TLS.
+
+use std::{fmt, io};
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+use zkpot_ledger::Validator;
+use zkpot_tls::connect_tcp;
+
+/// An ordered, reliable stream of bytes.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+/// Opens the streams that carry TLS and HTTP. A load generator implements it to shape its links.
+pub trait Connector: fmt::Debug + Send + Sync {
+    /// Connects to `validator`. `address` is the `host:port` of its `api_url`.
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>>;
+}
+
+/// The default [`Connector`]: [`connect_tcp`]. It ignores proxy settings.
+#[derive(Clone, Copy, Debug)]
+pub struct TcpConnector;
+
+impl Connector for TcpConnector {
+    fn connect<'a>(
+        &'a self,
+        _: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        Box::pin(async move { Ok(Box::new(connect_tcp(address).await?) as Box<dyn ByteStream>) })
+    }
+}

@@ -1,0 +1,143 @@
+//! Opens and reuses the connections to one validator.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::header::{ACCEPT, CONTENT_TYPE, HOST};
+use hyper::{Method, Request};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use url::{Position, Url};
+use zkpot_api::BORSH_MEDIA_TYPE;
+use zkpot_ledger::Validator;
+use zkpot_tls::rustls::pki_types::ServerName;
+use zkpot_tls::{Identity, create_client_config, get_server_name, rustls};
+
+use super::corked::CorkedStream;
+use super::{ByteStream, Connection, Connector, describe_root_cause};
+use crate::RequestError;
+
+/// Covers the name look-up, TCP and TLS. A resolver's first server can take 5 s to time out.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A validator closes a connection that is idle for 120 s.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
+const MAX_IDLE_CONNECTIONS: usize = 64;
+
+pub(crate) struct ConnectionPool {
+    validator: Validator,
+    url: Result<Url, url::ParseError>,
+    tls_connector: TlsConnector,
+    connector: Arc<dyn Connector>,
+    idle_connections: Mutex<Vec<Connection>>,
+}
+
+impl ConnectionPool {
+    pub(crate) fn new(
+        validator: Validator,
+        identity: Option<&Identity>,
+        connector: Arc<dyn Connector>,
+    ) -> Self {
+        Self {
+            url: Url::parse(&validator.api_url),
+            tls_connector: Arc::new(create_client_config(identity, validator.public_key.0)).into(),
+            validator,
+            connector,
+            idle_connections: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn get_validator(&self) -> &Validator {
+        &self.validator
+    }
+
+    /// Returns a request for `path`, which may have a query, below the validator's `api_url`.
+    pub(crate) fn build_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Request<Bytes>, RequestError> {
+        let url = self.get_url()?;
+        let mut builder = Request::builder()
+            .method(method)
+            .uri([url.path().trim_end_matches('/'), path].concat())
+            .header(HOST, &url[Position::BeforeHost..Position::AfterPort])
+            .header(ACCEPT, BORSH_MEDIA_TYPE);
+        if !body.is_empty() {
+            builder = builder.header(CONTENT_TYPE, BORSH_MEDIA_TYPE);
+        }
+        builder.body(body).map_err(|error| RequestError::NotSent(error.to_string()))
+    }
+
+    /// Returns the most recently used connection that is still open.
+    pub(crate) fn take_idle_connection(&self) -> Option<Connection> {
+        loop {
+            let mut connection = self.lock_idle_connections().pop()?;
+            if connection.get_idle_duration() < MAX_IDLE_DURATION && connection.is_open() {
+                return Some(connection);
+            }
+        }
+    }
+
+    pub(crate) fn release_connection(&self, connection: Connection) {
+        let mut idle_connections = self.lock_idle_connections();
+        if idle_connections.len() < MAX_IDLE_CONNECTIONS {
+            idle_connections.push(connection);
+        }
+    }
+
+    pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
+        let url = self.get_url()?;
+        let is_encrypted = url.scheme() == "https";
+        let connect = async {
+            let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
+            let address = format!("{host}:{}", port.unwrap_or_default());
+            let mut stream = self.connector.connect(&self.validator, &address).await?;
+            if is_encrypted {
+                stream = self.complete_handshake(url, stream).await?;
+            }
+            Connection::new(stream, is_encrypted).await.map_err(std::io::Error::other)
+        };
+        let report_timeout = |_| RequestError::NotSent(format!("timeout of {CONNECT_TIMEOUT:?}"));
+        timeout(CONNECT_TIMEOUT, connect).await.map_err(report_timeout)?.map_err(|error| {
+            let cause = describe_root_cause(&error);
+            match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+                Some(rustls::Error::InvalidCertificate(_)) => RequestError::WrongKey(cause),
+                _ => RequestError::NotSent(cause),
+            }
+        })
+    }
+
+    /// Only the pinned key identifies the server. A load balancer may route by the server name.
+    async fn complete_handshake(
+        &self,
+        url: &Url,
+        stream: Box<dyn ByteStream>,
+    ) -> std::io::Result<Box<dyn ByteStream>> {
+        let name = url.domain().and_then(|domain| ServerName::try_from(domain.to_owned()).ok());
+        let name = name.unwrap_or_else(get_server_name);
+        let mut stream = self.tls_connector.connect(name, CorkedStream::new(stream)).await?;
+        stream.get_mut().0.uncork();
+        Ok(Box::new(stream))
+    }
+
+    fn get_url(&self) -> Result<&Url, RequestError> {
+        let url = self.url.as_ref().ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        url.ok_or_else(|| {
+            let api_url = &self.validator.api_url;
+            RequestError::NotSent(format!("api_url {api_url:?} is not an HTTP or HTTPS URL"))
+        })
+    }
+
+    fn lock_idle_connections(&self) -> MutexGuard<'_, Vec<Connection>> {
+        self.idle_connections.lock().expect("the lock is never held across a panic")
+    }
+}
+
+impl fmt::Debug for ConnectionPool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("ConnectionPool").field(&self.validator.api_url).finish()
+    }
+}

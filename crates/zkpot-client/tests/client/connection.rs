@@ -1,0 +1,159 @@
+//! Connections, over in-memory streams and in virtual time.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, WriteHalf};
+use tokio_rustls::TlsAcceptor;
+use zkpot_api::{BenchmarkRelease, ErrorCode};
+use zkpot_client::{ByteStream, Connector, Endpoint, RequestError};
+use zkpot_ledger::testing::{derive_key, describe_validator};
+use zkpot_ledger::{BenchmarkDigest, SecretKey, Validator};
+use zkpot_tls::{ClientPolicy, Identity, create_server_config};
+
+const BODY_LENGTH: usize = 12_500;
+const EMPTY_RESPONSE: &str = "HTTP/1.1 204 No Content\r\n\r\n";
+
+/// A TLS server that answers each connection's requests with `responses`, and closes the connection
+/// at the next request.
+#[derive(Debug, Default)]
+struct ScriptedServer {
+    lookup_duration: Duration,
+    responses: Vec<&'static str>,
+    /// The length of each write of the client.
+    write_lengths: Arc<Mutex<Vec<usize>>>,
+}
+
+impl Connector for ScriptedServer {
+    fn connect<'a>(
+        &'a self,
+        _: &'a Validator,
+        _: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        Box::pin(async {
+            tokio::time::sleep(self.lookup_duration).await;
+            let (client_stream, server_stream) = tokio::io::duplex(1 << 20);
+            tokio::spawn(serve_connection(server_stream, self.responses.clone()));
+            let (reader, writer) = tokio::io::split(client_stream);
+            let writer = RecordingWriter(writer, Arc::clone(&self.write_lengths));
+            Ok(Box::new(tokio::io::join(reader, writer)) as Box<dyn ByteStream>)
+        })
+    }
+}
+
+async fn serve_connection(stream: DuplexStream, responses: Vec<&str>) -> io::Result<()> {
+    let identity = Identity::from_seed(derive_server_key().expose_seed());
+    let config = Arc::new(create_server_config(&identity, ClientPolicy::Optional));
+    let mut stream = TlsAcceptor::from(config).accept(stream).await?;
+    let mut request = vec![0; 2 * BODY_LENGTH];
+    for response in responses {
+        assert!(stream.read(&mut request).await? > 0);
+        stream.write_all(response.as_bytes()).await?;
+    }
+    stream.read_u8().await.map(drop)
+}
+
+struct RecordingWriter(WriteHalf<DuplexStream>, Arc<Mutex<Vec<usize>>>);
+
+impl AsyncWrite for RecordingWriter {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.1.lock().unwrap().push(slices.iter().map(|slice| slice.len()).sum());
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+fn derive_server_key() -> SecretKey {
+    derive_key(1, "validator", 0)
+}
+
+fn create_endpoint(server: ScriptedServer) -> Endpoint {
+    let identity = Identity::from_seed(&[7; 32]);
+    let validator = describe_validator(0, &derive_server_key());
+    Endpoint::with_connector(validator, Some(&identity), Arc::new(server))
+}
+
+async fn send_request(endpoint: &Endpoint) -> Result<(), RequestError> {
+    let (release, body) = (BenchmarkRelease { signature: None }, vec![0; BODY_LENGTH]);
+    endpoint.store_benchmark(BenchmarkDigest([0; 32]), release, body.into()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn connects_after_a_name_lookup_that_takes_longer_than_a_response_may() {
+    let endpoint = create_endpoint(ScriptedServer {
+        lookup_duration: Duration::from_secs(11),
+        responses: vec![
+            "HTTP/1.1 503 \r\ncontent-length: 34\r\n\r\n{\"code\":\"recovering\",\"message\":\"\"}",
+        ],
+        ..ScriptedServer::default()
+    });
+    let error = endpoint.fetch_gateway_status().await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Recovering), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn distinguishes_a_server_with_another_key() {
+    let validator = describe_validator(0, &derive_key(1, "validator", 1));
+    let endpoint = Endpoint::with_connector(validator, None, Arc::new(ScriptedServer::default()));
+    let result = send_request(&endpoint).await;
+    assert!(matches!(result, Err(RequestError::WrongKey(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_the_end_of_the_handshake_and_the_first_request_in_one_write() {
+    let server = ScriptedServer { responses: vec![EMPTY_RESPONSE; 2], ..ScriptedServer::default() };
+    let write_lengths = Arc::clone(&server.write_lengths);
+    let endpoint = create_endpoint(server);
+    for _ in 0..2 {
+        send_request(&endpoint).await.unwrap();
+    }
+    let write_lengths = write_lengths.lock().unwrap();
+    let [client_hello, first, second] = write_lengths[..] else { panic!("{write_lengths:?}") };
+    assert!(client_hello < 1_448 && second < first && first <= 10 * 1_448, "{write_lengths:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_an_idempotent_request_if_the_idle_connection_closes() {
+    let server = ScriptedServer { responses: vec![EMPTY_RESPONSE], ..ScriptedServer::default() };
+    let endpoint = create_endpoint(server);
+    for _ in 0..3 {
+        assert_eq!(send_request(&endpoint).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejects_a_redirect_an_oversized_body_and_an_unfinished_body() {
+    for (response, expected_text) in [
+        ("HTTP/1.1 307 Redirect\r\nlocation: /other\r\ncontent-length: 0\r\n\r\n", "status 307"),
+        ("HTTP/1.1 200 OK\r\ncontent-length: 1000000000\r\n\r\n", "exceeds the limit"),
+        ("HTTP/1.1 500 Error\r\ncontent-length: 1000000000\r\n\r\n", "exceeds the limit"),
+        ("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n", "timeout"),
+    ] {
+        let server = ScriptedServer { responses: vec![response], ..ScriptedServer::default() };
+        let error = send_request(&create_endpoint(server)).await.unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{response:?}: {error}");
+    }
+}
