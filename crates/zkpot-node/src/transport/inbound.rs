@@ -1,6 +1,7 @@
 //! Accepts the peers' connections and turns their frames into events.
 
 use std::convert::Infallible;
+use std::io::ErrorKind::{HostUnreachable, InvalidData, NetworkUnreachable, TimedOut};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use zkpot_tls::ClientPolicy;
 
 use super::wire::{
     ConnectionError, HANDSHAKE_TIMEOUT, Hello, PeerMessage, Preamble, check_frame_length,
-    configure_socket, read_value, run_with_timeout, write_value,
+    configure_inbound_socket, read_value, run_with_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
@@ -71,7 +72,7 @@ async fn accept_handshake(
     acceptor: &TlsAcceptor,
     mut stream: TcpStream,
 ) -> Result<(Arc<Peer>, Hello, Connection), ConnectionError> {
-    configure_socket(&stream)?;
+    configure_inbound_socket(&stream)?;
     let key = read_value::<Preamble>(&mut stream, Preamble::LENGTH).await?.check_protocol()?;
     let peer = context.find_peer(&key).ok_or(ConnectionError::UnknownPeer(key))?;
     let mut connection = acceptor.accept(context.decorate_stream(key, stream)).await?;
@@ -103,10 +104,12 @@ async fn serve_connection(
     let read = read_frames(context, peer, holder, hello.class, connection);
     match closed.run_until_cancelled(read).await {
         // The dialer sees the close, reconnects and resends.
-        Some(Err(ConnectionError::Io(error)))
-            if error.kind() != std::io::ErrorKind::InvalidData =>
-        {
+        Some(Err(ConnectionError::Io(error))) if error.kind() != InvalidData => {
             tracing::debug!(peer = peer.name, %error, "inbound connection closed");
+            // Linux reports the last ICMP error, if there was one, instead of the timeout.
+            if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
+                peer.unreachable.notify_waiters();
+            }
         }
         Some(Err(error)) => tracing::warn!(peer = peer.name, %error, "closing a connection"),
         None => {}

@@ -91,6 +91,8 @@ struct Peer {
     accepted: Notify,
     /// The boot id in the last such connection.
     accepted_boot_id: watch::Sender<Option<BootId>>,
+    /// Notified when the keepalives of a connection from the peer time out.
+    unreachable: Notify,
     /// Ends all tasks of this peer.
     removed: CancellationToken,
 }
@@ -173,6 +175,7 @@ impl Transport {
             cpu_share: CpuShare::default(),
             accepted: Notify::new(),
             accepted_boot_id: watch::Sender::new(None),
+            unreachable: Notify::new(),
             removed: CancellationToken::new(),
         });
         let link = outbound::maintain_link(Arc::clone(&self.context), Arc::clone(&peer));

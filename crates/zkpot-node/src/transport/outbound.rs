@@ -16,8 +16,8 @@ use zkpot_ledger::BootId;
 
 use super::queue::SendQueue;
 use super::wire::{
-    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, configure_socket, read_value,
-    run_with_timeout, write_value,
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, WRITE_TIMEOUT, read_value,
+    run_with_timeout, set_user_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
@@ -27,8 +27,6 @@ use crate::ByteStream;
 const FIRST_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// A peer that accepts no byte for this long is disconnected, which frees its queues.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The most buffers in one vectored write.
 const MAX_SLICE_COUNT: usize = 256;
 
@@ -73,7 +71,7 @@ async fn open_connection(
     class: TrafficClass,
 ) -> Result<(Connection, BootId), ConnectionError> {
     let stream = zkpot_tls::connect_tcp(&peer.address).await?;
-    configure_socket(&stream)?;
+    set_user_timeout(&stream, WRITE_TIMEOUT)?;
     let mut stream = context.decorate_stream(peer.public_key, stream);
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
         write_value(&mut stream, Preamble::new(context.public_key)).await?;
@@ -111,6 +109,7 @@ async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, 
     let error = tokio::select! {
         Err(error) = lanes => error,
         () = wait_for_restart => ConnectionError::Restarted,
+        () = peer.unreachable.notified() => ConnectionError::Unreachable,
     };
 
     peer.queues.iter().for_each(|queue| queue.reset(false));

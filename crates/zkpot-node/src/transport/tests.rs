@@ -1,15 +1,19 @@
 //! Links over loopback TCP, to correct peers and to hand-driven faulty ones.
 
+use std::io;
+
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_util::io::{ReaderStream, StreamReader};
 use zkpot_consensus::{Event, Message};
 use zkpot_devnet::PortLease;
 use zkpot_ledger::testing::TestConsortium;
 
-use super::wire::{Hello, Preamble, read_value, write_value};
+use super::wire::{Hello, KEEPALIVE_TIMEOUT, Preamble, read_value, write_value};
 use super::*;
 use crate::SystemClock;
 use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
@@ -54,6 +58,15 @@ impl TestNetwork {
     }
 
     fn start_peer(&self, index: u8, peer_indexes: &[u8]) -> TestPeer {
+        self.start_decorated_peer(index, peer_indexes, None)
+    }
+
+    fn start_decorated_peer(
+        &self,
+        index: u8,
+        peer_indexes: &[u8],
+        stream_decorator: Option<Arc<dyn StreamDecorator>>,
+    ) -> TestPeer {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { bind_listener(self.get_address(index)).unwrap() });
@@ -62,7 +75,7 @@ impl TestNetwork {
             identity: create_identity(index),
             genesis_hash: GENESIS_HASH,
             boot_id: BootId(rand::random()),
-            stream_decorator: None,
+            stream_decorator,
             inbox,
             benchmark_messages: mpsc::unbounded_channel().0,
             metrics: Arc::new(Metrics::new()),
@@ -346,4 +359,53 @@ fn a_peer_over_its_cpu_share_queues_one_message_at_a_time_and_loses_none() {
     }
     // Only a stall of this process for a second ends the penalty in between.
     assert!(overlap_count < 4, "{overlap_count} messages left room for another");
+}
+
+#[test]
+fn keeps_the_link_to_a_peer_that_stops_reading_for_longer_than_the_keepalive_timeout() {
+    let network = TestNetwork::new();
+    let (sender, _stalled) = network.start_pair();
+    let (message, start_time) = (build_catch_up_message(1 << 20), Instant::now());
+    while start_time.elapsed() < KEEPALIVE_TIMEOUT + Duration::from_secs(3) {
+        sender.send_to(&[1], &message);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(sender.get_metrics().peer_dropped_messages.get() > 0);
+    assert_eq!(sender.get_metrics().peer_disconnects.get(), 0);
+}
+
+/// Fails the reads of the first connections on cancellation, as unanswered keepalives do.
+struct KeepaliveFault {
+    expired: CancellationToken,
+    remaining_connection_count: Mutex<usize>,
+}
+
+impl StreamDecorator for KeepaliveFault {
+    fn decorate_stream(&self, _: PublicKey, stream: Box<dyn ByteStream>) -> Box<dyn ByteStream> {
+        let mut remaining_count = self.remaining_connection_count.lock();
+        if *remaining_count == 0 {
+            return stream;
+        }
+        *remaining_count -= 1;
+        let (reader, writer) = tokio::io::split(stream);
+        let chunks = ReaderStream::new(reader).take_until(self.expired.clone().cancelled_owned());
+        let chunks = chunks.chain(stream::iter([Err(io::ErrorKind::TimedOut.into())]));
+        Box::new(tokio::io::join(StreamReader::new(Box::pin(chunks)), writer))
+    }
+}
+
+#[test]
+fn resets_the_link_when_the_keepalives_of_an_inbound_connection_time_out() {
+    let (network, expired) = (TestNetwork::new(), CancellationToken::new());
+    let fault = KeepaliveFault { expired: expired.clone(), remaining_connection_count: 1.into() };
+    let listener = network.start_decorated_peer(0, &[1], Some(Arc::new(fault)));
+    let dial = network.dial_as(1, 1, GENESIS_HASH, TrafficClass::Control);
+    let _inbound_connection = listener.runtime.block_on(dial).unwrap();
+    // Validator 1 dials an unused port, so it does not replace that connection.
+    let receiver = network.start_peer(1, &[]);
+    let endpoint = PeerEndpoint { name: "0".into(), address: network.get_address(2).to_string() };
+    receiver.transport.set_peers([(get_key(0), endpoint)].into());
+    listener.wait_for_connection(1);
+    expired.cancel();
+    listener.wait_for_event(|event| matches!(event, Event::PeerDisconnected(_)).then_some(()));
 }

@@ -23,10 +23,17 @@ const VERSION: (u32, u32) = (1, WIRE_VERSION);
 
 /// The limit on everything from the TCP connection to the first frame.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection is dead once sent bytes or keepalive probes stay unacknowledged for this long.
-/// Without the limit, TCP's exponential backoff would outlast a partition by as long again.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer that accepts no byte for this long is disconnected, which frees its queues.
+pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The path to a peer is down once an inbound connection receives no segment for this long, not
+/// even the reply to a keepalive. Its link is then reset, because TCP's exponential backoff would
+/// outlast a partition by as long again.
+///
+/// An outbound connection cannot use this timeout: Linux also applies it to a zero window.
+pub(super) const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Sends three keepalives within [`KEEPALIVE_TIMEOUT`].
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
 
 /// Why a peer connection was refused or closed.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +58,8 @@ pub(super) enum ConnectionError {
     Closed,
     #[error("the peer restarted")]
     Restarted,
+    #[error("the peer has not answered TCP keepalives for {KEEPALIVE_TIMEOUT:?}")]
+    Unreachable,
 }
 
 /// Lets the listener refuse an unknown key before any cryptography. TLS then proves the key.
@@ -156,11 +165,16 @@ pub(super) async fn run_with_timeout<T>(
     tokio::time::timeout(timeout, operation).await.unwrap_or(Err(ConnectionError::Timeout(step)))
 }
 
-pub(super) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+pub(super) fn configure_inbound_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let socket = SockRef::from(stream);
+    set_user_timeout(stream, KEEPALIVE_TIMEOUT)?;
+    SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE)
+}
+
+/// Fails the connection once data or keepalives stay unacknowledged or unsent for `timeout`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables, reason = "only Linux has the option"))]
+pub(super) fn set_user_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-    let keepalive = TcpKeepalive::new().with_time(ACKNOWLEDGEMENT_TIMEOUT);
-    socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))
+    SockRef::from(stream).set_tcp_user_timeout(Some(timeout))?;
+    Ok(())
 }
