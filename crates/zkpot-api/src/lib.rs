@@ -19,3 +19,6 @@ pub use status::{Availability, GatewayStatus, PeerStatus, Status};
 
 /// The media type of Borsh bodies.
 pub const BORSH_MEDIA_TYPE: &str = "application/octet-stream";
+/// The header of every response, failures included, that has the hexadecimal hash of the newest
+/// configuration that the validator knows. Release 0.1 does not send it.
+pub const CONFIGURATION_HEADER: &str = "zkpot-configuration";

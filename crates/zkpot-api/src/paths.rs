@@ -7,6 +7,9 @@ pub const STATUS: &str = "/v1/status";
 /// `POST` takes a Borsh [`AttemptRequest`](crate::AttemptRequest), and returns
 /// [`AdmissionProof`](crate::AdmissionProof) once the transaction is saved.
 pub const ATTEMPTS: &str = "/v1/attempts";
+/// `POST` takes a Borsh [`DirectRequest`](zkpot_ledger::DirectRequest), and returns
+/// [`DirectResponse`](zkpot_ledger::DirectResponse).
+pub const DIRECT: &str = "/v1/direct";
 /// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
 /// [`FinalHeader`](zkpot_ledger::FinalHeader).
 pub const RECORDS: &str = "/v1/records";
@@ -30,7 +33,8 @@ pub const CONFIGURATIONS: &str = "/v1/configurations";
 pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";
 /// `GET` answers 200 while the process runs.
 pub const HEALTH: &str = "/health";
-/// `GET` answers 200 while the validator can admit transactions, and 503 otherwise.
+/// `GET` answers 200 while the validator can admit transactions, even if it lacks a benchmark, and
+/// 503 otherwise.
 pub const READINESS: &str = "/ready";
 /// `GET` returns Prometheus metrics.
 pub const METRICS: &str = "/metrics";

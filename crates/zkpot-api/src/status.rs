@@ -65,6 +65,8 @@ pub struct PeerStatus {
 }
 
 /// A validator's state, for its operator.
+///
+/// A Borsh decoder refuses additional fields, so those added after release 0.1 are only in JSON.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -84,4 +86,12 @@ pub struct Status {
     pub stall_reason: Option<String>,
     /// The other validators.
     pub peers: Vec<PeerStatus>,
+    /// The newest version of the ledger rules that the software implements.
+    #[borsh(skip)]
+    #[serde(default = "get_first_rules_version")]
+    pub newest_rules_version: u32,
+}
+
+fn get_first_rules_version() -> u32 {
+    1
 }

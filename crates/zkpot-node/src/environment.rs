@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
+use zkpot_api::ApiError;
 use zkpot_consensus::Message;
-use zkpot_ledger::PublicKey;
+use zkpot_ledger::{DirectRequest, DirectResponse, PublicKey};
 
 /// The source of the time that deadlines are compared with.
 pub trait WallClock: Send + Sync {
@@ -47,6 +49,20 @@ pub trait MessageDecorator: Send + Sync {
     fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message>;
 }
 
+/// The future of a response to a [`DirectRequest`].
+pub type ResponseFuture<'a> = BoxFuture<'a, Result<DirectResponse, ApiError>>;
+
+/// Delays, drops or replaces the responses to clients, to make a validator Byzantine.
+pub trait ResponseDecorator: Send + Sync {
+    /// Returns the future that replaces `response`. The validator handles `request` only once
+    /// `response` is polled.
+    fn decorate_response<'a>(
+        &'a self,
+        request: DirectRequest,
+        response: ResponseFuture<'a>,
+    ) -> ResponseFuture<'a>;
+}
+
 /// The surroundings of one validator. The default is the production environment.
 #[derive(Clone)]
 pub struct Environment {
@@ -56,10 +72,17 @@ pub struct Environment {
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     /// The decorator of outgoing consensus messages.
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
+    /// The decorator of responses to direct requests.
+    pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
 }
 
 impl Default for Environment {
     fn default() -> Self {
-        Self { clock: Arc::new(SystemClock), stream_decorator: None, message_decorator: None }
+        Self {
+            clock: Arc::new(SystemClock),
+            stream_decorator: None,
+            message_decorator: None,
+            response_decorator: None,
+        }
     }
 }

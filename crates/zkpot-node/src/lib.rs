@@ -35,7 +35,8 @@ mod view;
 
 pub use config::{ApiAccess, PeerAddress, ValidatorConfig};
 pub use environment::{
-    ByteStream, Environment, MessageDecorator, StreamDecorator, SystemClock, WallClock,
+    ByteStream, Environment, MessageDecorator, ResponseDecorator, ResponseFuture, StreamDecorator,
+    SystemClock, WallClock,
 };
 pub use error::NodeError;
 pub use logging::{LogFormat, initialize_logging};

@@ -63,6 +63,7 @@ pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Resu
         clock: clock.clone(),
         stream_decorator: Some(network.clone()),
         message_decorator: adversary.clone().map(|adversary| adversary as _),
+        response_decorator: None,
     };
     let apply_conditions = move |conditions: Conditions| {
         clock.offset_ms.store(conditions.clock_offset_ms, Ordering::Relaxed);

@@ -113,6 +113,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         gateway,
         stall_reason: explain_stall(&status, time_ms),
         peers,
+        newest_rules_version: 1,
     })
 }
 
@@ -134,10 +135,12 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Response {
         Availability::Recovering => (ErrorCode::Recovering, "the validator is recovering"),
         Availability::NoQuorum => (ErrorCode::NoQuorum, "the validator cannot reach a quorum"),
         Availability::NotMember => (ErrorCode::NoQuorum, "the validator is not in the committee"),
-        Availability::NoBenchmark => (
-            ErrorCode::BenchmarkUnavailable,
-            "the validator lacks the open round's benchmark; run `zkpot benchmark release`",
-        ),
+        // A 503 would make a load balancer block the upload of that benchmark.
+        Availability::NoBenchmark => {
+            let text =
+                "ready, but without the open round's benchmark; run `zkpot benchmark release`\n";
+            return text.into_response();
+        }
     };
     (StatusCode::SERVICE_UNAVAILABLE, Failure::new(code, message)).into_response()
 }

@@ -117,18 +117,21 @@ fn refuses_to_import_a_holdout_benchmark_from_the_configuration_file() {
     assert!(matches!(error, Some(NodeError::HoldoutImport { .. })), "{error:?}");
 }
 
+/// A load balancer that follows `/ready` must pass the upload of that benchmark.
 #[test]
-fn is_not_ready_until_it_holds_the_benchmark_of_the_open_round() {
+fn is_ready_and_names_the_missing_benchmark_until_its_release() {
     let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
     cluster.configs[0].benchmarks.clear();
     cluster.start_node(0);
     cluster.wait_for_availability(0, Availability::NoBenchmark);
-    let (status, error) = cluster.fetch_json("/ready");
-    assert_eq!((status, error["code"].as_str()), (503, Some("benchmark_unavailable")));
+    let (status, text) = cluster.fetch_text("/ready");
+    assert_eq!(status, 200);
+    assert!(text.contains("zkpot benchmark release"), "{text}");
+    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_ready 0\n"));
 
     let (endpoint, file) = (cluster.connect_to(0), cluster.benchmark.encode_file().into());
     let (digest, release) =
         (cluster.benchmark.get_digest().into(), BenchmarkRelease { signature: None });
     cluster.runtime.block_on(endpoint.store_benchmark(digest, release, file)).unwrap();
-    assert_eq!(cluster.fetch_text("/ready").0, 200);
+    assert_eq!(cluster.fetch_text("/ready"), (200, "ready\n".into()));
 }
