@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Checks that the Python reference verifier agrees with the Rust verifier.
+# Checks that the Python reference verifier agrees with the Rust verifier, and proves the digit
+# encoding with z3.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
