@@ -10,6 +10,7 @@
 //! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
 //! [`Endpoint`] is the unverified API of one validator.
 
+pub mod admission;
 pub mod audit;
 mod client;
 mod config;

@@ -1,0 +1,142 @@
+//! Decides when a submission ends without a receipt, and what it reports (rule B3).
+
+use std::time::Duration;
+
+use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
+use zkpot_ledger::InclusionProof;
+
+use super::SubmissionMachine;
+use crate::admission::recipient::{Phase, Recipient};
+use crate::admission::refusal::{is_invalid, select_refusal};
+use crate::admission::{Action, Answer};
+use crate::{RequestError, SubmitOutcome};
+
+/// The read of the round's final record, which settles what the validators' answers leave open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RecordRead {
+    Unneeded,
+    DueAt(Duration),
+    Started,
+}
+
+impl RecordRead {
+    pub(super) fn get_due_time(self) -> Option<Duration> {
+        if let Self::DueAt(time) = self { Some(time) } else { None }
+    }
+}
+
+impl SubmissionMachine {
+    /// Handles the verified final record of the round: `entry` is `None` if it lacks the transaction.
+    pub fn handle_record(&mut self, entry: Option<InclusionProof>, now: Duration) {
+        let outcome = match entry {
+            Some(proof) => SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into())),
+            None => SubmitOutcome::Refused(self.select_refusal(now).unwrap_or_else(|| {
+                let is_on_time = self.schedule.is_on_time();
+                let code = if is_on_time { ErrorCode::NoQuorum } else { ErrorCode::Late };
+                ApiError::new(code, "the round is final without this transaction")
+            })),
+        };
+        self.set_outcome(outcome, now);
+    }
+
+    pub(super) fn set_outcome(&mut self, outcome: SubmitOutcome, now: Duration) {
+        self.outcome.get_or_insert((outcome, now));
+        for attempt in self.attempts.iter_mut().filter(|a| a.answer == Answer::Cancelled) {
+            attempt.end_time = now;
+        }
+    }
+
+    /// Sets the outcome if no receipt can be expected any more.
+    pub(super) fn check_failure(&mut self, now: Duration) {
+        if self.outcome.is_some() {
+            return;
+        }
+        // Rule B3 [M]: an attempt that was not refused may be forwarded, even after a restart.
+        let may_be_admitted =
+            self.certificate.is_some() || self.attempts.iter().any(|a| a.answer.may_admit());
+        let is_timed_out = now >= self.schedule.end_time;
+        let outcome = if let Some(refusal) = self.find_invalidity() {
+            SubmitOutcome::Refused(refusal)
+        } else if may_be_admitted && (is_timed_out || self.is_abandoned(now)) {
+            SubmitOutcome::Unknown { refusal: self.select_refusal(now) }
+        } else if !may_be_admitted && (is_timed_out || self.is_quorum_exhausted(now)) {
+            let report_unreachable = || SubmitOutcome::Unreachable(self.find_connect_error());
+            self.select_refusal(now).map_or_else(report_unreachable, SubmitOutcome::Refused)
+        } else {
+            return;
+        };
+        self.set_outcome(outcome, now);
+    }
+
+    /// Starts to read the record if the round has closed and no quorum is left. The other
+    /// validators first get as long again to answer, which usually makes the read unnecessary.
+    pub(super) fn start_record_read(&mut self, now: Duration) -> Option<Action> {
+        if self.record_read == RecordRead::Unneeded
+            && self.is_round_closed(now)
+            && self.includes_correct_recipient(|r| r.is_exhausted(&self.schedule, now))
+        {
+            let elapsed = now.checked_sub(self.schedule.deadline).unwrap_or(now);
+            self.record_read = RecordRead::DueAt(now + elapsed);
+        }
+        self.record_read.get_due_time().filter(|due_time| now >= *due_time)?;
+        self.record_read = RecordRead::Started;
+        Some(Action::ReadRecord)
+    }
+
+    /// Returns the reason for which f + 1 members have found the transaction invalid.
+    fn find_invalidity(&self) -> Option<ApiError> {
+        let count_recipients = |code| self.count_recipients(|r| r.get_refusal_code() == Some(code));
+        let is_proven = |refusal: &&ApiError| {
+            is_invalid(refusal.code)
+                && count_recipients(refusal.code) > self.committee.get_fault_limit()
+        };
+        let mut refusals = self.recipients.iter().filter_map(Recipient::get_refusal);
+        refusals.find(is_proven).filter(|_| self.certificate.is_none()).cloned()
+    }
+
+    /// Returns whether every recipient is exhausted, or a quorum has refused for good.
+    fn is_quorum_exhausted(&self, now: Duration) -> bool {
+        let is_exhausted = |recipient: &Recipient| recipient.is_exhausted(&self.schedule, now);
+        // A validator that lacks the route still votes for another validator's standby.
+        let has_refused =
+            |r: &Recipient| r.get_refusal_code().is_some_and(|code| code != ErrorCode::NotFound);
+        self.recipients.iter().all(is_exhausted)
+            || self.count_recipients(|r| is_exhausted(r) && has_refused(r))
+                >= self.committee.get_quorum_size()
+    }
+
+    /// Returns whether nothing more can be learned before the round closes.
+    fn is_abandoned(&self, now: Duration) -> bool {
+        let is_final = |recipient: &Recipient| match recipient.phase {
+            Phase::Failed(Answer::Unknown(_)) => now >= self.schedule.resend_end_time,
+            _ => recipient.is_exhausted(&self.schedule, now),
+        };
+        self.recipients.iter().all(is_final) && !self.is_round_closed(now)
+    }
+
+    fn is_round_closed(&self, now: Duration) -> bool {
+        now >= self.schedule.deadline
+            || self.includes_correct_recipient(|r| r.get_refusal_code() == Some(ErrorCode::Late))
+    }
+
+    /// Returns whether `predicate` holds for f + 1 recipients, or for all if there are fewer.
+    fn includes_correct_recipient(&self, predicate: impl Fn(&Recipient) -> bool) -> bool {
+        let count = self.count_recipients(predicate);
+        count > self.committee.get_fault_limit() || count == self.recipients.len()
+    }
+
+    fn select_refusal(&self, now: Duration) -> Option<ApiError> {
+        // A sender that allows fewer validators than a quorum has chosen to rely on them.
+        let is_restricted = self.recipients.len() < self.committee.get_quorum_size();
+        let min_count = if is_restricted { 1 } else { self.committee.get_fault_limit() + 1 };
+        select_refusal(&self.attempts, min_count, &self.schedule, now)
+    }
+
+    fn find_connect_error(&self) -> RequestError {
+        let error = self.recipients.iter().find_map(|recipient| match &recipient.phase {
+            Phase::Failed(Answer::NotSent(error)) => Some(error.clone()),
+            _ => None,
+        });
+        error.unwrap_or_else(|| RequestError::NotSent("no validator answered".to_owned()))
+    }
+}

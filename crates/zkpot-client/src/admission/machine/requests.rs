@@ -1,0 +1,129 @@
+//! Decides what to send (rules B1 and B2).
+
+use std::time::Duration;
+
+use rand::RngExt;
+use zkpot_ledger::{Admission, Attempt, Certificate, DirectRequest, Goal, Signer, Token};
+
+use super::SubmissionMachine;
+use crate::RequestError;
+use crate::admission::recipient::{Demand, Phase, Recipient, RequestKind};
+use crate::admission::schedule::{POLL_INTERVAL, get_poll_time};
+use crate::admission::{Action, Answer, AttemptRecord, Request, Route};
+
+impl SubmissionMachine {
+    /// Abandons a request whose connection may be dead, if it can be repeated.
+    pub(super) fn cancel_overdue_request(&mut self, now: Duration) -> Option<Action> {
+        let may_resend = now < self.schedule.resend_end_time;
+        let mut recipients = self.recipients.iter_mut();
+        let recipient =
+            recipients.find(|r| may_resend && r.in_flight.is_some() && now >= r.timer)?;
+        let (validator, timeout) = (recipient.key, recipient.request_timeout);
+        recipient.request_timeout *= 2;
+        let error = RequestError::Unanswered(format!("timeout of {timeout:?}"));
+        self.handle_reply(validator, Err(error), now);
+        Some(Action::Cancel { validator })
+    }
+
+    pub(super) fn start_next_request(
+        &mut self,
+        sender: &dyn Signer,
+        now: Duration,
+    ) -> Option<Action> {
+        let demand = self.compute_demand(now);
+        let due_requests =
+            self.recipients.iter().enumerate().filter_map(|(position, recipient)| {
+                Some((position, recipient.select_request(demand, &self.schedule, now)?))
+            });
+        // A validator that has failed as a gateway is the last to be asked again.
+        let (position, mut kind) =
+            due_requests.min_by_key(|(position, _)| self.recipients[*position].failure_count)?;
+        let is_accepted =
+            |(_, index): &(_, usize)| self.attempts[*index].answer == Answer::Accepted;
+        let request = match (kind, self.recipients[position].attempt.filter(is_accepted)) {
+            (RequestKind::Probe, _) => Request::Probe,
+            (RequestKind::Admission, _) => self.build_admission(),
+            (RequestKind::Poll(goal), Some((token, _))) => {
+                let (round, transaction_id) = (self.committee.get_round(), self.transaction_id);
+                Request::Direct(DirectRequest::Poll { goal, token, round, transaction_id })
+            }
+            (RequestKind::Poll(goal), None) | (RequestKind::Attempt(goal), _) => {
+                kind = RequestKind::Attempt(goal);
+                self.sign_attempt(position, goal, sender, now)
+            }
+        };
+        let action = self.start_request(position, kind, request, now);
+        if demand.has_certificate && self.recipients[position].is_gateway() {
+            self.next_gateway_time = get_poll_time(now);
+        }
+        Some(action)
+    }
+
+    pub(super) fn start_request(
+        &mut self,
+        position: usize,
+        kind: RequestKind,
+        request: Request,
+        now: Duration,
+    ) -> Action {
+        let recipient = &mut self.recipients[position];
+        (recipient.in_flight, recipient.timer) = (Some(kind), now + recipient.request_timeout);
+        Action::Send { validator: recipient.key, request }
+    }
+
+    pub(super) fn build_admission(&self) -> Request {
+        let (certificate, _) = self.certificate.as_ref().expect("the caller has checked it");
+        let header = self.transaction.get_header().clone();
+        let admission = Admission { header, certificate: Certificate::clone(certificate) };
+        Request::Direct(DirectRequest::Admission(admission))
+    }
+
+    /// Returns how many more validators should hold the transaction.
+    pub(super) fn count_missing_holders(&self) -> usize {
+        self.get_holder_limit().saturating_sub(self.count_recipients(Recipient::is_holder))
+    }
+
+    fn get_holder_limit(&self) -> usize {
+        match self.route {
+            Route::Direct => self.committee.get_validator_count(),
+            Route::Standby => self.committee.get_fault_limit() + 1,
+        }
+    }
+
+    fn compute_demand(&self, now: Duration) -> Demand {
+        // After `POLL_INTERVAL`, other validators replace those that have not answered their probe.
+        let is_awaited =
+            |r: &Recipient| r.in_flight == Some(RequestKind::Probe) && now < POLL_INTERVAL;
+        let signer_count = self.count_recipients(|r| !r.has_failed()).min(self.get_holder_limit());
+        let lacks_quorum = signer_count < self.committee.get_quorum_size();
+        Demand {
+            has_certificate: self.certificate.is_some(),
+            needs_holder: self.count_missing_holders() > self.count_recipients(is_awaited),
+            needs_gateway: now >= self.next_gateway_time
+                || (lacks_quorum && !self.recipients.iter().any(Recipient::is_gateway)),
+        }
+    }
+
+    fn sign_attempt(
+        &mut self,
+        position: usize,
+        goal: Goal,
+        sender: &dyn Signer,
+        now: Duration,
+    ) -> Request {
+        let (recipient, token) = (&mut self.recipients[position], Token(self.rng.random()));
+        let attempt = Attempt::new_standby(self.transaction_id, recipient.key, &token, self.nonce);
+        (recipient.phase, recipient.attempt) = (Phase::Holding, Some((token, self.attempts.len())));
+        self.attempts.push(AttemptRecord {
+            gateway: recipient.key,
+            attempt_id: attempt.compute_id(),
+            start_time: now,
+            end_time: now,
+            answer: Answer::Cancelled,
+            vote_time: None,
+            ack_time: None,
+        });
+        let (attempt, transaction) = (attempt.sign(sender), self.transaction.clone());
+        Request::Direct(DirectRequest::Attempt { goal, token, attempt, transaction })
+    }
+}

@@ -1,0 +1,103 @@
+//! Classifies refusals, and selects the one to report. No f validators can choose it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zkpot_api::{ApiError, ErrorCode};
+use zkpot_ledger::PublicKey;
+
+use super::schedule::Schedule;
+use super::{Answer, AttemptRecord};
+
+/// Returns whether a correct validator answers `code` only to a transaction for which no correct
+/// validator votes. Such an answer from f + 1 validators rules out a certificate (rule B3).
+pub fn is_invalid(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        InvalidProof
+            | InvalidSignature
+            | UnknownBank
+            | UnknownOperator
+            | TooLarge
+            | WrongChain
+            | WrongBenchmark
+            | UnregisteredCommitment
+            | InsufficientApprovals
+            | StaleConfiguration
+            | InvalidChange
+    )
+}
+
+/// Returns whether the same validator may accept the same transaction a moment after `code`.
+pub(super) fn is_transient(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        NoQuorum
+            | Recovering
+            | Overloaded
+            | RoundNotOpen
+            | ReplayedAttempt
+            | WrongGateway
+            | BenchmarkUnavailable
+    )
+}
+
+/// Returns why `attempts` failed, or `None` if none was refused. A reason that tells the sender to
+/// give up must come from at least `min_validator_count` validators.
+pub(super) fn select_refusal(
+    attempts: &[AttemptRecord],
+    min_validator_count: usize,
+    schedule: &Schedule,
+    now: Duration,
+) -> Option<ApiError> {
+    let late_before_deadline = collect_last_refusals(attempts, |code, time| {
+        code == ErrorCode::Late && time < schedule.deadline
+    });
+    let is_clock_slow = late_before_deadline.len() >= min_validator_count;
+    let lack_route =
+        collect_last_refusals(attempts, |code, _| code != ErrorCode::NotFound).is_empty();
+    let refusals = collect_last_refusals(attempts, |code, _| match code {
+        // Only a retry was late, or a connection that a backlog delayed.
+        ErrorCode::Late => !schedule.is_on_time() || is_clock_slow,
+        // The round has opened and closed since that answer.
+        ErrorCode::RoundNotOpen => schedule.deadline.is_zero() || now < schedule.deadline,
+        // Validators of release 0.1 say nothing about the transaction.
+        ErrorCode::NotFound => lack_route,
+        _ => true,
+    });
+    let count_validators = |code| refusals.values().filter(|other| other.code == code).count();
+    let is_confirmed = |code| count_validators(code) >= min_validator_count;
+    let credible = refusals.values().filter(|e| is_confirmed(e.code) || is_transient(e.code));
+    if let Some(&refusal) = credible.max_by_key(|error| count_validators(error.code)) {
+        return Some(refusal.clone());
+    }
+    if let Some(refusal) = refusals.values().max_by_key(|error| count_validators(error.code)) {
+        let count = count_validators(refusal.code);
+        let message = format!("no quorum answered alike; {count} validators answered {refusal}");
+        return Some(ApiError::new(ErrorCode::NoQuorum, message));
+    }
+    collect_last_refusals(attempts, |_, _| true).first_key_value()?;
+    let message = format!(
+        "the submission started {} ms before the deadline, but the validators did not accept it \
+         in that time",
+        schedule.deadline.as_millis()
+    );
+    let code = if schedule.is_on_time() { ErrorCode::Overloaded } else { ErrorCode::Late };
+    Some(ApiError::new(code, message))
+}
+
+/// Returns each validator's last refusal among those whose code and time `is_relevant` accepts.
+fn collect_last_refusals(
+    attempts: &[AttemptRecord],
+    is_relevant: impl Fn(ErrorCode, Duration) -> bool,
+) -> BTreeMap<PublicKey, &ApiError> {
+    let refusals = attempts.iter().filter_map(|attempt| match &attempt.answer {
+        Answer::Refused(error) if is_relevant(error.code, attempt.end_time) => {
+            Some((attempt.gateway, error))
+        }
+        _ => None,
+    });
+    refusals.collect()
+}

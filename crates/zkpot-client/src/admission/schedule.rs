@@ -1,0 +1,72 @@
+//! Every time limit of a submission. None of them delays a receipt while a quorum answers.
+
+use std::time::Duration;
+
+use zkpot_ledger::Committee;
+
+use super::SubmitOptions;
+
+/// The first interval between two polls of one validator, and the least delay of a standby.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The delay after a validator's first failure. It doubles with each further one.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
+/// The limit on the growth of `POLL_INTERVAL` and `MIN_RETRY_DELAY`.
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// When an unanswered request is repeated on a new connection. It doubles each time.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Nothing is retried if the round opens later than this by the local clock.
+const MAX_OPENING_WAIT: Duration = Duration::from_secs(5);
+/// A submission that starts this long before the deadline is on time.
+const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
+
+/// The times of one submission, by the local clock. A time that has already passed is zero.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Schedule {
+    pub deadline: Duration,
+    /// Until when a refused or unsent attempt is repeated.
+    pub retry_end_time: Duration,
+    /// Until when an unanswered attempt is repeated. The repetition joins the standby that the
+    /// validator may hold, so it is useful after the deadline too.
+    pub resend_end_time: Duration,
+    /// When the submission ends, whatever is in flight.
+    pub end_time: Duration,
+}
+
+impl Schedule {
+    pub fn new(committee: &Committee, options: &SubmitOptions, wall_time_ms: u64) -> Self {
+        let (timing, round) = (committee.get_configuration().timing, committee.get_round());
+        let [opening_time, deadline, next_deadline] =
+            [round.saturating_sub(1), round, round.saturating_add(1)].map(|round| {
+                Duration::from_millis(timing.get_deadline_ms(round).saturating_sub(wall_time_ms))
+            });
+        let (retry_timeout, default_timeout) = if opening_time > MAX_OPENING_WAIT {
+            (Duration::ZERO, Duration::ZERO)
+        } else {
+            (options.retry_timeout.unwrap_or(Duration::MAX), next_deadline)
+        };
+        let end_time = options.timeout.unwrap_or(default_timeout.max(2 * REQUEST_TIMEOUT));
+        Self {
+            deadline,
+            retry_end_time: retry_timeout.min(deadline),
+            resend_end_time: retry_timeout,
+            end_time,
+        }
+    }
+
+    pub fn is_on_time(&self) -> bool {
+        self.deadline >= ON_TIME_MARGIN
+    }
+
+    /// Returns when to contact a validator again after its failure number `failure_count`, from 1.
+    /// The delay is at most half the time left, so that a last retry precedes the deadline.
+    pub fn get_retry_time(&self, failure_count: u32, now: Duration) -> Duration {
+        let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(failure_count - 1);
+        let remaining = self.deadline.checked_sub(now).unwrap_or(Duration::MAX);
+        now + backoff.min(remaining / 2).clamp(MIN_RETRY_DELAY, MAX_REQUEST_INTERVAL)
+    }
+}
+
+/// Returns the time of the next poll. Polls thin out, because a long wait suggests a backlog.
+pub(super) fn get_poll_time(now: Duration) -> Duration {
+    now + (now / 2).clamp(POLL_INTERVAL, MAX_REQUEST_INTERVAL)
+}
