@@ -33,7 +33,7 @@ pub struct GatewayStatus {
     pub boot_id: BootId,
     /// Whether it admits transactions.
     pub availability: Availability,
-    /// Whether the heartbeats of a quorum are overdue, as in the first moments of a partition.
+    /// Whether it cannot count on a quorum at present.
     pub is_quorum_overdue: bool,
     /// Whether many proofs await verification, so that a receipt is slow at any gateway.
     pub has_backlog: bool,
@@ -45,8 +45,7 @@ pub struct GatewayStatus {
     pub newest_configuration_hash: ConfigurationHash,
     /// The round trip within which a quorum answers it, in microseconds.
     pub quorum_round_trip_us: u32,
-    /// The smoothed time from an attempt's arrival to its receipt, or the age of the oldest pending
-    /// attempt if that is greater, in microseconds.
+    /// The least time from an attempt's arrival to its receipt, in microseconds.
     pub admission_time_us: u32,
 }
 

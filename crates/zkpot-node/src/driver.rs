@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
-use zkpot_api::AttemptRequest;
 use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
@@ -17,6 +16,7 @@ use zkpot_ledger::{Balances, PublicKey, Round, Validator};
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
 use crate::metrics::Metrics;
+use crate::requests::{ClientRequest, RequestBacklog};
 use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
 use crate::thread_pool::get_own_cpu_time;
@@ -36,6 +36,7 @@ pub(crate) struct Services {
     pub storage: StorageService,
     pub verifiers: VerifierPool,
     pub benchmarks: Arc<BenchmarkStore>,
+    pub requests: RequestBacklog,
     pub view: Arc<View>,
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
@@ -47,7 +48,6 @@ pub(crate) struct Driver {
     clock: Clock,
     services: Services,
     responders: BTreeMap<RequestId, oneshot::Sender<Response>>,
-    next_request_id: RequestId,
     reported_round: Round,
     unreported_balances: VecDeque<(Round, Arc<Balances>)>,
     last_publication: Instant,
@@ -63,7 +63,6 @@ impl Driver {
             clock,
             services,
             responders: BTreeMap::new(),
-            next_request_id: 0,
             last_publication: Instant::now(),
         }
     }
@@ -89,16 +88,11 @@ impl Driver {
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.publish_state();
         let now = self.clock.get_timestamp().monotonic;
-        let (timeout_at, status) = (self.replica.poll_timeout(), self.services.view.get_status());
-        // Routine heartbeats must be handled before clients see the quorum as overdue (rule F4).
-        let refresh_at = status.quorum_overdue_at.saturating_sub(STATUS_INTERVAL);
-        let envelope = if now < refresh_at {
-            envelopes.wait_for_urgent(timeout_at.min(refresh_at).saturating_sub(now))
-        } else {
-            envelopes.wait_for_any(timeout_at.saturating_sub(now))
-        };
+        let timeout_at = self.replica.poll_timeout();
+        let envelope = envelopes.wait_for_urgent(timeout_at.saturating_sub(now));
         let now = self.clock.get_timestamp();
         if envelope.is_none() && now.monotonic >= timeout_at {
+            self.replica.set_request_backlog(self.services.requests.get_oldest_arrival());
             self.replica.handle_timeout(now);
         }
         envelope
@@ -108,15 +102,15 @@ impl Driver {
         &mut self,
         Envelope { arrival_time, input, permit }: Envelope,
     ) -> ControlFlow<()> {
-        let event = match input {
-            Input::Event(event) => event,
-            Input::Attempt(AttemptRequest { attempt, transaction }, responder, _client_slot) => {
-                self.next_request_id += 1;
-                self.responders.insert(self.next_request_id, responder);
-                Event::Submit { request_id: self.next_request_id, attempt, transaction }
+        let (arrival_time, event) = match input {
+            Input::Event(event) => (arrival_time, event),
+            Input::Request(event, ClientRequest { arrival, responder, .. }) => {
+                self.responders.insert(arrival.request_id, responder);
+                (arrival.time, event)
             }
             Input::Stop => return ControlFlow::Break(()),
         };
+        self.replica.set_request_backlog(self.services.requests.get_oldest_arrival());
         // A heartbeat may have been deferred, so its wait says nothing about the load.
         if !matches!(event, Event::Message(_, Message::Heartbeat(_))) {
             let delay = self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic);

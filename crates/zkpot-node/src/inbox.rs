@@ -12,11 +12,11 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use zkpot_api::AttemptRequest;
-use zkpot_consensus::{Event, Response, Timestamp};
+use tokio::sync::OwnedSemaphorePermit;
+use zkpot_consensus::{Event, Timestamp};
 
 use crate::WallClock;
+use crate::requests::ClientRequest;
 
 /// The monotonic and the wall clock together.
 #[derive(Clone)]
@@ -38,8 +38,7 @@ impl Clock {
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
     Event(Event),
-    /// The permit is its client's slot in the queue.
-    Attempt(AttemptRequest, oneshot::Sender<Response>, OwnedSemaphorePermit),
+    Request(Event, ClientRequest),
     Stop,
 }
 
@@ -99,6 +98,7 @@ impl InboxReceiver {
     }
 
     /// Returns the oldest envelope as soon as there is one, or `None` after `timeout`.
+    #[cfg(test)]
     pub fn wait_for_any(&self, timeout: Duration) -> Option<Envelope> {
         self.receiver.recv_timeout(timeout).ok()
     }

@@ -23,6 +23,7 @@ mod listener;
 mod logging;
 mod metrics;
 mod node;
+mod requests;
 mod signal;
 mod storage;
 mod supervisor;

@@ -50,7 +50,7 @@ define_metrics! {
     peer_queued_bytes: Gauge = Gauge::default(),
     /// The open connections of the API.
     api_connections: Gauge = Gauge::default(),
-    /// The answered attempts, by outcome: saved or an error code.
+    /// The answered admission requests, by outcome: vote, pending, admitted, ack, saved or an error code.
     attempts: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
     /// The requests past their client's quota, which were served at a low priority.
     requests_past_quota: Counter = Counter::default(),
@@ -70,6 +70,10 @@ define_metrics! {
     peer_refused_connections: Counter = Counter::default(),
     /// The time from the arrival of an attempt at this gateway to its receipt.
     receipt_seconds: Histogram = create_latency_histogram(),
+    /// The time from the arrival of a direct attempt to its durable vote.
+    vote_seconds: Histogram = create_latency_histogram(),
+    /// The time from the arrival of a sender's admission certificate to its durable ack.
+    ack_seconds: Histogram = create_latency_histogram(),
     /// The time that an event waits for the consensus thread.
     event_wait_seconds: Histogram = create_latency_histogram(),
     /// The time that a proof waits for a verifier thread.

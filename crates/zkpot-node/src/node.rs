@@ -19,6 +19,7 @@ use crate::driver::{Driver, Services};
 use crate::inbox::{Clock, Inbox, Input};
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
+use crate::requests::RequestBacklog;
 use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
 use crate::supervisor::Supervisor;
 use crate::thread_pool::{BACKGROUND_NICENESS, lower_thread_priority};
@@ -143,7 +144,8 @@ impl Node {
         let signer = Arc::new(secret_key);
         let identity = zkpot_consensus::Identity { signer, scheme: &Ed25519, boot_id };
         let now = inbox.get_clock().get_timestamp();
-        let replica = Replica::new(identity, Parameters::default(), durable_state, now);
+        let (parameters, requests) = (Parameters::default(), RequestBacklog::default());
+        let replica = Replica::new(identity, parameters.clone(), durable_state, now);
         let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
         let metrics = Arc::new(Metrics::new());
         let own_entry = view.get_ledger_view().find_validator(&public_key);
@@ -158,6 +160,7 @@ impl Node {
             identity: tls_identity.clone(),
             genesis_hash: genesis.get_hash(),
             boot_id,
+            parameters,
             stream_decorator: environment.stream_decorator,
             inbox: inbox.clone(),
             benchmark_messages,
@@ -174,6 +177,8 @@ impl Node {
             file_descriptor_limit,
             background_runtime: runtimes[2].handle().clone(),
             inbox: inbox.clone(),
+            requests: requests.clone(),
+            response_decorator: environment.response_decorator,
             view: Arc::clone(&view),
             store,
             benchmarks: Arc::clone(&benchmarks),
@@ -195,6 +200,7 @@ impl Node {
             bootstrap_peers: config.bootstrap_peers.clone(),
             transport,
             benchmarks,
+            requests,
             view,
             metrics,
         };

@@ -1,4 +1,4 @@
-//! The gateway's endpoint.
+//! The routes that admit transactions.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,16 +6,20 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response as HttpResponse;
-use tokio::sync::oneshot;
+use borsh::BorshDeserialize;
+use futures::future::ready;
+use futures::{FutureExt, TryFutureExt};
 use zkpot_api::{AdmissionProof, ApiError, AttemptRequest, ErrorCode, paths};
-use zkpot_consensus::{Refusal, Response};
-use zkpot_ledger::{Header, Receipt, Round};
+use zkpot_consensus::{Event, Refusal, Response};
+use zkpot_ledger::{
+    DirectRequest, DirectResponse, InclusionProof, Progress, Receipt, Round, TransactionId,
+};
 
 use super::request::{read_body, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
 use super::{Api, ApiState};
-use crate::inbox::{Envelope, Input};
+use crate::requests::{Arrival, ClientRequest};
 
 /// How long a resend for a final round waits for that round to be reported.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,47 +43,137 @@ pub(super) async fn post_attempt(
     Ok(responder.build_response(&result?))
 }
 
+/// Answers a sender that collects the votes and acks of its transaction itself.
+#[utoipa::path(
+    post,
+    path = paths::DIRECT,
+    request_body(description = "A Borsh `DirectRequest`", content_type = "application/octet-stream"),
+    responses((status = 200, body = DirectResponse), (status = "default", body = ApiError))
+)]
+pub(super) async fn post_direct(
+    State(api): ApiState,
+    client: Client,
+    responder: Responder,
+    body: Body,
+) -> ApiResult<HttpResponse> {
+    let result = receive_direct(&api, &client, body).await;
+    let outcome = match &result {
+        Ok(DirectResponse::Progress(Progress::Vote { .. })) => "vote",
+        Ok(DirectResponse::Progress(Progress::Pending)) => "pending",
+        Ok(DirectResponse::Progress(Progress::Admitted(_))) => "admitted",
+        Ok(DirectResponse::Progress(Progress::Ack { .. })) => "ack",
+        Ok(DirectResponse::Saved(_) | DirectResponse::Included(_)) => "saved",
+        Err(Failure(error)) => error.code.into(),
+    };
+    api.metrics.attempts.get_or_create(&[("outcome", outcome)]).inc();
+    Ok(responder.build_response(&result?))
+}
+
 async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<AdmissionProof> {
     api.check_member(client, ErrorCode::UnknownBank)?;
-    let max_length = AttemptRequest::MAX_ENCODED_LENGTH;
-    let (bytes, lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
-    let arrival_time = api.inbox.get_clock().get_timestamp();
+    let (AttemptRequest { attempt, transaction }, arrival) =
+        read_request(api, client, body, AttemptRequest::MAX_ENCODED_LENGTH).await?;
     // A refusal before the body is read would close the connection, and a new one costs more.
-    let client_slot = client.quota.acquire_attempt_slot().await?;
-    let pending = api.admission_time.start_attempt();
-    let permit = Arc::clone(&api.attempt_slots).acquire_owned().await.ok();
-    let request: AttemptRequest = borsh::from_slice(&bytes)
-        .map_err(|error| refuse_malformed(format!("the body is not an attempt: {error}")))?;
-    drop((bytes, lease));
-
-    let header = request.transaction.get_header().clone();
-    let (sender, response) = oneshot::channel();
-    let input = Input::Attempt(request, sender, client_slot);
-    api.inbox.send_envelope(Envelope { arrival_time, input, permit });
-    match response.await.unwrap_or(Response::Unknown) {
+    client.quota.charge_attempt()?;
+    let header = transaction.get_header().clone();
+    let event = Event::Submit { request_id: arrival.request_id, attempt, transaction };
+    match query_replica(api, client, arrival, event).await {
         Response::Saved(certificate) => {
-            api.metrics.receipt_seconds.observe(pending.record_receipt().as_secs_f64());
             Ok(AdmissionProof::Receipt(Box::new(Receipt { header, certificate })))
         }
         Response::Refused(refusal) => Err(describe_refusal(refusal).into()),
-        Response::RoundFinal(round) => consult_record(api, client, round, &header).await,
+        Response::RoundFinal(round) => {
+            let proof = find_inclusion_proof(api, client, round, header.compute_id()).await?;
+            Ok(AdmissionProof::Inclusion(proof))
+        }
         Response::Unknown | Response::Progress(_) => Err(describe_unknown_outcome()),
     }
 }
 
-/// Settles an attempt from its round's final record.
-async fn consult_record(
+async fn receive_direct(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<DirectResponse> {
+    // The body may be a poll, whose sender would take `recovering` for its attempt's refusal.
+    api.check_member(client, ErrorCode::UnknownBank).map_err(|error| match error.code {
+        ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
+        _ => error,
+    })?;
+    let (request, arrival): (DirectRequest, _) =
+        read_request(api, client, body, DirectRequest::MAX_ENCODED_LENGTH).await?;
+    let Some(decorator) = &api.response_decorator else {
+        return answer_direct(api, client, request, arrival).await;
+    };
+    // A request that the decorator withholds has not arrived, so it does not delay sealing.
+    drop(arrival);
+    let response = ready(request.clone()).then(|request| {
+        answer_direct(api, client, request, api.requests.stamp_arrival(api.inbox.get_clock()))
+    });
+    Ok(decorator.decorate_response(request, response.map_err(|failure| failure.0).boxed()).await?)
+}
+
+async fn answer_direct(
+    api: &Arc<Api>,
+    client: &Client,
+    request: DirectRequest,
+    arrival: Arrival,
+) -> ApiResult<DirectResponse> {
+    if matches!(request, DirectRequest::Attempt { .. }) {
+        client.quota.charge_attempt()?;
+    }
+    let id = request.get_transaction_id();
+    let event = Event::Direct { request_id: arrival.request_id, request };
+    match query_replica(api, client, arrival, event).await {
+        Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
+        Response::Saved(certificate) => Ok(DirectResponse::Saved(certificate)),
+        Response::Refused(refusal) => Err(describe_refusal(refusal).into()),
+        Response::RoundFinal(round) => {
+            find_inclusion_proof(api, client, round, id).await.map(DirectResponse::Included)
+        }
+        Response::Unknown => Err(describe_unknown_outcome()),
+    }
+}
+
+/// Reads and decodes a body, and stamps its arrival before any queue (rule A1).
+async fn read_request<T: BorshDeserialize>(
+    api: &Api,
+    client: &Client,
+    body: Body,
+    max_length: usize,
+) -> ApiResult<(T, Arrival)> {
+    let (bytes, _lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
+    let arrival = api.requests.stamp_arrival(api.inbox.get_clock());
+    let request = borsh::from_slice(&bytes)
+        .map_err(|error| refuse_malformed(format!("the body cannot be decoded: {error}")))?;
+    Ok((request, arrival))
+}
+
+async fn query_replica(api: &Api, client: &Client, arrival: Arrival, event: Event) -> Response {
+    let arrival_time = arrival.time.monotonic;
+    let slot = client.quota.acquire_queue_slot().await;
+    let (request, response) = ClientRequest::new(arrival, slot);
+    api.inbox.send_input(crate::inbox::Input::Request(event, request), None);
+    let response = response.await.unwrap_or(Response::Unknown);
+    let histogram = match response {
+        Response::Saved(_) => &api.metrics.receipt_seconds,
+        Response::Progress(Progress::Vote { .. }) => &api.metrics.vote_seconds,
+        Response::Progress(Progress::Ack { .. }) => &api.metrics.ack_seconds,
+        _ => return response,
+    };
+    let now = api.inbox.get_clock().get_timestamp().monotonic;
+    histogram.observe(now.saturating_sub(arrival_time).as_secs_f64());
+    response
+}
+
+/// Settles a request from its round's final record.
+async fn find_inclusion_proof(
     api: &Arc<Api>,
     client: &Client,
     round: Round,
-    header: &Header,
-) -> ApiResult<AdmissionProof> {
+    id: TransactionId,
+) -> ApiResult<Box<InclusionProof>> {
     if api.view.wait_for_report(round, REPORT_TIMEOUT).await < Some(round) {
         return Err(describe_unknown_outcome());
     }
-    let id = header.compute_id();
     let proof = api.run_read(client, move |api| api.prove_inclusion(round, id)).await?;
-    proof.map(|proof| AdmissionProof::Inclusion(Box::new(proof))).ok_or_else(|| {
+    proof.map(Box::new).ok_or_else(|| {
         Failure::new(ErrorCode::Late, format!("round {round} is final without this transaction"))
     })
 }

@@ -1,7 +1,6 @@
 //! The HTTP API. `docs/api.md` describes it for clients.
 
 mod admission;
-mod admission_time;
 mod benchmarks;
 mod ledger;
 mod operations;
@@ -28,7 +27,6 @@ use zkpot_api::{ApiError, ErrorCode, paths};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::Identity;
 
-use self::admission_time::AdmissionTime;
 use self::ledger::RecordCache;
 use self::quota::MemberQuotas;
 use self::response::{ApiResult, Failure};
@@ -37,10 +35,11 @@ use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::lease::LeasePool;
 use crate::metrics::Metrics;
+use crate::requests::RequestBacklog;
 use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
 use crate::view::View;
-use crate::{ApiAccess, StorageError};
+use crate::{ApiAccess, ResponseDecorator, StorageError};
 
 /// The bytes of all attempts that are being received or wait for the consensus thread.
 const ATTEMPT_BUDGET: usize = 64 << 20;
@@ -48,8 +47,6 @@ const ATTEMPT_BUDGET: usize = 64 << 20;
 const UPLOAD_BUDGET: usize = 64 << 20;
 /// The bytes of all responses that clients have not received yet.
 const RESPONSE_BUDGET: usize = 64 << 20;
-/// The attempts in front of a peer's message in the consensus thread's queue.
-const MAX_QUEUED_ATTEMPT_COUNT: usize = 64;
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
 const MAX_BACKGROUND_READ_COUNT: usize = 1;
 
@@ -61,6 +58,8 @@ pub(crate) struct ApiSettings {
     /// Serves the connections that exceed their quota, at a low priority.
     pub background_runtime: Handle,
     pub inbox: Inbox,
+    pub requests: RequestBacklog,
+    pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
     pub view: Arc<View>,
     pub store: Arc<Store>,
     pub benchmarks: Arc<BenchmarkStore>,
@@ -76,12 +75,10 @@ struct Api {
     attempt_bytes: LeasePool,
     upload_bytes: LeasePool,
     response_bytes: LeasePool,
-    attempt_slots: Arc<Semaphore>,
     read_slots: Arc<Semaphore>,
     background_read_slots: Arc<Semaphore>,
     member_quotas: MemberQuotas,
     record_cache: RecordCache,
-    admission_time: AdmissionTime,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -103,12 +100,10 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
         attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
         upload_bytes: LeasePool::new(UPLOAD_BUDGET),
         response_bytes: LeasePool::new(RESPONSE_BUDGET),
-        attempt_slots: Arc::new(Semaphore::new(MAX_QUEUED_ATTEMPT_COUNT)),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: MemberQuotas::default(),
         record_cache: RecordCache::default(),
-        admission_time: AdmissionTime::default(),
     });
     server::accept_clients(&api, build_router(&api), listener).await;
 }
@@ -127,6 +122,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .route_layer(middleware::from_fn_with_state(Arc::clone(api), require_member));
     let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(admission::post_attempt))
+        .routes(routes!(admission::post_direct))
         .routes(routes!(operations::get_gateway))
         .routes(routes!(operations::get_health))
         .routes(routes!(operations::get_readiness))

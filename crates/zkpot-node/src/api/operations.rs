@@ -15,8 +15,6 @@ const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.
 
 /// Random arrivals below the capacity rarely queue this many proofs.
 const MIN_BACKLOG_COUNT: usize = 16;
-/// Busy validators send and handle heartbeats late. One that is cut off soon has no backlog.
-const BACKLOG_HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(150);
 
 impl Api {
     fn build_gateway_status(&self, status: &zkpot_consensus::Status) -> GatewayStatus {
@@ -34,19 +32,17 @@ impl Api {
             Some(round) if !round.is_member => Availability::NotMember,
             _ => Availability::NoQuorum,
         };
-        let has_backlog = status.pending_verification_count >= MIN_BACKLOG_COUNT;
-        let tolerance = if has_backlog { BACKLOG_HEARTBEAT_TOLERANCE } else { Duration::ZERO };
         GatewayStatus {
             public_key: self.public_key,
             boot_id: status.boot_id,
             availability,
-            is_quorum_overdue: now.monotonic.saturating_sub(tolerance) > status.quorum_overdue_at,
-            has_backlog,
+            is_quorum_overdue: !status.has_quorum,
+            has_backlog: status.pending_verification_count >= MIN_BACKLOG_COUNT,
             open_round,
             reported_round: view.reported_round.unwrap_or(0),
             newest_configuration_hash: newest.get_hash(),
             quorum_round_trip_us: convert_to_microseconds(status.quorum_round_trip),
-            admission_time_us: convert_to_microseconds(self.admission_time.get_estimate()),
+            admission_time_us: convert_to_microseconds(status.quorum_round_trip.saturating_mul(2)),
         }
     }
 }

@@ -70,8 +70,8 @@ impl Quota {
         self.requests.lock().charge_cost(cost, capacity, self.origin.elapsed());
     }
 
-    /// Refuses an attempt that is past the rate, or waits for this client's slot in the queue.
-    pub async fn acquire_attempt_slot(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+    /// Refuses an attempt that is past the rate.
+    pub fn charge_attempt(&self) -> Result<(), ApiError> {
         if !self.try_charge(&self.attempts, ATTEMPT_RATE) {
             let Rate { per_second, burst } = ATTEMPT_RATE;
             let message = format!(
@@ -80,8 +80,13 @@ impl Quota {
             );
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
+        Ok(())
+    }
+
+    /// Waits until this client may queue another request for the replica.
+    pub async fn acquire_queue_slot(&self) -> OwnedSemaphorePermit {
         let slot = Arc::clone(&self.attempt_slots).acquire_owned().await;
-        Ok(slot.expect("the semaphore is never closed"))
+        slot.expect("the semaphore is never closed")
     }
 
     fn try_charge(&self, bucket: &Mutex<TokenBucket>, rate: Rate) -> bool {
@@ -108,7 +113,7 @@ mod tests {
     #[test]
     fn queues_only_a_few_attempts_of_one_client_at_a_time() {
         let quota = Quota::default();
-        let slots: Vec<_> = (0..8).map(|_| quota.acquire_attempt_slot().now_or_never()).collect();
+        let slots: Vec<_> = (0..8).map(|_| quota.acquire_queue_slot().now_or_never()).collect();
         assert_eq!(slots.iter().flatten().count(), MAX_QUEUED_ATTEMPT_COUNT);
     }
 

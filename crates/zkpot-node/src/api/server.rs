@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use futures::TryFutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -16,6 +17,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
+use zkpot_api::CONFIGURATION_HEADER;
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
@@ -23,7 +25,6 @@ use super::Api;
 use super::quota::Quota;
 use crate::lease::{Holder, Lease};
 use crate::listener::accept_connection;
-use crate::metrics::Metrics;
 use crate::{ApiAccess, ByteStream};
 
 /// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
@@ -124,7 +125,7 @@ async fn serve_connection(
     if let Some(key) = public_key.filter(|key| api.view.get_ledger_view().is_participant(key)) {
         client.quota = api.member_quotas.get_quota(key);
     }
-    serve_requests(stream, router, client, &Mutex::new(lease), &api.metrics).await
+    serve_requests(stream, router, client, &Mutex::new(lease), api).await
 }
 
 /// After a pause, the listen queue holds thousands of connections whose clients have given up. A
@@ -146,22 +147,29 @@ async fn serve_requests(
     router: Router,
     client: Client,
     lease: &Mutex<Lease>,
-    metrics: &Metrics,
+    api: &Api,
 ) -> std::io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if !client.quota.charge_request() {
-            metrics.requests_past_quota.inc();
+            api.metrics.requests_past_quota.inc();
             client.demoted.cancel();
         }
         // Idle connections are evicted before those that wait for a receipt.
         lease.lock().renew();
         request.extensions_mut().insert(client.clone());
-        router.call(request)
+        router.call(request).map_ok(|mut response| {
+            let hash = api.view.ledger.borrow().ledger.get_newest_configuration().get_hash();
+            let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
+            response.headers_mut().insert(CONFIGURATION_HEADER, value);
+            response
+        })
     });
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
+        // Otherwise hyper discards a complete request as soon as its client closes.
+        .half_close(true)
         .max_buf_size(BUFFER_LENGTH)
         .max_header_size(BUFFER_LENGTH)
         // hyper then holds a response's bytes, and so its lease, until they are written.

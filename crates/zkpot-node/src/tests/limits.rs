@@ -146,3 +146,14 @@ fn answers_every_poll_of_a_connection_past_its_quota() {
     let (_, count) = responses.split_once("\nzkpot_requests_past_quota_total ").unwrap();
     assert!(!count.starts_with('0'));
 }
+
+#[test]
+fn admits_the_attempt_of_a_client_that_closes_right_after_sending() {
+    let cluster = TestCluster::start(1);
+    let transactions = [0, 1, 2, 3].map(|bank| cluster.prove_score(bank, 1));
+    for transaction in &transactions {
+        let body = borsh::to_vec(&cluster.sign_attempt(0, transaction)).unwrap();
+        drop(cluster.send_raw(&[build_head(body.len()), body].concat()));
+    }
+    wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_admitted_transactions 4\n"));
+}

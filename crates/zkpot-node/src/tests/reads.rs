@@ -115,7 +115,7 @@ fn documents_every_route_and_every_referenced_schema() {
     use paths::*;
     let (_, document) = TestCluster::start(1).fetch_json(OPENAPI);
     let ledger_routes = [RECORDS, RECORD, RECORD_HEADER, INCLUSION_PROOF, TRANSACTION, BALANCES];
-    let other_routes = [GATEWAY, STATUS, ATTEMPTS, CONFIGURATIONS, BENCHMARK];
+    let other_routes = [GATEWAY, STATUS, ATTEMPTS, DIRECT, CONFIGURATIONS, BENCHMARK];
     for route in ledger_routes.into_iter().chain(other_routes).chain([HEALTH, READINESS, METRICS]) {
         assert!(document["paths"][route].is_object(), "{route}");
     }

@@ -16,7 +16,7 @@ use zkpot_tls::ClientPolicy;
 
 use super::wire::{
     ConnectionError, HANDSHAKE_TIMEOUT, Hello, PeerMessage, Preamble, check_frame_length,
-    configure_inbound_socket, read_value, run_with_timeout, write_value,
+    configure_inbound_socket, list_alpn_protocols, read_value, run_with_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
@@ -42,7 +42,8 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let policy_context = Arc::clone(&context);
     let is_peer = move |key: &[u8; 32]| policy_context.find_peer(&PublicKey(*key)).is_some();
     let policy = ClientPolicy::Required(Arc::new(is_peer));
-    let tls_config = zkpot_tls::create_server_config(&context.identity, policy);
+    let mut tls_config = zkpot_tls::create_server_config(&context.identity, policy);
+    tls_config.alpn_protocols = list_alpn_protocols();
     let acceptor = TlsAcceptor::from(Arc::new(tls_config));
     let handshakes = LeasePool::new(MAX_HANDSHAKE_COUNT);
     loop {
@@ -134,10 +135,15 @@ impl InboundLane {
 struct HeartbeatFilter(Option<(Heartbeat, Duration)>);
 
 impl HeartbeatFilter {
-    /// Returns whether `message` is a heartbeat that has no news and cannot end a suspicion.
-    fn check_routine(&mut self, message: &Message, now: Duration) -> bool {
+    /// Returns whether `message` repeats the last heartbeat, and too soon to end a suspicion.
+    fn check_repetition(
+        &mut self,
+        message: &Message,
+        now: Duration,
+        parameters: &Parameters,
+    ) -> bool {
         let Message::Heartbeat(heartbeat) = message else { return false };
-        let Parameters { heartbeat_interval, missed_heartbeat_limit, .. } = Parameters::default();
+        let Parameters { heartbeat_interval, missed_heartbeat_limit, .. } = *parameters;
         self.0.replace((*heartbeat, now)).is_some_and(|(previous, arrived_at)| {
             heartbeat.is_repetition(&previous)
                 && now < arrived_at + heartbeat_interval * missed_heartbeat_limit
@@ -169,7 +175,11 @@ async fn read_frames(
         match decode_frame(frame).await? {
             message if message.get_class() != class => return Err(ConnectionError::WrongProtocol),
             PeerMessage::Consensus(message) => {
-                let is_routine = heartbeats.check_routine(&message, arrival_time.monotonic);
+                let is_routine = heartbeats.check_repetition(
+                    &message,
+                    arrival_time.monotonic,
+                    &context.parameters,
+                );
                 let input = Input::Event(Event::Message(peer.public_key, message));
                 let envelope = Envelope { arrival_time, input, permit: Some(permit) };
                 // A deferred message keeps its permit, which must not be the whole window.
@@ -210,7 +220,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_timely_heartbeat_without_news_is_routine() {
+    fn only_a_timely_unchanged_heartbeat_is_a_repetition() {
         let mut filter = HeartbeatFilter::default();
         let arrivals = [(0, 1), (250, 1), (500, 2), (750, 2), (1_500, 2), (1_750, 2)];
         let actual = arrivals.map(|(time_ms, final_round)| {
@@ -225,7 +235,11 @@ mod tests {
                 sent_at_us: 1_000 * time_ms,
                 echo: None,
             });
-            filter.check_routine(&message, Duration::from_millis(time_ms))
+            filter.check_repetition(
+                &message,
+                Duration::from_millis(time_ms),
+                &Parameters::default(),
+            )
         });
         assert_eq!(actual, [false, true, false, true, false, true]);
     }

@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::TrafficClass;
+use zkpot_consensus::{Parameters, TrafficClass};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 use zkpot_tls::Identity;
 
@@ -50,6 +50,7 @@ pub(crate) struct TransportSettings {
     pub identity: Identity,
     pub genesis_hash: ConfigurationHash,
     pub boot_id: BootId,
+    pub parameters: Parameters,
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     pub inbox: Inbox,
     pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,
@@ -138,15 +139,15 @@ impl Transport {
         self.context.peers.read().iter().map(|(key, peer)| (*key, peer.name.clone())).collect()
     }
 
-    /// Encodes `message` once and queues it for each recipient that is a peer.
+    /// Encodes `message` once and queues it for each peer in `recipients` that can decode it.
     pub fn send_message(&self, recipients: &[PublicKey], message: &PeerMessage) {
         let frame = match message.encode_frame() {
             Ok(frame) => frame,
             Err(error) => return tracing::error!(%error, "cannot send a message"),
         };
-        let peers = self.context.peers.read();
+        let (peers, wire_version) = (self.context.peers.read(), message.get_wire_version());
         for peer in recipients.iter().filter_map(|recipient| peers.get(recipient)) {
-            if !peer.queues[message.get_class() as usize].push_frame(&frame) {
+            if !peer.queues[message.get_class() as usize].push_frame(&frame, wire_version) {
                 self.context.metrics.peer_dropped_messages.inc();
             }
         }

@@ -16,8 +16,8 @@ use zkpot_ledger::BootId;
 
 use super::queue::SendQueue;
 use super::wire::{
-    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, WRITE_TIMEOUT, read_value,
-    run_with_timeout, set_user_timeout, write_value,
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, WRITE_TIMEOUT, list_alpn_protocols,
+    parse_wire_version, read_value, run_with_timeout, set_user_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
@@ -34,7 +34,9 @@ type Connection = TlsStream<Box<dyn ByteStream>>;
 
 /// Keeps the link to `peer` connected until the task is aborted.
 pub(super) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
-    let tls_config = zkpot_tls::create_client_config(Some(&context.identity), peer.public_key.0);
+    let mut tls_config =
+        zkpot_tls::create_client_config(Some(&context.identity), peer.public_key.0);
+    tls_config.alpn_protocols = list_alpn_protocols();
     let connector = TlsConnector::from(Arc::new(tls_config));
     let mut delay = MIN_RECONNECT_DELAY;
     let mut last_error = String::new();
@@ -88,8 +90,10 @@ async fn open_connection(
 async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, BootId)>) {
     let boot_id = connections[0].1;
     let mut accepted_boot_id = peer.accepted_boot_id.subscribe();
-    peer.queues.iter().for_each(|queue| queue.reset(true));
-    tracing::info!(peer = peer.name, "connected");
+    let protocols = connections.iter().map(|(stream, _)| stream.get_ref().1.alpn_protocol());
+    let wire_version = protocols.map(parse_wire_version).min();
+    peer.queues.iter().for_each(|queue| queue.reset(wire_version));
+    tracing::info!(peer = peer.name, wire_version, "connected");
     context.inbox.send_event(Event::PeerConnected(peer.public_key));
 
     let run_connection = async |((connection, _), queue): ((Connection, _), &SendQueue)| {
@@ -112,7 +116,7 @@ async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, 
         () = peer.unreachable.notified() => ConnectionError::Unreachable,
     };
 
-    peer.queues.iter().for_each(|queue| queue.reset(false));
+    peer.queues.iter().for_each(|queue| queue.reset(None));
     tracing::warn!(peer = peer.name, %error, "disconnected");
     context.metrics.peer_disconnects.inc();
     context.inbox.send_event(Event::PeerDisconnected(peer.public_key));

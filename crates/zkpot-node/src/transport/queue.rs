@@ -13,7 +13,8 @@ pub(super) struct SendQueue {
 
 #[derive(Default)]
 struct State {
-    is_open: bool,
+    /// The negotiated version, or `None` while the queue is closed.
+    wire_version: Option<u32>,
     frames: Vec<Bytes>,
     /// Includes the batch that is being written.
     byte_count: usize,
@@ -31,25 +32,26 @@ impl SendQueue {
         Self { capacity, state: Mutex::default(), frame_available: Notify::new() }
     }
 
-    /// Empties the queue. While it is closed it discards every frame.
-    pub fn reset(&self, is_open: bool) {
-        *self.state.lock() = State { is_open, ..State::default() };
+    /// Empties the queue. Without a `wire_version` it is closed, and discards every frame.
+    pub fn reset(&self, wire_version: Option<u32>) {
+        *self.state.lock() = State { wire_version, ..State::default() };
     }
 
     /// Returns false if the frame was dropped because the queue is full. The last frame may exceed
     /// the capacity, so that a frame of any length can be sent.
-    pub fn push_frame(&self, frame: &Bytes) -> bool {
+    pub fn push_frame(&self, frame: &Bytes, min_wire_version: u32) -> bool {
         let mut state = self.state.lock();
+        if state.wire_version < Some(min_wire_version) {
+            return true;
+        }
         if state.byte_count >= self.capacity {
             state.has_overflowed = true;
             return false;
         }
-        if state.is_open {
-            state.byte_count += frame.len();
-            state.frames.push(frame.clone());
-            drop(state);
-            self.frame_available.notify_one();
-        }
+        state.byte_count += frame.len();
+        state.frames.push(frame.clone());
+        drop(state);
+        self.frame_available.notify_one();
         true
     }
 

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
-use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::io::{ReaderStream, StreamReader};
-use zkpot_consensus::{Event, Message};
+use zkpot_consensus::{Event, Message, RoundMessage};
 use zkpot_devnet::PortLease;
 use zkpot_ledger::testing::TestConsortium;
 
@@ -75,6 +75,7 @@ impl TestNetwork {
             identity: create_identity(index),
             genesis_hash: GENESIS_HASH,
             boot_id: BootId(rand::random()),
+            parameters: Parameters::default(),
             stream_decorator,
             inbox,
             benchmark_messages: mpsc::unbounded_channel().0,
@@ -246,6 +247,51 @@ fn rejects_another_protocol_version() {
     bytes[8] += 1;
     let result = borsh::from_slice::<Preamble>(&bytes).unwrap().check_protocol();
     assert!(matches!(result, Err(ConnectionError::WrongVersion { .. })));
+}
+
+/// Returns a message of wire version 3, and then one of version 2 in the same traffic class.
+fn build_messages_of_both_versions() -> [Message; 2] {
+    [Message::Round(1, RoundMessage::Announcement(Default::default())), Message::RecordRequest(5)]
+}
+
+#[test]
+fn negotiates_the_newest_wire_version() {
+    let network = TestNetwork::new();
+    let (sender, receiver) = network.start_pair();
+    let messages = build_messages_of_both_versions();
+    messages.iter().for_each(|message| sender.send_to(&[1], message));
+    assert_eq!([(); 2].map(|()| receiver.receive_message().1), messages);
+}
+
+/// The listener is that of release 0.1, which has no ALPN. `dial_as` is its dialer.
+#[test]
+fn skips_newer_messages_on_a_link_of_the_oldest_wire_version() {
+    let network = TestNetwork::new();
+    let sender = network.start_peer(0, &[1]);
+    let mut connections = sender.runtime.block_on(async {
+        let listener = bind_listener(network.get_address(1)).unwrap();
+        let policy = zkpot_tls::ClientPolicy::Optional;
+        let config = zkpot_tls::create_server_config(&create_identity(1), policy);
+        let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(config)), BTreeMap::new());
+        while connections.len() < TrafficClass::ALL.len() {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let preamble: [u8; 48] = read_value(&mut stream, 48).await.unwrap();
+            assert_eq!(preamble[..16], *b"ZKPOTP2P\x01\0\0\0\x02\0\0\0");
+            let mut connection = acceptor.accept(stream).await.unwrap();
+            let hello: Hello = read_value(&mut connection, 49).await.unwrap();
+            write_value(&mut connection, BootId([0; 16])).await.unwrap();
+            connections.insert(hello.class, connection);
+        }
+        connections
+    });
+    sender.wait_for_connection(1);
+    let messages = build_messages_of_both_versions();
+    messages.iter().for_each(|message| sender.send_to(&[1], message));
+    let expected = PeerMessage::Consensus(messages[1].clone()).encode_frame().unwrap();
+    let mut actual = vec![0; expected.len()];
+    let connection = connections.get_mut(&TrafficClass::Control).unwrap();
+    sender.runtime.block_on(connection.read_exact(&mut actual)).unwrap();
+    assert_eq!(actual, expected);
 }
 
 #[test]

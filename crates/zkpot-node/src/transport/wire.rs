@@ -3,6 +3,9 @@
 //! The dialer sends a [`Preamble`] in plaintext, completes a mutually authenticated TLS handshake,
 //! sends a [`Hello`] and reads the listener's boot id. Then it only sends frames: a little-endian
 //! `u32` length and a Borsh-encoded [`PeerMessage`].
+//!
+//! The preamble names the oldest wire version. The handshake negotiates a newer one by ALPN, which
+//! a peer of the oldest version ignores.
 
 use std::io;
 use std::time::Duration;
@@ -12,7 +15,7 @@ use bytes::Bytes;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use zkpot_consensus::{Message, TrafficClass, WIRE_VERSION};
+use zkpot_consensus::{Message, NEWEST_WIRE_VERSION, TrafficClass, WIRE_VERSION};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 
 use crate::benchmarks::BenchmarkMessage;
@@ -116,6 +119,13 @@ impl PeerMessage {
         }
     }
 
+    pub(super) fn get_wire_version(&self) -> u32 {
+        match self {
+            Self::Consensus(message) => message.get_wire_version(),
+            Self::Benchmark(_) => WIRE_VERSION,
+        }
+    }
+
     /// Returns the frame, or an error if the recipient would refuse its length.
     pub(super) fn encode_frame(&self) -> Result<Bytes, ConnectionError> {
         let length = borsh::object_length(self)?;
@@ -124,6 +134,21 @@ impl PeerMessage {
         (length as u32, self).serialize(&mut frame)?;
         Ok(frame.into())
     }
+}
+
+/// Returns the ALPN names of the wire versions after the oldest, in descending order.
+pub(super) fn list_alpn_protocols() -> Vec<Vec<u8>> {
+    (WIRE_VERSION + 1..=NEWEST_WIRE_VERSION).rev().map(encode_alpn_protocol).collect()
+}
+
+/// Returns the wire version of a connection that negotiated `alpn_protocol`.
+pub(super) fn parse_wire_version(alpn_protocol: Option<&[u8]>) -> u32 {
+    let is_negotiated = |version: &u32| alpn_protocol == Some(&encode_alpn_protocol(*version));
+    (WIRE_VERSION..=NEWEST_WIRE_VERSION).find(is_negotiated).unwrap_or(WIRE_VERSION)
+}
+
+fn encode_alpn_protocol(wire_version: u32) -> Vec<u8> {
+    format!("zkpot/{wire_version}").into_bytes()
 }
 
 pub(super) fn check_frame_length(
