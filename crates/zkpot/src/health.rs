@@ -64,19 +64,27 @@ struct ValidatorRow {
     availability: Option<Availability>,
     version: Option<String>,
     reported_round: Option<Round>,
-    /// Its clock minus the local one.
+    /// Its clock minus the local one, without the part that the round trip can explain.
     clock_offset_ms: Option<i128>,
     unreachable_peers: Vec<String>,
     stall_reason: Option<String>,
 }
 
 async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
-    let (name, start_time_ms) = (endpoint.get_validator().name.clone(), get_time_ms());
-    let result = tokio::time::timeout(STATUS_TIMEOUT, endpoint.fetch_status()).await;
+    let name = endpoint.get_validator().name.clone();
+    let query = async {
+        // This request opens the connection, so the next one takes a single round trip.
+        endpoint.fetch_gateway_status().await?;
+        let start_time_ms = get_time_ms();
+        let status = endpoint.fetch_status().await?;
+        Ok((status, start_time_ms..=get_time_ms()))
+    };
+    let result = tokio::time::timeout(STATUS_TIMEOUT, query).await;
     let timeout = || Err(RequestError::Unanswered(format!("timeout of {STATUS_TIMEOUT:?}")));
     match result.unwrap_or_else(|_| timeout()) {
-        Ok(status) => {
-            let local_time_ms = start_time_ms.midpoint(get_time_ms());
+        Ok((status, request_time_ms)) => {
+            let local_time_ms =
+                status.time_ms.max(*request_time_ms.start()).min(*request_time_ms.end());
             let unreachable_peers = status.peers.into_iter().filter(|peer| !peer.is_reachable);
             ValidatorRow {
                 name,

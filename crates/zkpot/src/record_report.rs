@@ -5,8 +5,8 @@ use std::fmt;
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
-    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Outcome,
-    RecordHash, RecordHeader, TransactionId,
+    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Metric,
+    Outcome, RecordHash, RecordHeader, TransactionId,
 };
 use zkpot_model::ConfusionMatrix;
 
@@ -34,6 +34,8 @@ struct SubmissionRow {
     #[serde(flatten)]
     score: ConfusionMatrix,
     accuracy: f64,
+    /// The value of the round's metric.
+    ranking_score: f64,
     rank: Option<u32>,
     reward: u64,
 }
@@ -71,6 +73,7 @@ impl RecordReport {
                         commitment: body.commitment,
                         score: body.score,
                         accuracy: body.score.compute_accuracy(),
+                        ranking_score: compute_ranking_score(record.header.metric, &body.score),
                         rank,
                         reward,
                     });
@@ -104,6 +107,24 @@ impl RecordReport {
     }
 }
 
+/// Returns the value of `metric`, from 0 to 1. Ranks compare its exact numerator.
+fn compute_ranking_score(metric: Metric, score: &ConfusionMatrix) -> f64 {
+    let denominator = match metric {
+        Metric::Accuracy => score.get_row_count() as f64,
+        Metric::BalancedAccuracy => {
+            2.0 * score.get_positive_count() as f64 * score.get_negative_count() as f64
+        }
+    };
+    metric.compute_value(score) as f64 / denominator.max(1.0)
+}
+
+fn get_metric_name(metric: Metric) -> &'static str {
+    match metric {
+        Metric::Accuracy => "Accuracy",
+        Metric::BalancedAccuracy => "Balanced accuracy",
+    }
+}
+
 impl fmt::Display for RecordReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let RecordHeader { round, benchmark, reward_pool, unallocated, .. } = &self.header;
@@ -124,7 +145,7 @@ impl fmt::Display for RecordReport {
             [
                 row.rank.map_or("-".to_owned(), |rank| rank.to_string()),
                 row.bank.clone(),
-                format!("{:.3}%", 100.0 * row.accuracy),
+                format!("{:.3}%", 100.0 * row.ranking_score),
                 row.score.true_positives.to_string(),
                 row.score.true_negatives.to_string(),
                 row.reward.to_string(),
@@ -135,7 +156,7 @@ impl fmt::Display for RecordReport {
             let header = [
                 "Rank",
                 "Bank",
-                "Accuracy",
+                get_metric_name(self.header.metric),
                 "True positives",
                 "True negatives",
                 "Reward",
@@ -150,5 +171,29 @@ impl fmt::Display for RecordReport {
             writeln!(formatter, "Change {change_hash}: {result:?}")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::TestConsortium;
+    use zkpot_ledger::{Committee, Ed25519, LedgerState, Metric};
+
+    use super::RecordReport;
+
+    #[test]
+    fn shows_the_score_that_ranked_the_round() {
+        let mut consortium = TestConsortium::new(1, 1, 1);
+        consortium.settings.reward_rule.metric = Metric::BalancedAccuracy;
+        let (genesis, transaction) =
+            (consortium.build_genesis(), consortium.sign_submission(0, 1, 50, Default::default()));
+        let state = LedgerState::from_genesis(genesis.clone());
+        let (record, _) = state.build_record([transaction.get_header()]).unwrap();
+        let committee = Committee::new(1, genesis.clone(), &Ed25519);
+        let report = RecordReport::new(&genesis, consortium.finalize_record(&committee, record));
+        let text = report.to_string();
+        assert!(text.contains("Balanced accuracy") && text.contains("75.000%"), "{text}");
+        let entry = &serde_json::to_value(&report).unwrap()["entries"][0];
+        assert_eq!((&entry["ranking_score"], &entry["accuracy"]), (&0.75.into(), &0.95.into()));
     }
 }
