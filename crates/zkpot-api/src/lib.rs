@@ -13,7 +13,7 @@ pub use admission::{AdmissionProof, AttemptRequest, BenchmarkRelease};
 pub use error::{ApiError, ErrorCode};
 pub use reads::{
     BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS,
-    PageQuery, WaitQuery, get_max_configuration_page_length,
+    PageQuery, WaitQuery, get_max_configuration_page_length, prove_applied_change,
 };
 pub use status::{Availability, GatewayStatus, PeerStatus, Status};
 

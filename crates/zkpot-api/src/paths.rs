@@ -28,6 +28,9 @@ pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few
 /// [`ConfigurationTransition`](zkpot_ledger::ConfigurationTransition)s, or an empty list.
 pub const CONFIGURATIONS: &str = "/v1/configurations";
+/// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the
+/// [`InclusionProof`](zkpot_ledger::InclusionProof)s of the next few applied changes.
+pub const CHANGES: &str = "/v1/changes";
 /// `GET` returns the benchmark file. `PUT` with the query
 /// [`BenchmarkRelease`](crate::BenchmarkRelease) takes it, and answers 204 once it is durable.
 pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";

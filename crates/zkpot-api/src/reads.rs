@@ -4,13 +4,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::ToSchema;
-use zkpot_ledger::{Balances, Configuration, FinalHeader, MAX_HEADER_LENGTH, Round};
+use zkpot_ledger::{
+    Balances, ChangeResult, Configuration, FinalHeader, FinalRecord, InclusionProof,
+    MAX_HEADER_LENGTH, Outcome, Round,
+};
 
 /// The most record headers in one response.
 pub const MAX_PAGE_LENGTH: u32 = 256;
 /// The longest that a request waits for a round.
 pub const MAX_WAIT_MS: u64 = 60_000;
-/// A page of configurations stops growing at this many bytes.
+/// A page of configurations or changes stops growing at this many bytes.
 pub const CONFIGURATION_PAGE_LENGTH: usize = 256 << 10;
 
 /// Returns the most bytes in a Borsh page of the configurations that follow `parent`.
@@ -20,6 +23,13 @@ pub fn get_max_configuration_page_length(parent: &Configuration) -> usize {
     // than its own length, and a record's header with its certificate is shorter still.
     let last_length = parent_length.max(CONFIGURATION_PAGE_LENGTH) + 2 * MAX_HEADER_LENGTH;
     CONFIGURATION_PAGE_LENGTH + last_length
+}
+
+/// Returns the element of a page of changes for `record`, if it applies a change.
+pub fn prove_applied_change(record: &FinalRecord) -> Option<InclusionProof> {
+    let mut entries = record.record.entries.iter();
+    let entry = entries.find(|entry| entry.outcome == Outcome::Change(ChangeResult::Applied))?;
+    record.prove_inclusion(entry.header.compute_id())
 }
 
 /// A range of rounds.

@@ -4,16 +4,14 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use tokio::task::spawn_blocking;
 use zkpot_api::GatewayStatus;
 use zkpot_ledger::{
-    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHash,
-    ConfigurationTransition, Domain, Ed25519, FinalHeader, PublicKey, Round, SecretKey, Settings,
-    Validator, Verified, compute_hash,
+    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationTransition,
+    Ed25519, FinalHeader, PublicKey, Round, SecretKey, Validator, Verified,
 };
 use zkpot_tls::Identity;
 
-use crate::reads::check_answer;
+use crate::linking::Links;
 use crate::{Connector, Endpoint, RequestError, TcpConnector};
 
 /// Returns the wall clock, in Unix milliseconds.
@@ -28,6 +26,9 @@ pub struct Client {
     identity: Option<Identity>,
     connector: Arc<dyn Connector>,
     state: Arc<Mutex<State>>,
+    pub(crate) links: Arc<Links>,
+    /// Held while a configuration change is verified.
+    pub(crate) change_lock: Arc<Mutex<()>>,
 }
 
 #[derive(Debug)]
@@ -45,11 +46,18 @@ impl Client {
     /// Creates a client that trusts the genesis or checkpoint `trusted`, without connecting.
     /// `key` authenticates it to validators that serve TLS.
     pub fn new(trusted: Arc<Configuration>, key: Option<&SecretKey>) -> Self {
+        let links = Arc::new(Links::new(&trusted));
         let chain = Arc::new(ConfigurationChain::new(trusted, &Ed25519));
         let state =
             State { chain, transitions: Vec::new(), final_round: 0, endpoints: HashMap::new() };
         let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
-        Self { identity, connector: Arc::new(TcpConnector), state: Arc::new(Mutex::new(state)) }
+        Self {
+            identity,
+            connector: Arc::new(TcpConnector),
+            state: Arc::new(Mutex::new(state)),
+            links,
+            change_lock: Arc::default(),
+        }
     }
 
     /// Returns this client, which has made no request yet, with another transport below TLS.
@@ -67,7 +75,8 @@ impl Client {
         self.lock_state().transitions.clone()
     }
 
-    /// Verifies `transition`, and adds its configuration to the known ones.
+    /// Adds a `transition` that this participant has stored, after checking its certificate. Its
+    /// approvals are checked before the next read of the latest round.
     pub fn add_transition(&self, transition: ConfigurationTransition) -> Result<(), ChainError> {
         let State { chain, transitions, .. } = &mut *self.lock_state();
         Arc::make_mut(chain).extend(&transition)?;
@@ -150,58 +159,6 @@ impl Client {
             result => result,
         }
         .map_err(RequestError::from_invalid)
-    }
-
-    /// Fetches transitions from `endpoint` until `target` is known or it has no more.
-    async fn follow_configurations(
-        &self,
-        endpoint: &Endpoint,
-        target: ConfigurationHash,
-    ) -> Result<(), RequestError> {
-        loop {
-            let chain = self.get_chain();
-            if self.is_known_configuration(target) {
-                return Ok(());
-            }
-            let newest = chain.get_newest();
-            let is_extended = || self.get_chain().get_newest().get_hash() != newest.get_hash();
-            let encoding = endpoint.fetch_encoded_transitions(newest).await?;
-            if is_extended() {
-                continue;
-            }
-            // A faulty validator must not be able to block the task that fails over from it.
-            let client = self.clone();
-            spawn_blocking(move || client.add_encoded_transitions(&encoding))
-                .await
-                .map_err(RequestError::from_invalid)??;
-            if !is_extended() {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Validating a configuration's keys is costly, so its certificate is checked first.
-    fn add_encoded_transitions(&self, encoding: &[u8]) -> Result<(), RequestError> {
-        let transitions: Vec<(FinalHeader, Settings)> =
-            borsh::from_slice(encoding).map_err(RequestError::from_invalid)?;
-        for (final_header, settings) in transitions {
-            let hash = compute_hash(Domain::Configuration, &settings);
-            if self.is_known_configuration(hash) {
-                continue;
-            }
-            let is_scheduled = final_header.header.scheduled_configuration_hash == Some(hash);
-            check_answer(is_scheduled, "a configuration that the record does not schedule")?;
-            let verified = self.get_chain().verify_header(final_header);
-            let final_header = verified.map_err(RequestError::from_invalid)?.into_inner();
-            let configuration = Arc::new(settings.try_into().map_err(RequestError::from_invalid)?);
-            self.add_transition(ConfigurationTransition { final_header, configuration })
-                .map_err(RequestError::from_invalid)?;
-        }
-        Ok(())
-    }
-
-    fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
-        self.get_chain().get_configurations().iter().rev().any(|known| known.get_hash() == hash)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

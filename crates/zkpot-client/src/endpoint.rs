@@ -1,6 +1,7 @@
 //! The HTTP API of one validator. Nothing that it returns is verified.
 
 use std::fmt::{self, Display};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,8 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdmissionProof, ApiError, AttemptRequest, BalancesResponse, BenchmarkRelease,
-    ConfigurationQuery, ErrorCode, GatewayStatus, Status, WaitQuery,
-    get_max_configuration_page_length, paths,
+    CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode, GatewayStatus, PageQuery, Status,
+    WaitQuery, get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -47,6 +48,8 @@ const GATEWAY_RESPONSE: Limits =
 /// A transaction, or the balances of the most banks.
 const MEDIUM_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(30), max_length: 2 * Transaction::MAX_ENCODED_LENGTH };
+/// A page of headers with the certificates of the most validators.
+const PAGE_RESPONSE: Limits = Limits { max_length: 8 << 20, ..MEDIUM_RESPONSE };
 /// A benchmark, or a record, which fits a frame between validators and so is no longer.
 const LARGE_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(300), max_length: Benchmark::MAX_LENGTH as usize };
@@ -181,6 +184,27 @@ impl Endpoint {
         wait: Duration,
     ) -> Result<FinalHeader, RequestError> {
         self.fetch_with_wait(paths::RECORD_HEADER, round, wait, SMALL_RESPONSE).await
+    }
+
+    /// Returns the headers of `rounds`, as far as the validator reports them and one page holds them.
+    pub async fn fetch_headers(
+        &self,
+        rounds: RangeInclusive<Round>,
+    ) -> Result<Vec<FinalHeader>, RequestError> {
+        let query =
+            PageQuery { first_round: Some(*rounds.start()), limit: rounds.count().try_into().ok() };
+        self.fetch_value(self.build_get(paths::RECORDS, &[]).query(&query), PAGE_RESPONSE).await
+    }
+
+    /// Returns the entries of the next few changes that take effect after `after_round`.
+    pub async fn fetch_changes(
+        &self,
+        after_round: Round,
+    ) -> Result<Vec<InclusionProof>, RequestError> {
+        let query = ConfigurationQuery { after_round: Some(after_round) };
+        let max_length = CONFIGURATION_PAGE_LENGTH + SMALL_RESPONSE.max_length;
+        let request = self.build_get(paths::CHANGES, &[]).query(&query);
+        self.fetch_value(request, Limits { max_length, ..MEDIUM_RESPONSE }).await
     }
 
     /// Returns the proof that the record of `round` contains the transaction `id`.

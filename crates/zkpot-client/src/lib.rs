@@ -3,8 +3,8 @@
 //! A [`Client`] trusts one configuration, the genesis or a checkpoint, and no validator:
 //!
 //! - [`Client::submit`] fails over between gateways until it holds a verified receipt.
-//! - [`Client::fetch_record`] and the other reads verify certificates and follow configuration
-//!   changes.
+//! - [`Client::fetch_record`] and the other reads link each record to the newest verified one, and
+//!   follow the configuration changes that operators approved.
 //! - [`audit`] replays the ledger, from the validators or from an export.
 //!
 //! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
@@ -18,14 +18,17 @@ mod connection;
 mod endpoint;
 mod files;
 pub mod governance;
+mod linking;
 mod outbox;
 mod proving;
 mod query;
 mod reads;
 mod receipt;
+mod record_hashes;
 mod release;
 mod session;
 mod submit;
+mod transitions;
 pub mod treasury;
 
 pub use client::{Client, get_time_ms};
@@ -37,6 +40,7 @@ pub use outbox::{Outbox, TransactionKind};
 pub use proving::{SubmissionError, prove_submission, verify_submission};
 pub use query::{QuorumRead, ReadError};
 pub use receipt::{StoredReceipt, verify_admission};
+pub use record_hashes::RecordReference;
 pub use release::{ReleaseError, ReleaseReport};
 pub use session::{Session, SessionError};
 pub use submit::{

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{ChainError, get_fault_limit, get_quorum_size};
+use zkpot_ledger::{ChainError, RecordHash, Round, get_fault_limit, get_quorum_size};
 
 use crate::{Client, Endpoint, RequestError};
 
@@ -26,6 +26,23 @@ pub enum ReadError {
     Failed { resource: String, validator: String, cause: RequestError },
     #[error("the validators do not serve the ledger to the configured key: {0}")]
     Denied(RequestError),
+    #[error(
+        "only {answer_count} of {validator_count} validators gave a valid answer, and that many \
+         may all be faulty"
+    )]
+    Unconfirmed { answer_count: usize, validator_count: usize },
+    #[error(
+        "validators contradict this client's configurations, so it may need a \
+         recent checkpoint; {validator}: {cause}"
+    )]
+    Contradicted { validator: String, cause: RequestError },
+    #[error(
+        "a quorum of validator keys signed two histories: round {round} has record {first} in the \
+         one verified first, and {second} in the other"
+    )]
+    Fork { round: Round, first: RecordHash, second: RecordHash },
+    #[error("the record of round {round} does not link to the certified record before it")]
+    BrokenLink { round: Round },
     #[error(transparent)]
     Chain(#[from] ChainError),
 }
@@ -42,9 +59,22 @@ pub struct QuorumRead<T> {
 }
 
 impl<T> QuorumRead<T> {
-    /// Returns whether a quorum answered. Otherwise the value is authentic, but may be stale.
+    /// Returns whether a quorum answered. Otherwise the value may be stale.
     pub fn has_quorum(&self) -> bool {
         self.answer_count >= get_quorum_size(self.validator_count)
+    }
+
+    /// Returns whether more than f validators answered, so at least one correct one. Otherwise they
+    /// may have hidden a configuration change, and signed the value with retired keys.
+    pub fn is_confirmed(&self) -> bool {
+        self.answer_count > get_fault_limit(self.validator_count)
+    }
+
+    /// Fails unless [`QuorumRead::is_confirmed`].
+    pub fn require_confirmation(self) -> Result<Self, ReadError> {
+        let Self { answer_count, validator_count, .. } = self;
+        let error = ReadError::Unconfirmed { answer_count, validator_count };
+        self.is_confirmed().then_some(self).ok_or(error)
     }
 
     pub(crate) fn map_value<U>(self, convert: impl FnOnce(T) -> U) -> QuorumRead<U> {
@@ -86,7 +116,30 @@ impl Client {
         if answers.is_empty() {
             return Err(summarize_failures(resource.to_owned(), failures));
         }
-        Ok(QuorumRead { answer_count: answers.len(), value: answers, validator_count })
+        let read = QuorumRead { answer_count: answers.len(), value: answers, validator_count };
+        failures.retain(|(_, cause)| {
+            matches!(cause, RequestError::InvalidAnswer(_) | RequestError::WrongKey(_))
+        });
+        if !read.is_confirmed() && failures.len() >= read.answer_count {
+            let (validator, cause) = failures.swap_remove(0);
+            return Err(ReadError::Contradicted { validator, cause });
+        }
+        Ok(read)
+    }
+
+    /// Runs [`Client::query_any`] for a `resource` that is known to exist, so it is never absent.
+    pub(crate) async fn query_existing<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        resource: String,
+        min_hedge_delay: Duration,
+        fetch: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T, ReadError> {
+        let convert_absence = |error| match is_absence(&error) {
+            true => RequestError::Unanswered(error.to_string()),
+            false => error,
+        };
+        let fetch = |endpoint| fetch(endpoint).map_err(convert_absence);
+        self.query_any(resource, min_hedge_delay, fetch).await
     }
 
     /// Returns the first successful answer. Each failure or silence involves more validators.

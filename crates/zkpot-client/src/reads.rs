@@ -1,7 +1,7 @@
 //! Reads that trust no single validator.
 //!
-//! Something named, such as the record of one round, carries its own evidence, so any validator can
-//! serve it. "The latest" carries none, so all validators are asked and a quorum must answer.
+//! "The latest" carries no evidence, so all validators are asked and a quorum must answer. Its hash
+//! determines all earlier records, so any validator can serve those.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,16 +11,19 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, Round,
-    Transaction, TransactionId, Verified, get_fault_limit,
+    ACTIVATION_DELAY, BenchmarkDigest, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof,
+    RecordHash, RecordHeader, Round, Transaction, TransactionId, Verified, get_fault_limit,
 };
 use zkpot_model::Benchmark;
 
+use crate::linking::{UNLINKED_RECORD, check_same_record};
 use crate::query::{is_absence, receive_until};
-use crate::{Client, Endpoint, QuorumRead, ReadError, RequestError, RoundSelector};
+use crate::{
+    Client, Endpoint, QuorumRead, ReadError, RecordReference, RequestError, RoundSelector,
+};
 
 /// The silence after which another validator is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for a benchmark, which is too large to download several times without need.
 const BENCHMARK_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Concurrent downloads share the client's link, so each further one waits twice as long.
@@ -46,11 +49,12 @@ impl Client {
         }
     }
 
-    /// Returns the header of the latest final round, or `None` before round 1 is final.
-    pub async fn fetch_latest_header(
+    /// Returns the newest certified header that a quorum reports, without linking it.
+    pub(crate) async fn query_latest_header(
         &self,
     ) -> Result<QuorumRead<Option<Verified<FinalHeader>>>, ReadError> {
         self.synchronize().await?;
+        self.check_stored_approvals().await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             match self.fetch_header_from(&endpoint, RoundSelector::Latest, Duration::ZERO).await {
                 Err(error) if is_absence(&error) => Ok(None),
@@ -58,7 +62,20 @@ impl Client {
             }
         };
         let read = self.query_quorum("the latest round", fetch).await?;
-        Ok(read.map_value(|headers| headers.into_iter().flatten().max_by_key(|h| h.header.round)))
+        // A later answer may have shown that another configuration governs an earlier one's round.
+        let chain = self.get_chain();
+        let is_current = |FinalHeader { header, .. }: &FinalHeader| {
+            let committee = chain.get_committee(header.round);
+            committee.is_ok_and(|c| c.get_configuration_hash() == header.configuration_hash)
+        };
+        let headers = read.value.iter().flatten().filter(|header| is_current(header));
+        let latest = headers.clone().max_by_key(|header| header.header.round).cloned();
+        if let Some(latest) = latest.as_ref().map(|latest| RecordReference::from(&latest.header)) {
+            for other in headers.filter(|other| other.header.round == latest.round) {
+                check_same_record(latest, RecordReference::from(&other.header))?;
+            }
+        }
+        Ok(read.map_value(|_| latest))
     }
 
     /// Returns the latest final round, or 0 before round 1 is final.
@@ -69,27 +86,48 @@ impl Client {
 
     /// Returns the header of a final round.
     pub async fn fetch_header(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
-        self.check_trusted(round)?;
+        let hash = self.fetch_record_hash(round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            self.fetch_header_from(&endpoint, RoundSelector::Number(round), self.get_wait(round))
-                .await
+            let round = RoundSelector::Number(round);
+            let header = self.fetch_header_from(&endpoint, round, REPORT_WAIT).await?;
+            check_link(&header.header, hash).map(|()| header)
+        };
+        self.query_existing(format!("round {round}"), HEDGE_DELAY, fetch).await
+    }
+
+    /// Returns a header that the validators of `round` certified, without linking it.
+    pub(crate) async fn fetch_certified_header(
+        &self,
+        round: Round,
+    ) -> Result<Verified<FinalHeader>, ReadError> {
+        let wait = if self.is_known_final(round) { REPORT_WAIT } else { Duration::ZERO };
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            self.fetch_header_from(&endpoint, RoundSelector::Number(round), wait).await
         };
         self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await
     }
 
     /// Returns the record of a final round.
     pub async fn fetch_record(&self, round: Round) -> Result<Verified<FinalRecord>, ReadError> {
-        self.check_trusted(round)?;
+        let hash = self.fetch_record_hash(round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            self.fetch_record_from(&endpoint, RoundSelector::Number(round), self.get_wait(round))
-                .await
+            let record = endpoint.fetch_record(RoundSelector::Number(round), REPORT_WAIT).await?;
+            check_link(&record.record.header, hash)?;
+            self.verify_answer(&endpoint, |chain| chain.verify_record(record.clone())).await
         };
-        self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await
+        let result = self.query_existing(format!("round {round}"), HEDGE_DELAY, fetch).await;
+        if let Err(ReadError::Failed { cause: RequestError::InvalidAnswer(_), .. }) = result
+            && let Ok(certified) = self.fetch_certified_header(round).await
+            && certified.header.compute_hash() != hash
+        {
+            return Err(ReadError::BrokenLink { round: round + 1 });
+        }
+        result
     }
 
     /// Waits, without a timeout, until `round` is final, and returns its header.
     pub async fn wait_for_round(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
-        self.check_trusted(round)?;
+        self.get_chain().get_committee(round)?;
         loop {
             let endpoints = self.order_endpoints();
             let mut polls: FuturesUnordered<_> = endpoints
@@ -105,7 +143,10 @@ impl Client {
                 receive_until(&mut polls, Some(start_time + LONG_POLL_DURATION)).await
             {
                 let cause = match result {
-                    Ok(header) => return Ok(header),
+                    Ok(_) => match self.fetch_header(round).await {
+                        Err(ReadError::Absent { .. } | ReadError::Failed { .. }) => break,
+                        result => return result,
+                    },
                     Err(cause) => cause,
                 };
                 denial_count += usize::from(cause.get_code() == Some(ErrorCode::Unauthorized));
@@ -125,9 +166,10 @@ impl Client {
         round: Round,
         id: TransactionId,
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
-        self.check_trusted(round)?;
+        let hash = self.fetch_record_hash(round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let proof = endpoint.fetch_inclusion_proof(round, id).await?;
+            check_link(&proof.final_header.header, hash)?;
             check_answer(proof.entry.header.compute_id() == id, "another transaction's entry")?;
             self.verify_answer(&endpoint, |chain| chain.verify_inclusion(proof.clone())).await
         };
@@ -138,6 +180,22 @@ impl Client {
                 Ok(proof.map(|proof| self.get_chain().verify_inclusion(proof)).transpose()?)
             }
             result => result.map(Some),
+        }
+    }
+
+    /// Checks a receipt for `header` against the record, if its round is final and so old that the
+    /// keys which can sign the receipt may have been retired.
+    pub(crate) async fn check_retired_admission(
+        &self,
+        header: &Header,
+    ) -> Result<(), RequestError> {
+        if header.round.saturating_add(ACTIVATION_DELAY) > self.get_open_round() {
+            return Ok(());
+        }
+        match Box::pin(self.fetch_inclusion_proof(header.round, header.compute_id())).await {
+            Ok(proof) => check_answer(proof.is_some(), "a receipt that the record contradicts"),
+            Err(ReadError::Absent { .. }) => Ok(()),
+            Err(error) => Err(RequestError::Unanswered(error.to_string())),
         }
     }
 
@@ -152,8 +210,9 @@ impl Client {
         self.query_any(format!("transaction {id} of round {round}"), HEDGE_DELAY, fetch).await
     }
 
-    /// Returns the balances after `min_round` or a later round.
+    /// Returns the balances after the final round `min_round` or a later round.
     pub async fn fetch_balances(&self, min_round: Round) -> Result<BalancesResponse, ReadError> {
+        self.fetch_record_hash(min_round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let response = endpoint.fetch_balances().await?;
             let header = &response.final_header;
@@ -161,9 +220,11 @@ impl Client {
             let is_committed = response.balances.compute_hash() == header.header.balances_hash;
             check_answer(is_committed, "balances that the record does not commit to")?;
             self.verify_answer(&endpoint, |chain| chain.verify_header(header.clone())).await?;
+            let hash = self.fetch_record_hash(header.header.round).await;
+            check_link(&header.header, hash.map_err(RequestError::from_invalid)?)?;
             Ok(response)
         };
-        self.query_any("the balances".to_owned(), HEDGE_DELAY, fetch).await
+        self.query_existing("the balances".to_owned(), HEDGE_DELAY, fetch).await
     }
 
     /// Returns the benchmark with the given digest.
@@ -188,20 +249,8 @@ impl Client {
         }
     }
 
-    /// Returns a record as one validator reports it, after verifying it.
-    pub async fn fetch_record_from(
-        &self,
-        endpoint: &Endpoint,
-        round: RoundSelector,
-        wait: Duration,
-    ) -> Result<Verified<FinalRecord>, RequestError> {
-        let record = endpoint.fetch_record(round, wait).await?;
-        check_round(round, record.record.header.round)?;
-        self.verify_answer(endpoint, |chain| chain.verify_record(record.clone())).await
-    }
-
-    /// Returns a record's header as one validator reports it, after verifying it.
-    pub async fn fetch_header_from(
+    /// Returns a record's header as one validator reports it, after checking its certificate.
+    async fn fetch_header_from(
         &self,
         endpoint: &Endpoint,
         round: RoundSelector,
@@ -212,15 +261,10 @@ impl Client {
         let verified = self.verify_answer(endpoint, |chain| chain.verify_header(header.clone()));
         verified.await.inspect(|header| self.record_finality(header))
     }
+}
 
-    /// Returns how long a validator should wait for `round` before it answers `not_final`.
-    fn get_wait(&self, round: Round) -> Duration {
-        if self.is_known_final(round) { REPORT_WAIT } else { Duration::ZERO }
-    }
-
-    fn check_trusted(&self, round: Round) -> Result<(), ChainError> {
-        self.get_chain().get_committee(round).map(|_| ())
-    }
+fn check_link(header: &RecordHeader, linked_hash: RecordHash) -> Result<(), RequestError> {
+    check_answer(header.compute_hash() == linked_hash, UNLINKED_RECORD)
 }
 
 fn check_round(expected: RoundSelector, actual: Round) -> Result<(), RequestError> {

@@ -8,14 +8,15 @@ use tokio::time::{Instant, sleep};
 use zkpot_api::{BenchmarkRelease, ErrorCode};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BenchmarkDigest, Evaluation, PublicKey, Round, ScheduledBenchmark, Signer, get_quorum_size,
+    BenchmarkDigest, Digest, Evaluation, PublicKey, Round, ScheduledBenchmark, Signer,
+    get_quorum_size,
 };
 use zkpot_model::Benchmark;
 
 use crate::query::receive_until;
 use crate::{Client, Endpoint, ReadError, RequestError};
 
-/// How long a validator that is down or behind is retried.
+/// How long a validator that is down or behind is retried, from its first failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long uploads continue after a quorum has the rows. The rest fetch them from their peers.
@@ -31,6 +32,11 @@ pub enum ReleaseError {
         "the curator's key is {expected}, but the configured key is {actual}; nothing was sent"
     )]
     WrongCurator { expected: PublicKey, actual: PublicKey },
+    #[error(
+        "the benchmark has feature schema {actual}, but the consortium uses {expected}; nothing was \
+         sent. Create it with --schema-from, and schedule its new digest"
+    )]
+    WrongSchema { expected: Digest, actual: Digest },
     #[error("the benchmark is scheduled as a holdout, but is not salted; nothing was sent")]
     NotSalted,
     #[error(
@@ -77,9 +83,14 @@ impl Client {
         curator: &dyn Signer,
         benchmark: &Benchmark,
     ) -> Result<ReleaseReport, ReleaseError> {
-        let final_round = self.fetch_final_round().await?.value;
+        let final_round = self.fetch_final_round().await?.require_confirmation()?.value;
         let digest = BenchmarkDigest(benchmark.get_digest());
         let scheduled = self.find_scheduled_benchmark(digest)?;
+        let expected = self.get_chain().get_newest().schema_digest;
+        let actual = Digest(benchmark.get_schema().get_digest());
+        if actual != expected {
+            return Err(ReleaseError::WrongSchema { expected, actual });
+        }
         if let Evaluation::Holdout { cutoff_round, curator: expected } = scheduled.evaluation {
             let actual = curator.get_public_key();
             if actual != expected {
@@ -125,13 +136,15 @@ async fn upload_rows(
     file: &Bytes,
 ) -> Result<(), RequestError> {
     use ErrorCode::{Overloaded, Recovering, ReleaseTooEarly};
-    let retry_end_time = Instant::now() + RETRY_TIMEOUT;
+    let mut first_failure_time = None;
     loop {
         let result = endpoint.store_benchmark(digest, release, file.clone()).await;
         let is_transient = result.as_ref().is_err_and(|error| {
             matches!(error.get_code(), None | Some(ReleaseTooEarly | Recovering | Overloaded))
         });
-        if !is_transient || Instant::now() >= retry_end_time {
+        if !is_transient
+            || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= RETRY_TIMEOUT
+        {
             return result;
         }
         sleep(RETRY_DELAY).await;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! configurations.zkt       the verified configuration changes since the trusted configuration
+//! records.zkh              hashes of verified records, which all later reads must agree with
 //! benchmarks/DIGEST.zkb    downloaded benchmarks
 //! submissions/ROUND/       see `Outbox`; likewise registrations/ and changes/
 //! ```
@@ -64,6 +65,7 @@ impl Session {
         let trusted = Arc::new(Configuration::read_file(&config.genesis)?);
         let key = config.key.as_deref().map(SecretKey::read_file).transpose()?;
         let client = Client::new(trusted, key.as_ref());
+        client.links.attach_file(config.state_directory.join("records.zkh"));
         let mut session = Self { config, key, client, stored_transition_count: 0.into() };
         // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.
         let stored = StoredTransitions::read_file(&session.get_transitions_path());

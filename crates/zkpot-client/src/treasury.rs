@@ -2,10 +2,11 @@
 
 use std::io::Write;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use zkpot_ledger::{BankId, Outcome, Record, Round};
+use zkpot_ledger::{BankId, Configuration, Outcome, Record, RecordHash, Round};
 
 use crate::{Client, ReadError};
 
@@ -48,6 +49,9 @@ pub struct Totals {
     pub total_unallocated: u128,
     /// The pools, which equal the rewards plus the unallocated part.
     pub total_pool: u128,
+    /// The hash of the last round's record, which determines all these amounts.
+    #[serde(skip)]
+    pub record_hash: Option<RecordHash>,
 }
 
 /// Writes a report on `rounds` as CSV, for one bank or all. `report_progress` is called after each
@@ -60,53 +64,93 @@ pub async fn write_report(
     output: impl Write,
     report_progress: impl Fn(Round),
 ) -> Result<Totals, TreasuryError> {
-    let is_selected = |bank| selected_bank.is_none_or(|selected| selected == bank);
-    let mut writer = csv::Writer::from_writer(output);
-    writer.write_record(match kind {
-        ReportKind::Statement => &STATEMENT_COLUMNS[..],
-        ReportKind::Payouts => &PAYOUT_COLUMNS[..],
-    })?;
-    let (mut totals, mut payouts, last_round) = (Totals::default(), Vec::new(), *rounds.end());
+    let mut writer = ReportWriter::new(kind, selected_bank, output)?;
     let mut records = stream::iter(rounds)
         .map(|round| client.fetch_record(round))
         .buffered(CONCURRENT_DOWNLOAD_COUNT);
     while let Some(final_record) = records.next().await {
-        let record = final_record?.into_inner().record;
-        totals.add_record(&record)?;
+        let record = &final_record?.record;
+        writer.add_record(&client.get_configuration(record.header.round), record)?;
+        report_progress(record.header.round);
+    }
+    writer.finish_report()
+}
+
+/// Turns the verified records of consecutive rounds into a report.
+#[derive(Debug)]
+pub struct ReportWriter<W: Write> {
+    kind: ReportKind,
+    selected_bank: Option<BankId>,
+    writer: csv::Writer<W>,
+    totals: Totals,
+    /// Indexed by bank id.
+    payouts: Vec<u128>,
+    last_configuration: Option<Arc<Configuration>>,
+}
+
+impl<W: Write> ReportWriter<W> {
+    /// Writes the CSV header of a report on one bank or all.
+    pub fn new(
+        kind: ReportKind,
+        selected_bank: Option<BankId>,
+        output: W,
+    ) -> Result<Self, TreasuryError> {
+        let mut writer = csv::Writer::from_writer(output);
+        writer.write_record(match kind {
+            ReportKind::Statement => &STATEMENT_COLUMNS[..],
+            ReportKind::Payouts => &PAYOUT_COLUMNS[..],
+        })?;
+        let (totals, payouts, last_configuration) = Default::default();
+        Ok(Self { kind, selected_bank, writer, totals, payouts, last_configuration })
+    }
+
+    /// Adds the next round, which `configuration` governs.
+    pub fn add_record(
+        &mut self,
+        configuration: &Arc<Configuration>,
+        record: &Record,
+    ) -> Result<(), TreasuryError> {
+        self.totals.add_record(record)?;
         let round = record.header.round;
-        let configuration = client.get_configuration(round);
         let deadline = format_time(configuration.timing.get_deadline_ms(round));
-        payouts.resize(configuration.banks.len(), 0);
-        let mut entries = record.entries;
+        self.payouts.resize(configuration.banks.len(), 0);
+        self.last_configuration = Some(Arc::clone(configuration));
+        let mut entries: Vec<_> = record.entries.iter().collect();
         entries.sort_by_key(|entry| entry.outcome);
         for entry in entries {
             if let Outcome::Scored { bank, rank: Some(rank), reward } = entry.outcome
-                && is_selected(bank)
+                && self.is_selected(bank)
             {
-                payouts[bank as usize] += u128::from(reward);
-                if kind == ReportKind::Statement {
+                self.payouts[bank as usize] += u128::from(reward);
+                if self.kind == ReportKind::Statement {
                     let name = escape_text(&configuration.banks[bank as usize].name);
                     // The prefix keeps a spreadsheet from reading "12e3..." as a number.
                     let id = format!("0x{}", entry.header.compute_id());
-                    writer.serialize((round, &deadline, bank, name, id, rank, reward))?;
-                    totals.row_count += 1;
+                    self.writer.serialize((round, &deadline, bank, name, id, rank, reward))?;
+                    self.totals.row_count += 1;
                 }
             }
         }
-        report_progress(round);
+        Ok(())
     }
-    totals.total_reported = payouts.iter().sum();
-    if kind == ReportKind::Payouts {
-        let banks = &client.get_configuration(last_round).banks;
-        for ((id, bank), payout) in
-            (0..).zip(banks).zip(payouts).filter(|((id, _), _)| is_selected(*id))
-        {
-            writer.serialize((id, escape_text(&bank.name), payout))?;
-            totals.row_count += 1;
+
+    /// Writes the remaining rows, and returns the sums.
+    pub fn finish_report(mut self) -> Result<Totals, TreasuryError> {
+        self.totals.total_reported = self.payouts.iter().sum();
+        let banks = self.last_configuration.iter().flat_map(|configuration| &configuration.banks);
+        for ((id, bank), payout) in (0..).zip(banks).zip(&self.payouts) {
+            if self.kind == ReportKind::Payouts && self.is_selected(id) {
+                self.writer.serialize((id, escape_text(&bank.name), payout))?;
+                self.totals.row_count += 1;
+            }
         }
+        self.writer.flush().map_err(csv::Error::from)?;
+        Ok(self.totals)
     }
-    writer.flush().map_err(csv::Error::from)?;
-    Ok(totals)
+
+    fn is_selected(&self, bank: BankId) -> bool {
+        self.selected_bank.is_none_or(|selected| selected == bank)
+    }
 }
 
 impl Totals {
@@ -120,6 +164,7 @@ impl Totals {
         if actual != u128::from(expected) {
             return Err(TreasuryError::Unbalanced { round: header.round, expected, actual });
         }
+        self.record_hash = Some(header.compute_hash());
         self.total_rewards += rewards;
         self.total_unallocated += u128::from(header.unallocated);
         self.total_pool += u128::from(header.reward_pool);

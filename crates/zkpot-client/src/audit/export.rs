@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! manifest.zkm             the range; written last, so an interrupted export has none
-//! round-R.zkr              each round from 1; with its transactions if it is in the range
+//! round-R.zkr              each round from 1, with its registrations; in the range, all transactions
 //! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about
 //! ```
 

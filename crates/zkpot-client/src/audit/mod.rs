@@ -1,9 +1,10 @@
 //! Replays the ledger from the genesis, with the rules that validators apply.
 //!
-//! For every round, an audit checks the finality certificate, and recomputes the record from the
-//! previous one: hash link, configuration, ranks, rewards and balances. For the rounds in its range
-//! it also checks each transaction's signature, admission rules and proof.
+//! For every round, an audit checks the finality certificate, the operators' approvals and the
+//! registrations, and recomputes the record from the previous one: hash link, configuration, ranks,
+//! rewards and balances. For the rounds in its range it also checks each submission and its proof.
 
+mod evidence;
 mod export;
 mod source;
 
@@ -16,14 +17,16 @@ use serde::Serialize;
 use tokio::task::{spawn, spawn_blocking};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, Ed25519, Entry, HeaderError, LedgerState, Outcome,
-    RecordError, RecordHash, Round, RoundContext, Transaction, TransactionId,
+    BenchmarkDigest, Body, ChainError, Configuration, Digest, Ed25519, Entry, HeaderError,
+    LedgerState, Outcome, Record, RecordError, RecordHash, Round, RoundContext, Transaction,
+    TransactionId,
 };
 use zkpot_proof::Verifier;
 
+pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
 pub use self::export::{Export, ExportError, export_rounds};
-use self::source::RoundData;
 pub use self::source::Source;
+use self::source::{RoundData, needs_transaction};
 use crate::{ReadError, SubmissionError, verify_submission};
 
 /// The rounds that are loaded while an earlier one is checked.
@@ -55,10 +58,38 @@ pub enum AuditErrorKind {
     Record(#[from] RecordError),
     #[error("the transactions are not those that the record lists")]
     WrongTransactions,
+    #[error("the export lacks signed transactions that the audit checks; export the range again")]
+    MissingTransactions,
+    #[error("the benchmark has feature schema {actual}, but the configuration has {expected}")]
+    WrongSchema { expected: Digest, actual: Digest },
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
     #[error("the benchmark does not have the scheduled digest {0}")]
     WrongBenchmark(BenchmarkDigest),
     #[error("transaction {id}: {cause}")]
     Transaction { id: TransactionId, cause: SubmissionError },
+}
+
+impl AuditError {
+    fn new(round: Round, kind: impl Into<AuditErrorKind>) -> Self {
+        match kind.into() {
+            AuditErrorKind::Read(ReadError::BrokenLink { round }) => {
+                Self { round, kind: RecordError::Mismatch { round }.into() }
+            }
+            kind @ AuditErrorKind::Read(ReadError::Fork { round, .. }) => Self { round, kind },
+            kind => Self { round, kind },
+        }
+    }
+
+    /// Returns whether data was unavailable, so that nothing was shown to be wrong.
+    pub fn is_incomplete(&self) -> bool {
+        match &self.kind {
+            AuditErrorKind::Read(error) => !matches!(error, ReadError::Fork { .. }),
+            AuditErrorKind::MissingTransactions
+            | AuditErrorKind::Evidence(EvidenceError::AfterExport) => true,
+            _ => false,
+        }
+    }
 }
 
 /// What an audit has confirmed.
@@ -78,54 +109,87 @@ pub struct AuditSummary {
     pub total_rewards: u128,
 }
 
-/// Audits `rounds`, verifying proofs on the global rayon pool. `report_progress` is called after
-/// each round, from round 1 on.
+/// The inputs of one audit.
+#[derive(Clone, Debug)]
+pub struct Audit {
+    /// The trusted first configuration.
+    pub genesis: Arc<Configuration>,
+    /// The ledger.
+    pub source: Source,
+    /// The rounds whose submissions are checked.
+    pub rounds: RangeInclusive<Round>,
+    /// What the ledger must agree with.
+    pub evidence: Evidence,
+}
+
+/// Runs an [`Audit`] without evidence. `report_progress` is called after each round.
 pub async fn audit_rounds(
     genesis: Arc<Configuration>,
     source: Source,
     rounds: RangeInclusive<Round>,
     report_progress: impl Fn(&AuditSummary),
 ) -> Result<AuditSummary, AuditError> {
-    if genesis.parent_hash.is_some() {
-        return Err(AuditError { round: 1, kind: AuditErrorKind::NotGenesis });
-    }
-    let mut state = LedgerState::from_genesis(genesis);
-    let mut summary = AuditSummary {
-        first_round: *rounds.start(),
-        last_round: 0,
-        record_hash: state.get_record_hash(),
-        transaction_count: 0,
-        proof_count: 0,
-        total_rewards: 0,
-    };
-    let mut verifier: Option<Arc<Verifier>> = None;
-    let mut loaded_rounds = std::pin::pin!(load_rounds(&source, rounds));
-    while let Some((round, data)) = loaded_rounds.next().await {
-        let attach_round = |kind| AuditError { round, kind };
-        let data = data.map_err(attach_round)?;
-        if let Some(digest) = data.get_required_benchmark()
-            && verifier.as_ref().is_none_or(|v| v.get_benchmark().get_digest() != digest.0)
-        {
-            let benchmark = source.load_benchmark(digest).await.map_err(attach_round)?;
-            let warm_up = spawn_blocking(|| {
-                let verifier = Verifier::new(Arc::new(benchmark));
-                // Otherwise one thread builds the verifier's table while the others wait for it.
-                verifier.warm_up();
-                Arc::new(verifier)
-            });
-            verifier = Some(warm_up.await.expect("the warm-up does not panic"));
-        }
-        summary.add_round(&data);
-        let verifier = verifier.clone();
-        let check = spawn_blocking(move || check_round(&state, data, verifier.as_deref()));
-        state = check.await.expect("the checks do not panic").map_err(attach_round)?;
-        (summary.last_round, summary.record_hash) = (round, state.get_record_hash());
-        report_progress(&summary);
-    }
-    Ok(summary)
+    let audit = Audit { genesis, source, rounds, evidence: Evidence::default() };
+    audit.check_ledger(|summary, _, _| report_progress(summary)).await
 }
 
-/// Yields the rounds from 1 to the end of `rounds`; those in `rounds` have their transactions.
+impl Audit {
+    /// Replays the ledger, verifying proofs on the global rayon pool. `accept_round` gets each
+    /// round that has passed, from round 1 on, with its configuration.
+    pub async fn check_ledger(
+        self,
+        mut accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
+    ) -> Result<AuditSummary, AuditError> {
+        let Self { genesis, source, rounds, mut evidence } = self;
+        if genesis.parent_hash.is_some() {
+            return Err(AuditError::new(1, AuditErrorKind::NotGenesis));
+        }
+        let mut state = LedgerState::from_genesis(genesis);
+        let mut summary = AuditSummary {
+            first_round: *rounds.start(),
+            last_round: 0,
+            record_hash: state.get_record_hash(),
+            transaction_count: 0,
+            proof_count: 0,
+            total_rewards: 0,
+        };
+        let mut verifier: Option<Arc<Verifier>> = None;
+        let mut loaded_rounds = std::pin::pin!(load_rounds(&source, rounds.clone()));
+        while let Some((round, data)) = loaded_rounds.next().await {
+            let attach_round = |kind| AuditError::new(round, kind);
+            let (data, is_in_range) = (data.map_err(attach_round)?, rounds.contains(&round));
+            if let Some(digest) = data.get_required_benchmark()
+                && verifier.as_ref().is_none_or(|v| v.get_benchmark().get_digest() != digest.0)
+            {
+                let benchmark = source.load_benchmark(digest).await.map_err(attach_round)?;
+                let warm_up = spawn_blocking(|| {
+                    let verifier = Verifier::new(Arc::new(benchmark));
+                    // Otherwise one thread builds the verifier's table while the others wait for it.
+                    verifier.warm_up();
+                    Arc::new(verifier)
+                });
+                verifier = Some(warm_up.await.expect("the warm-up does not panic"));
+            }
+            let (verifier, configuration) =
+                (verifier.clone(), Arc::clone(state.get_configuration()));
+            let check =
+                spawn_blocking(move || check_round(&state, data, is_in_range, verifier.as_deref()));
+            let record;
+            (record, state) =
+                check.await.expect("the checks do not panic").map_err(attach_round)?;
+            evidence.check_record(&configuration, &record).map_err(|e| attach_round(e.into()))?;
+            (summary.last_round, summary.record_hash) = (round, state.get_record_hash());
+            if is_in_range {
+                summary.add_record(&record);
+            }
+            accept_round(&summary, &configuration, &record);
+        }
+        evidence.check_later_rounds(&source, &state).await?;
+        Ok(summary)
+    }
+}
+
+/// Yields the rounds from 1 to the end of `rounds`; those in `rounds` have their submissions.
 fn load_rounds(
     source: &Source,
     rounds: RangeInclusive<Round>,
@@ -140,9 +204,8 @@ fn load_rounds(
 }
 
 impl AuditSummary {
-    fn add_round(&mut self, data: &RoundData) {
-        let entries = data.transactions.iter().flat_map(|_| &data.final_record.record.entries);
-        for Entry { outcome, .. } in entries {
+    fn add_record(&mut self, record: &Record) {
+        for Entry { outcome, .. } in &record.entries {
             self.transaction_count += 1;
             if let Outcome::Scored { reward, .. } = outcome {
                 self.proof_count += 1;
@@ -152,29 +215,55 @@ impl AuditSummary {
     }
 }
 
-/// Checks the round after `state`, and returns the next state.
+/// Checks the round after `state`, and returns its record and the next state.
 fn check_round(
     state: &LedgerState,
     RoundData { final_record, transactions }: RoundData,
+    is_in_range: bool,
     verifier: Option<&Verifier>,
-) -> Result<LedgerState, AuditErrorKind> {
+) -> Result<(Record, LedgerState), AuditErrorKind> {
     let context = state
         .get_round_context(state.get_round() + 1, &Ed25519)
         .expect("a state has the context of its next round");
-    let final_record = context.get_committee().verify_record(final_record)?;
-    let next_state = state.apply_record(&final_record.record)?;
-    if let Some(transactions) = transactions {
-        let headers = final_record.record.entries.iter().map(|entry| &entry.header);
-        if !headers.eq(transactions.iter().map(Transaction::get_header)) {
-            return Err(AuditErrorKind::WrongTransactions);
+    let record = context.get_committee().verify_record(final_record)?.into_inner().record;
+    let next_state = state.apply_record(&record)?;
+    let headers = record.entries.iter().map(|entry| &entry.header);
+    let (signed_headers, other_headers): (Vec<_>, Vec<_>) =
+        headers.partition(|header| needs_transaction(header, is_in_range));
+    for header in other_headers {
+        if let Body::Change(change) = &header.body {
+            change.verify_approvals(context.get_configuration(), &Ed25519).map_err(|cause| {
+                let cause = HeaderError::from(cause).into();
+                AuditErrorKind::Transaction { id: header.compute_id(), cause }
+            })?;
         }
-        transactions.into_par_iter().try_for_each(|transaction| {
-            let id = transaction.get_header().compute_id();
-            check_transaction(&context, transaction, verifier)
-                .map_err(|cause| AuditErrorKind::Transaction { id, cause })
-        })?;
     }
-    Ok(next_state)
+    if transactions.is_none() && !signed_headers.is_empty() {
+        return Err(AuditErrorKind::MissingTransactions);
+    }
+    let transactions = transactions.unwrap_or_default();
+    if !signed_headers.into_iter().eq(transactions.iter().map(Transaction::get_header)) {
+        return Err(AuditErrorKind::WrongTransactions);
+    }
+    transactions.into_par_iter().try_for_each(|transaction| {
+        let id = transaction.get_header().compute_id();
+        if let Some(verifier) = transaction.get_header().get_submission().and(verifier) {
+            check_schema(context.get_configuration(), verifier)?;
+        }
+        check_transaction(&context, transaction, verifier)
+            .map_err(|cause| AuditErrorKind::Transaction { id, cause })
+    })?;
+    Ok((record, next_state))
+}
+
+/// Only a bank that was told another schema in advance could have committed to it.
+fn check_schema(configuration: &Configuration, verifier: &Verifier) -> Result<(), AuditErrorKind> {
+    let expected = configuration.schema_digest;
+    let actual = Digest(verifier.get_benchmark().get_schema().get_digest());
+    if actual != expected {
+        return Err(AuditErrorKind::WrongSchema { expected, actual });
+    }
+    Ok(())
 }
 
 fn check_transaction(

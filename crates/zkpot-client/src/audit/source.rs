@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, FinalRecord, Round, Transaction};
+use zkpot_ledger::{BenchmarkDigest, Body, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
 
 use super::{AuditErrorKind, Export};
@@ -24,7 +24,8 @@ pub enum Source {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RoundData {
     pub(super) final_record: FinalRecord,
-    /// The transactions in the order of the entries, if the round is in the audited range.
+    /// The transactions that [`needs_transaction`] selects, in the order of the entries. Release 0.1
+    /// exported none for the rounds before the range.
     pub(super) transactions: Option<Vec<Transaction>>,
 }
 
@@ -43,32 +44,35 @@ impl RoundData {
     }
 }
 
+/// Returns whether an audit checks the signed transaction of `header`. Before the audited range a
+/// submission affects no later reward, and a change has its approvals in the header.
+pub(super) fn needs_transaction(header: &Header, is_in_range: bool) -> bool {
+    is_in_range || !matches!(header.body, Body::Submission(_) | Body::Change(_))
+}
+
 impl Source {
     pub(super) async fn load_round(
         self,
         round: Round,
-        needs_transactions: bool,
+        is_in_range: bool,
     ) -> Result<RoundData, AuditErrorKind> {
+        let is_needed = |header: &Header| needs_transaction(header, is_in_range);
         let client = match self {
             Self::Network(client) => client,
             Self::Export(export) => {
                 let mut data = RoundData::read_file(&export.get_round_path(round))?;
-                if needs_transactions && data.transactions.is_none() {
-                    return Err(AuditErrorKind::WrongTransactions);
+                if let Some(transactions) = &mut data.transactions {
+                    transactions.retain(|transaction| is_needed(transaction.get_header()));
                 }
-                data.transactions.take_if(|_| !needs_transactions);
                 return Ok(data);
             }
         };
         let final_record = client.fetch_record(round).await?.into_inner();
-        let mut transactions = None;
-        if needs_transactions {
-            let entries = final_record.record.entries.iter();
-            let downloads: Vec<_> =
-                entries.map(|entry| client.fetch_transaction(&entry.header)).collect();
-            let downloads = stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT);
-            transactions = Some(downloads.try_collect().await?);
-        }
+        let headers = final_record.record.entries.iter().map(|entry| &entry.header);
+        let downloads: Vec<_> =
+            headers.filter(|h| is_needed(h)).map(|h| client.fetch_transaction(h)).collect();
+        let downloads = stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT);
+        let transactions = Some(downloads.try_collect().await?);
         Ok(RoundData { final_record, transactions })
     }
 

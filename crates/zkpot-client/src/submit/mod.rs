@@ -95,6 +95,7 @@ impl Client {
         let admitted_header =
             self.verify_answer(endpoint, |chain| verify_admission(chain, &proof)).await?;
         check_answer(admitted_header == header, "the receipt of another transaction")?;
+        self.check_retired_admission(header).await?;
         Ok(proof)
     }
 }

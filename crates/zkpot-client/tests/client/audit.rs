@@ -24,6 +24,7 @@ async fn start_cluster() -> (MockCluster, Vec<Transaction>) {
         Arc::new(population.generate_benchmark(0, 1000, Benchmark::PUBLIC_SALT).unwrap());
     let digest = BenchmarkDigest(benchmark.get_digest());
     let cluster = MockCluster::start_with(3, |consortium| {
+        consortium.settings.schema_digest = benchmark.get_schema().get_digest().into();
         consortium.settings.schedule[0].digest = digest;
         consortium.settings.banks[0].name = "=SUM(1,\"2\")".to_owned();
     })

@@ -8,13 +8,12 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{Client, ReadError, ReleaseError, SubmitOptions, SubmitOutcome};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    BenchmarkDigest, Body, ChainError, Change, Edit, Evaluation, Round, ScheduledBenchmark,
-    SignedChange, Signer, Transaction,
+    BenchmarkDigest, ChainError, Edit, Evaluation, Round, ScheduledBenchmark, Signer,
 };
 use zkpot_train::SyntheticPopulation;
 
 use crate::mock::Behaviour::*;
-use crate::mock::MockCluster;
+use crate::mock::{MockCluster, sign_change};
 
 /// Returns a cluster with three final rounds, each with one submission by bank 0.
 async fn start_cluster() -> MockCluster {
@@ -31,10 +30,8 @@ fn remove_validator(cluster: &MockCluster, round: Round, name: &str) {
     let mut ledger = cluster.lock_ledger();
     let parent = ledger.states.last().unwrap().get_configuration();
     let edits = vec![Edit::RemoveValidator { name: name.to_owned() }];
-    let change = Change { parent_hash: parent.get_hash(), edits: edits.into() };
-    let body = Body::Change(SignedChange { change, approvals: Vec::new() }.into());
-    let key = &ledger.consortium.validator_keys[2];
-    let transaction = Transaction::sign(key, parent.chain_id, round, body, Bytes::new());
+    let operators = ledger.consortium.validator_keys[2..].to_vec();
+    let transaction = sign_change(parent, &operators[0], &operators, round, edits);
     ledger.append_round(&[transaction]);
     ledger.append_round(&[]);
 }
@@ -139,7 +136,11 @@ async fn releases_holdout_rows_only_after_the_cutoff_and_to_a_quorum() {
         digest: BenchmarkDigest(benchmark.get_digest()),
         evaluation,
     };
-    let cluster = MockCluster::start_with(2, |c| c.settings.schedule.push(scheduled)).await;
+    let cluster = MockCluster::start_with(2, |consortium| {
+        consortium.settings.schema_digest = benchmark.get_schema().get_digest().into();
+        consortium.settings.schedule.push(scheduled);
+    })
+    .await;
     let client = cluster.create_client();
 
     let result = client.release_benchmark(&curator, &benchmark).await;

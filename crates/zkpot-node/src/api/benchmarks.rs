@@ -9,13 +9,14 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tokio_util::io::ReaderStream;
 use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, paths};
-use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, Ed25519, Evaluation, SignatureScheme};
-use zkpot_model::Benchmark;
+use zkpot_ledger::{
+    BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, SignatureScheme,
+};
 
-use super::request::{PathParameters, QueryParameters, read_body};
+use super::request::{PathParameters, QueryParameters};
 use super::response::{ApiResult, Failure};
 use super::server::Client;
+use super::upload::{receive_upload, refuse_write};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
 use crate::benchmarks::ImportError;
@@ -78,37 +79,53 @@ pub(super) async fn put_benchmark(
     QueryParameters(release): QueryParameters<BenchmarkRelease>,
     body: Body,
 ) -> ApiResult<StatusCode> {
-    check_release(&api, digest, release).await?;
-    let max_length = Benchmark::MAX_LENGTH as usize;
-    let (bytes, lease) = read_body(body, max_length, &api.upload_bytes, &client).await?;
-    api.run_read(&client, move |api: &Arc<Api>| {
-        let result = api.benchmarks.import_bytes(digest, &bytes);
-        drop(lease);
-        result.map(|()| StatusCode::NO_CONTENT).map_err(|error| {
+    let (configuration, curator) = check_release(&api, digest, release).await?;
+    let has_reservation = |key: &PublicKey| curator == Some(*key) || configuration.is_operator(key);
+    let budget = api.upload_budgets.get_budget(client.public_key.filter(has_reservation));
+    let import = async {
+        let mut file = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
+        let blocks = receive_upload(body, &mut file, budget).await?;
+        let (file, schema_digest) = (file.into_std().await, configuration.schema_digest);
+        let result = api.benchmarks.import_upload(digest, schema_digest, file).await;
+        drop(blocks);
+        result.map_err(|error| {
             let code = match error {
                 ImportError::Malformed(_) => ErrorCode::MalformedRequest,
-                ImportError::WrongDigest { .. } => ErrorCode::WrongBenchmark,
+                ImportError::WrongDigest { .. } | ImportError::WrongSchema { .. } => {
+                    ErrorCode::WrongBenchmark
+                }
                 ImportError::WriteFailed => ErrorCode::Internal,
             };
             Failure::new(code, error)
         })
-    })
-    .await
+    };
+    // Another upload or a peer may supply the benchmark first, and then this body is not needed.
+    tokio::select! {
+        biased;
+        () = api.benchmarks.wait_until_stored(digest) => {}
+        result = import => result?,
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Checks that the benchmark is scheduled and, if it is a holdout, that it may be published now.
+/// Returns the configuration that schedules it, and a holdout's curator.
 async fn check_release(
     api: &Api,
     digest: BenchmarkDigest,
     release: BenchmarkRelease,
-) -> ApiResult<()> {
+) -> ApiResult<(Arc<Configuration>, Option<PublicKey>)> {
     let view = api.view.get_ledger_view();
     check_recovered(view.reported_round)?;
-    let mut schedule = view.get_configurations().into_iter().flat_map(|c| &c.schedule);
-    let entry = schedule.find(|entry| entry.digest == digest).ok_or_else(|| {
+    let scheduled = view.get_configurations().into_iter().find_map(|configuration| {
+        Some((configuration, configuration.schedule.iter().find(|entry| entry.digest == digest)?))
+    });
+    let (configuration, entry) = scheduled.ok_or_else(|| {
         Failure::new(ErrorCode::WrongBenchmark, format!("benchmark {digest} is not scheduled"))
     })?;
-    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else { return Ok(()) };
+    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
+        return Ok((Arc::clone(configuration), None));
+    };
     let chain_id = view.ledger.get_configuration().chain_id;
     let signed_digest = BenchmarkRelease::compute_digest(chain_id, digest);
     if !release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, &curator, &s)) {
@@ -119,5 +136,5 @@ async fn check_release(
         let message = format!("cut-off round {cutoff_round} is not final here yet");
         return Err(Failure::new(ErrorCode::ReleaseTooEarly, message));
     }
-    Ok(())
+    Ok((Arc::clone(configuration), Some(curator)))
 }

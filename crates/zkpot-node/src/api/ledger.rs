@@ -12,11 +12,11 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
     ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode,
-    MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery, paths,
+    MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery, paths, prove_applied_change,
 };
 use zkpot_ledger::{
-    ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round, Settings,
-    TransactionId,
+    ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
+    Settings, TransactionId,
 };
 
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
@@ -311,6 +311,42 @@ pub(super) async fn list_transitions(
             transitions.push(transition);
         }
         Ok(responder.build_response(&transitions))
+    })
+    .await
+}
+
+/// Lists the next few applied configuration changes, each with its approvals and its Merkle path.
+#[utoipa::path(
+    get,
+    path = paths::CHANGES,
+    params(ConfigurationQuery),
+    responses(
+        (status = 200, description = "The changes, oldest first", body = Vec<InclusionProof>),
+        (status = "default", description = "A failure", body = ApiError)
+    )
+)]
+pub(super) async fn list_changes(
+    State(api): ApiState,
+    client: Client,
+    QueryParameters(query): QueryParameters<ConfigurationQuery>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let reported_round = api.get_reported_round()?;
+    let rounds = (api.store.get_activation_rounds().into_iter())
+        .filter(move |activation_round| Some(*activation_round) > query.after_round)
+        .map(|activation_round| activation_round - ACTIVATION_DELAY)
+        .take_while(move |round| *round <= reported_round);
+    api.run_read(&client, move |api| {
+        let (mut changes, mut page_length) = (Vec::new(), 0);
+        for round in rounds {
+            let change = prove_applied_change(&api.load_record(round)?.0.final_record);
+            page_length += borsh::object_length(&change).unwrap_or(CONFIGURATION_PAGE_LENGTH);
+            changes.extend(change);
+            if page_length >= CONFIGURATION_PAGE_LENGTH {
+                break;
+            }
+        }
+        Ok(responder.build_response(&changes))
     })
     .await
 }

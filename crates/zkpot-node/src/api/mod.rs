@@ -8,6 +8,7 @@ mod quota;
 mod request;
 mod response;
 mod server;
+mod upload;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -31,6 +32,7 @@ use self::ledger::RecordCache;
 use self::quota::MemberQuotas;
 use self::response::{ApiResult, Failure};
 use self::server::Client;
+use self::upload::UploadBudgets;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::lease::LeasePool;
@@ -43,8 +45,6 @@ use crate::{ApiAccess, ResponseDecorator, StorageError};
 
 /// The bytes of all attempts that are being received or wait for the consensus thread.
 const ATTEMPT_BUDGET: usize = 64 << 20;
-/// The bytes of all benchmark uploads. A larger one proceeds alone.
-const UPLOAD_BUDGET: usize = 64 << 20;
 /// The bytes of all responses that clients have not received yet.
 const RESPONSE_BUDGET: usize = 64 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
@@ -73,7 +73,7 @@ struct Api {
     public_key: PublicKey,
     connections: LeasePool,
     attempt_bytes: LeasePool,
-    upload_bytes: LeasePool,
+    upload_budgets: UploadBudgets,
     response_bytes: LeasePool,
     read_slots: Arc<Semaphore>,
     background_read_slots: Arc<Semaphore>,
@@ -98,7 +98,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
         settings,
         connections: LeasePool::new(server::MIN_CONNECTION_LIMIT),
         attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
-        upload_bytes: LeasePool::new(UPLOAD_BUDGET),
+        upload_budgets: UploadBudgets::default(),
         response_bytes: LeasePool::new(RESPONSE_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
@@ -118,6 +118,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_transaction))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::list_transitions))
+        .routes(routes!(ledger::list_changes))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))
         .route_layer(middleware::from_fn_with_state(Arc::clone(api), require_member));
     let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())

@@ -96,7 +96,8 @@ pub(crate) async fn exchange_benchmarks(
 
 impl Exchange {
     fn follow_inventory(&mut self, inventory: &Inventory) {
-        let needed = &inventory.scheduled | &inventory.required;
+        let scheduled: BTreeSet<_> = inventory.scheduled.keys().copied().collect();
+        let needed = &(&scheduled | &inventory.required) - &inventory.refused;
         let missing = &needed - &inventory.stored;
         self.downloads.retain(|digest, _| missing.contains(digest));
         for digest in missing {
@@ -108,7 +109,7 @@ impl Exchange {
                 query_interval: MIN_QUERY_INTERVAL,
             });
         }
-        let available = &inventory.scheduled & &inventory.stored;
+        let available = &scheduled & &inventory.stored;
         for digest in available.difference(&self.announced) {
             self.broadcast_message(BenchmarkMessage::Offer(*digest));
         }
@@ -165,7 +166,7 @@ impl Exchange {
             return self.request_chunk(digest);
         }
         let (store, bytes) = (Arc::clone(&self.store), std::mem::take(&mut download.bytes));
-        match spawn_blocking(move || store.import_bytes(digest, &bytes)).await {
+        match spawn_blocking(move || store.import_bytes(digest, None, &bytes)).await {
             Ok(Ok(())) => drop(self.downloads.remove(&digest)),
             result => {
                 tracing::warn!(%peer, %digest, ?result, "cannot use a peer's benchmark");

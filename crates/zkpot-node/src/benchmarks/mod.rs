@@ -2,7 +2,8 @@
 
 mod exchange;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::Event;
 use zkpot_files::{FileErrorKind, FileFormat, IfExists};
-use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, LedgerState};
+use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
@@ -31,6 +32,8 @@ pub(crate) enum ImportError {
     Malformed(FileErrorKind),
     #[error("the file is benchmark {actual}, expected {expected}")]
     WrongDigest { expected: BenchmarkDigest, actual: BenchmarkDigest },
+    #[error("the benchmark has feature schema {actual}, but the configuration has {expected}")]
+    WrongSchema { expected: Digest, actual: Digest },
     #[error("the validator cannot write to its data directory")]
     WriteFailed,
 }
@@ -39,8 +42,10 @@ pub(crate) enum ImportError {
 #[derive(Debug, Default)]
 struct Inventory {
     stored: BTreeSet<BenchmarkDigest>,
-    /// Those of the next rounds whose rows may have been released.
-    scheduled: BTreeSet<BenchmarkDigest>,
+    /// Those of the next rounds whose rows may have been released, each with its round's schema.
+    scheduled: BTreeMap<BenchmarkDigest, Digest>,
+    /// The scheduled ones that have another schema. They count as missing, and are not fetched.
+    refused: BTreeSet<BenchmarkDigest>,
     /// Those that a proof waits for.
     required: BTreeSet<BenchmarkDigest>,
 }
@@ -52,6 +57,8 @@ pub(crate) struct BenchmarkStore {
     cache: Mutex<VecDeque<Verifier>>,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
+    /// Held while an upload is in memory.
+    upload_lock: Arc<tokio::sync::Mutex<()>>,
     inbox: Inbox,
     supervisor: Supervisor,
 }
@@ -75,6 +82,7 @@ impl BenchmarkStore {
             inventory: watch::Sender::new(inventory),
             cache: Mutex::default(),
             load_lock: Mutex::default(),
+            upload_lock: Arc::default(),
             inbox,
             supervisor: supervisor.clone(),
         })
@@ -101,13 +109,47 @@ impl BenchmarkStore {
         Ok(())
     }
 
+    pub async fn wait_until_stored(&self, digest: BenchmarkDigest) {
+        let mut inventory = self.inventory.subscribe();
+        let stored = inventory.wait_for(|inventory| inventory.stored.contains(&digest)).await;
+        drop(stored.expect("the store owns the sender"));
+    }
+
+    /// Returns a file without a name, on the file system of the data directory.
+    pub fn create_upload_file(&self) -> io::Result<fs::File> {
+        tempfile::tempfile_in(&self.directory)
+    }
+
+    /// Stores the benchmark in `file` if it has the `expected` digest and `schema_digest`.
+    pub async fn import_upload(
+        self: &Arc<Self>,
+        expected: BenchmarkDigest,
+        schema_digest: Digest,
+        mut file: fs::File,
+    ) -> Result<(), ImportError> {
+        let (store, guard) = (Arc::clone(self), Arc::clone(&self.upload_lock).lock_owned().await);
+        let import = tokio::task::spawn_blocking(move || {
+            let (_guard, mut bytes) = (guard, Vec::new());
+            let read = file.rewind().and_then(|()| file.read_to_end(&mut bytes));
+            read.map_err(|_| ImportError::WriteFailed)?;
+            store.import_bytes(expected, Some(schema_digest), &bytes)
+        });
+        import.await.unwrap_or(Err(ImportError::WriteFailed))
+    }
+
     /// Stores the benchmark file `bytes` if it has the `expected` digest. It blocks.
-    pub fn import_bytes(&self, expected: BenchmarkDigest, bytes: &[u8]) -> Result<(), ImportError> {
+    fn import_bytes(
+        &self,
+        expected: BenchmarkDigest,
+        schema_digest: Option<Digest>,
+        bytes: &[u8],
+    ) -> Result<(), ImportError> {
         let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
         let actual = BenchmarkDigest(benchmark.get_digest());
         if actual != expected {
             return Err(ImportError::WrongDigest { expected, actual });
         }
+        self.check_schema(&benchmark, schema_digest)?;
         if self.load_verifier(expected).is_some() {
             return Ok(());
         }
@@ -120,6 +162,31 @@ impl BenchmarkStore {
     /// Returns the verifier of a stored benchmark. It blocks if the file is not in memory. A damaged
     /// file counts as missing, so it is fetched again.
     pub fn load_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
+        let verifier = self.read_verifier(digest)?;
+        self.check_schema(verifier.get_benchmark(), None).is_ok().then_some(verifier)
+    }
+
+    /// Checks that `benchmark` has the schema `expected`, by default that of the round which it is
+    /// scheduled for. Only a bank that knew another schema in advance could prove a score on it.
+    fn check_schema(
+        &self,
+        benchmark: &Benchmark,
+        expected: Option<Digest>,
+    ) -> Result<(), ImportError> {
+        let digest = BenchmarkDigest(benchmark.get_digest());
+        let expected = expected.or_else(|| self.inventory.borrow().scheduled.get(&digest).copied());
+        let actual = Digest(benchmark.get_schema().get_digest());
+        let Some(expected) = expected.filter(|expected| *expected != actual) else { return Ok(()) };
+        tracing::error!(%digest, %expected, %actual, "refused a benchmark with another schema");
+        self.cache.lock().retain(|verifier| verifier.get_benchmark().get_digest() != digest.0);
+        self.inventory.send_modify(|inventory| {
+            inventory.stored.remove(&digest);
+            inventory.refused.insert(digest);
+        });
+        Err(ImportError::WrongSchema { expected, actual })
+    }
+
+    fn read_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
         if let Some(verifier) = self.find_cached_verifier(digest) {
             return Some(verifier);
         }
@@ -144,17 +211,19 @@ impl BenchmarkStore {
     /// Starts to fetch the benchmarks of the rounds after `ledger`, and returns their digests.
     pub fn follow_schedule(&self, ledger: &LedgerState) -> BTreeSet<BenchmarkDigest> {
         let round = ledger.get_round();
-        let next = ledger.get_configuration().get_benchmark(round + 1);
-        let newest = ledger.get_newest_configuration();
+        let (current, newest) = (ledger.get_configuration(), ledger.get_newest_configuration());
+        let next = current.get_benchmark(round + 1).map(|entry| (entry, current.schema_digest));
         let later = newest.get_benchmarks_from(round + ACTIVATION_DELAY).iter().take(2);
-        let scheduled: BTreeSet<_> = (next.iter().chain(later))
-            .filter(|entry| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
-            .map(|entry| entry.digest)
-            .collect();
+        let scheduled: BTreeMap<_, _> =
+            (later.map(|entry| (*entry, newest.schema_digest)).chain(next))
+                .filter(|(entry, _)| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
+                .map(|(entry, schema_digest)| (entry.digest, schema_digest))
+                .collect();
         self.inventory.send_if_modified(|inventory| {
+            inventory.refused.retain(|digest| scheduled.contains_key(digest));
             std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
         });
-        scheduled
+        scheduled.into_keys().collect()
     }
 
     /// Fetches the benchmark of a waiting proof until it is stored.

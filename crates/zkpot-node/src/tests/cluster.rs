@@ -89,6 +89,7 @@ impl TestCluster {
         let mut consortium = TestConsortium::new(SEED, validator_count, BANK_COUNT);
         consortium.settings.validators = validators[..validator_count].to_vec();
         consortium.settings.timing.round_duration_ms = ROUND_DURATION_MS;
+        consortium.settings.schema_digest = benchmark.get_schema().get_digest().into();
         consortium.settings.schedule[0].digest = BenchmarkDigest(benchmark.get_digest());
         Self {
             nodes: validators.iter().map(|_| None).collect(),

@@ -10,6 +10,7 @@ mod faults;
 mod holdout;
 mod limits;
 mod reads;
+mod uploads;
 
 use std::time::Duration;
 

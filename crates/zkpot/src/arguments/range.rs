@@ -22,7 +22,8 @@ pub struct RangeArguments {
 impl RangeArguments {
     /// Returns the range. It is empty only if it is the whole ledger and no round is final.
     pub async fn resolve_range(&self, session: &Session) -> anyhow::Result<RangeInclusive<Round>> {
-        let final_round = accept_read(session.get_client().fetch_final_round().await?);
+        let read = session.get_client().fetch_final_round().await?;
+        let final_round = accept_read(read.require_confirmation()?);
         let (first_round, last_round) = (self.first_round, self.last_round.unwrap_or(final_round));
         ensure!(
             last_round <= final_round,

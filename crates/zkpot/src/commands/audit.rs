@@ -8,11 +8,11 @@ use std::time::Instant;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_client::audit::{AuditError, AuditErrorKind, AuditSummary, Export, Source, audit_rounds};
+use zkpot_client::audit::{Audit, AuditError, AuditErrorKind, AuditSummary, Export, Source};
 use zkpot_ledger::Round;
 use zkpot_output::{Output, get_exit_code};
 
-use crate::arguments::{ConfigArgument, RangeArguments};
+use crate::arguments::{ConfigArgument, EvidenceArguments, RangeArguments};
 use crate::runtime::block_on;
 use crate::terminal::create_progress_bar;
 
@@ -25,12 +25,15 @@ pub struct Arguments {
     /// Audit this directory from `ledger export`, without a network.
     #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["first_round", "last_round"])]
     export: Option<PathBuf>,
+    #[command(flatten)]
+    evidence: EvidenceArguments,
 }
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let session = self.config.open_session()?;
         let genesis = Arc::clone(&session.get_client().get_chain().get_configurations()[0]);
+        let mut evidence = self.evidence.load_evidence()?;
         let report = block_on(async {
             let (rounds, source) = match self.export.as_deref().map(Export::open).transpose()? {
                 Some(export) => (export.get_rounds(), Source::Export(export)),
@@ -42,16 +45,18 @@ impl Arguments {
             };
             let (progress, start_time) =
                 (create_progress_bar(*rounds.end(), "round"), Instant::now());
-            let report_progress = |summary: &AuditSummary| {
+            evidence.add_verified_history(session.get_client(), *rounds.end());
+            let audit = Audit { genesis, source, rounds, evidence };
+            let result = audit.check_ledger(|summary, _, _| {
                 progress.set_message(format!("({} proofs verified)", summary.proof_count));
                 progress.set_position(summary.last_round);
-            };
-            Ok(match audit_rounds(genesis, source, rounds, report_progress).await {
+            });
+            Ok(match result.await {
                 Ok(summary) => {
                     Report::Passed { summary, seconds: start_time.elapsed().as_secs_f64() }
                 }
-                Err(AuditError { round, kind: AuditErrorKind::Read(error) }) => {
-                    Report::Incomplete { round, error: error.to_string() }
+                Err(error) if error.is_incomplete() => {
+                    Report::Incomplete { round: error.round, error: error.kind.to_string() }
                 }
                 Err(AuditError { kind: kind @ AuditErrorKind::NotGenesis, .. }) => Err(kind)?,
                 Err(AuditError { round, kind }) => {
@@ -74,7 +79,7 @@ enum Report {
     },
     /// The round's data is wrong.
     Failed { round: Round, error: String },
-    /// No validator supplied authentic data for the round.
+    /// The validators or the export supplied no authentic data for the round.
     Incomplete { round: Round, error: String },
 }
 

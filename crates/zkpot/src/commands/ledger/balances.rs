@@ -4,7 +4,7 @@ use std::fmt;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_ledger::{BankId, Round};
+use zkpot_ledger::{BankId, RecordHash, Round};
 use zkpot_output::Output;
 
 use crate::arguments::ConfigArgument;
@@ -21,11 +21,12 @@ impl Arguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
         let client = session.get_client();
-        let (round, amounts) = match accept_read(client.fetch_final_round().await?) {
-            0 => (0, Vec::new()),
+        let (round, record_hash, amounts) = match accept_read(client.fetch_final_round().await?) {
+            0 => (0, None, Vec::new()),
             final_round => {
                 let response = client.fetch_balances(final_round).await?;
-                (response.final_header.header.round, response.balances.0)
+                let header = response.final_header.header;
+                (header.round, Some(header.compute_hash()), response.balances.0)
             }
         };
         let configuration = client.get_configuration(round);
@@ -35,13 +36,14 @@ impl Arguments {
             balance: amounts.get(bank_id as usize).copied().unwrap_or(0),
         });
         let total = amounts.iter().sum();
-        output.print_report(&Report { round, total, balances: balances.collect() })
+        output.print_report(&Report { round, record_hash, total, balances: balances.collect() })
     }
 }
 
 #[derive(Serialize)]
 struct Report {
     round: Round,
+    record_hash: Option<RecordHash>,
     total: u128,
     balances: Vec<Row>,
 }
@@ -59,6 +61,7 @@ impl fmt::Display for Report {
         let rows =
             rows.map(|row| [row.bank_id.to_string(), row.bank.clone(), row.balance.to_string()]);
         writeln!(formatter, "{}", format_table(["Id", "Bank", "Balance"], rows))?;
-        writeln!(formatter, "Total after round {}: {}", self.round, self.total)
+        writeln!(formatter, "Total after round {}: {}", self.round, self.total)?;
+        self.record_hash.map_or(Ok(()), |hash| writeln!(formatter, "Record: {hash}"))
     }
 }

@@ -7,10 +7,10 @@ use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
 use zkpot_client::audit::export_rounds;
-use zkpot_client::prepare_output_path;
 use zkpot_client::treasury::{ReportKind, Totals, write_report};
+use zkpot_client::{RecordReference, prepare_output_path};
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
-use zkpot_ledger::Round;
+use zkpot_ledger::{RecordHash, Round};
 use zkpot_output::Output;
 
 use crate::arguments::{ConfigArgument, RangeArguments};
@@ -50,8 +50,14 @@ impl CsvArguments {
             write_report(client, kind, rounds, bank_id, &mut csv, |_| progress.inc(1)).await?;
         drop(progress);
         write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
-        let totals = Some(totals);
-        output.print_report(&Report { first_round, last_round, output: self.output, totals })
+        output.print_report(&Report {
+            first_round,
+            last_round,
+            record_hash: totals.record_hash,
+            newest_record: client.get_newest_record(),
+            output: self.output,
+            totals: Some(totals),
+        })
     }
 }
 
@@ -73,8 +79,20 @@ impl RoundsArguments {
         let (first_round, last_round) = rounds.clone().into_inner();
         let progress = create_progress_bar(last_round, "round");
         let report_progress = move |round| progress.set_position(round);
-        export_rounds(session.get_client(), &self.output, rounds, report_progress).await?;
-        output.print_report(&Report { first_round, last_round, output: self.output, totals: None })
+        let client = session.get_client();
+        export_rounds(client, &self.output, rounds, report_progress).await?;
+        let record_hash = match last_round {
+            0 => None,
+            _ => Some(client.fetch_record_hash(last_round).await?),
+        };
+        output.print_report(&Report {
+            first_round,
+            last_round,
+            record_hash,
+            newest_record: client.get_newest_record(),
+            output: self.output,
+            totals: None,
+        })
     }
 }
 
@@ -91,8 +109,8 @@ impl CheckpointArguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
         let client = session.get_client();
-        let configuration =
-            client.get_configuration(accept_read(client.fetch_final_round().await?));
+        let read = client.fetch_final_round().await?.require_confirmation()?;
+        let configuration = client.get_configuration(accept_read(read));
         prepare_output_path(&self.output)?;
         configuration.write_file(&self.output, IfExists::Fail)?;
         output.print_report(&ConfigurationReport::new(&configuration))
@@ -103,6 +121,10 @@ impl CheckpointArguments {
 struct Report {
     first_round: Round,
     last_round: Round,
+    /// The hash of the record of `last_round`.
+    record_hash: Option<RecordHash>,
+    /// The record that it was linked to.
+    newest_record: Option<RecordReference>,
     output: PathBuf,
     #[serde(flatten)]
     totals: Option<Totals>,
@@ -110,7 +132,7 @@ struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first_round, last_round, output, totals } = self;
+        let Self { first_round, last_round, record_hash, newest_record, output, totals } = self;
         writeln!(formatter, "Wrote rounds {first_round} to {last_round} to {}", output.display())?;
         if let Some(totals) = totals {
             writeln!(
@@ -122,6 +144,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "Unallocated: {}", totals.total_unallocated)?;
             writeln!(formatter, "Pools:       {}", totals.total_pool)?;
         }
-        Ok(())
+        if let Some(record_hash) = record_hash {
+            writeln!(formatter, "Last record: {record_hash}")?;
+        }
+        newest_record.map_or(Ok(()), |record| writeln!(formatter, "Linked to:   {record}"))
     }
 }

@@ -1,7 +1,11 @@
 //! `zkpot ledger show`: one round's verified record.
 
+use std::fmt;
+
 use anyhow::ensure;
 use clap::{Args, value_parser};
+use serde::Serialize;
+use zkpot_client::RecordReference;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::Round;
 use zkpot_output::Output;
@@ -38,6 +42,23 @@ impl Arguments {
             client.wait_for_round(round).await?;
         }
         let final_record = client.fetch_record(round).await?.into_inner();
-        output.print_report(&RecordReport::new(&client.get_configuration(round), final_record))
+        let record = RecordReport::new(&client.get_configuration(round), final_record);
+        output.print_report(&Report { record, newest_record: client.get_newest_record() })
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    record: RecordReport,
+    /// The JSON of a final round never changes, so only the text has this.
+    #[serde(skip)]
+    newest_record: Option<RecordReference>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.record)?;
+        self.newest_record.map_or(Ok(()), |record| writeln!(formatter, "Linked to: {record}"))
     }
 }

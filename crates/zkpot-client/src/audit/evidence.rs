@@ -1,0 +1,217 @@
+//! What an auditor knows from outside the audited ledger.
+//!
+//! A quorum of validator keys can sign a second history in which every record is valid, but
+//! transactions are added late or left out. Only evidence from the first history shows that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use zkpot_api::AdmissionProof;
+use zkpot_ledger::{
+    ChainError, Configuration, ConfigurationChain, ConfigurationHash, Ed25519, LedgerState, Record,
+    RecordHash, Round, TransactionId,
+};
+
+use super::{AuditError, AuditErrorKind, Source};
+use crate::{Client, verify_admission};
+
+/// A record hash from a source that the auditor trusts. Its text form is `HASH` or `ROUND:HASH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrustedRecord {
+    /// The record's round, if it is known.
+    pub round: Option<Round>,
+    /// The record's hash.
+    pub hash: RecordHash,
+}
+
+impl FromStr for TrustedRecord {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (round, hash) = text.split_once(':').map_or((None, text), |(r, hash)| (Some(r), hash));
+        let round = round.map(|round| round.parse().ok().filter(|round| *round > 0).ok_or(()));
+        Ok(Self {
+            round: round.transpose().map_err(|()| "the round must be a positive integer")?,
+            hash: hash.parse().map_err(|_| "the hash must have 64 hexadecimal digits")?,
+        })
+    }
+}
+
+/// How a ledger contradicts the [`Evidence`].
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum EvidenceError {
+    #[error("the record has hash {actual}, but the trusted hash is {expected}")]
+    WrongRecord { expected: RecordHash, actual: RecordHash },
+    #[error("no record up to this round has the trusted hash {0}")]
+    UnknownRecord(RecordHash),
+    #[error("the round has configuration {actual}, but this client has verified {expected}")]
+    WrongConfiguration { expected: ConfigurationHash, actual: ConfigurationHash },
+    #[error("a given receipt is not valid under the round's configuration: {0}")]
+    InvalidReceipt(ChainError),
+    #[error("the record lacks transaction {0}, although a quorum signed its receipt")]
+    OmittedTransaction(TransactionId),
+    #[error("the export ends before this round, for which a hash or receipt was given")]
+    AfterExport,
+}
+
+#[derive(Clone, Debug)]
+enum Fact {
+    Record(RecordHash),
+    Configuration(ConfigurationHash),
+    Receipt(AdmissionProof),
+}
+
+/// Trusted record hashes, configurations and receipts. An audit passes only if it confirms all.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    facts: BTreeMap<Round, Vec<Fact>>,
+    hashes_without_round: BTreeSet<RecordHash>,
+}
+
+impl Evidence {
+    /// Requires the ledger to have this record, and so all the records before it.
+    pub fn add_record(&mut self, TrustedRecord { round, hash }: TrustedRecord) {
+        match round {
+            Some(round) => self.add_fact(round, Fact::Record(hash)),
+            None => drop(self.hashes_without_round.insert(hash)),
+        }
+    }
+
+    /// Requires the ledger to have the transaction of `proof`.
+    pub fn add_receipt(&mut self, proof: AdmissionProof) {
+        let round = match &proof {
+            AdmissionProof::Receipt(receipt) => receipt.header.round,
+            AdmissionProof::Inclusion(inclusion) => inclusion.final_header.header.round,
+        };
+        self.add_fact(round, Fact::Receipt(proof));
+    }
+
+    /// Adds the records and configurations up to `last_round` that `client` has verified.
+    pub fn add_verified_history(&mut self, client: &Client, last_round: Round) {
+        let hashes = client.links.lock_hashes();
+        for record in hashes.list_confirmed().take_while(|record| record.round <= last_round) {
+            self.add_fact(record.round, Fact::Record(record.hash));
+        }
+        drop(hashes);
+        for configuration in client.get_chain().get_configurations() {
+            let round = configuration.activation_round;
+            if round <= last_round {
+                self.add_fact(round, Fact::Configuration(configuration.get_hash()));
+            }
+        }
+    }
+
+    /// Checks and removes the evidence about `record`.
+    pub(super) fn check_record(
+        &mut self,
+        configuration: &Arc<Configuration>,
+        record: &Record,
+    ) -> Result<(), EvidenceError> {
+        self.hashes_without_round.remove(&record.header.compute_hash());
+        let facts = self.facts.remove(&record.header.round).unwrap_or_default();
+        facts.iter().try_for_each(|fact| fact.check_record(configuration, record))
+    }
+
+    /// Checks the remaining evidence against the rounds that follow `state`.
+    pub(super) async fn check_later_rounds(
+        mut self,
+        source: &Source,
+        state: &LedgerState,
+    ) -> Result<(), AuditError> {
+        let mut round = state.get_round();
+        let result = match source {
+            Source::Network(client) => self.check_linked_records(client, &mut round).await,
+            Source::Export(export) => {
+                let last_round = *export.get_rounds().end();
+                self.check_exported_records(source, state.clone(), last_round, &mut round).await
+            }
+        };
+        result.map_err(|kind| AuditError::new(round, kind))?;
+        if let Some((&round, _)) = self.facts.first_key_value() {
+            return Err(AuditError::new(round, EvidenceError::AfterExport));
+        }
+        let unknown = self.hashes_without_round.first().copied().map(EvidenceError::UnknownRecord);
+        unknown.map_or(Ok(()), |error| Err(AuditError::new(round, error)))
+    }
+
+    /// Sets `round` to the last round that was checked.
+    async fn check_linked_records(
+        &mut self,
+        client: &Client,
+        round: &mut Round,
+    ) -> Result<(), AuditErrorKind> {
+        if !self.hashes_without_round.is_empty() {
+            let final_round = client.fetch_final_round().await?.value;
+            while !self.hashes_without_round.is_empty() && *round < final_round {
+                *round += 1;
+                self.hashes_without_round.remove(&client.fetch_record_hash(*round).await?);
+            }
+        }
+        while self.hashes_without_round.is_empty()
+            && let Some((&next_round, _)) = self.facts.first_key_value()
+        {
+            *round = next_round;
+            let final_record = client.fetch_record(next_round).await?;
+            self.check_record(&client.get_configuration(next_round), &final_record.record)?;
+        }
+        Ok(())
+    }
+
+    /// Sets `round` to the last round that was checked.
+    async fn check_exported_records(
+        &mut self,
+        source: &Source,
+        mut state: LedgerState,
+        last_round: Round,
+        round: &mut Round,
+    ) -> Result<(), AuditErrorKind> {
+        while *round < last_round
+            && !(self.facts.is_empty() && self.hashes_without_round.is_empty())
+        {
+            *round += 1;
+            let record = source.clone().load_round(*round, false).await?.final_record.record;
+            let next_state = state.apply_record(&record)?;
+            self.check_record(state.get_configuration(), &record)?;
+            state = next_state;
+        }
+        Ok(())
+    }
+
+    fn add_fact(&mut self, round: Round, fact: Fact) {
+        self.facts.entry(round).or_default().push(fact);
+    }
+}
+
+impl Fact {
+    fn check_record(
+        &self,
+        configuration: &Arc<Configuration>,
+        record: &Record,
+    ) -> Result<(), EvidenceError> {
+        match *self {
+            Self::Record(expected) => {
+                let actual = record.header.compute_hash();
+                (actual == expected)
+                    .then_some(())
+                    .ok_or(EvidenceError::WrongRecord { expected, actual })
+            }
+            Self::Configuration(expected) => {
+                let actual = configuration.get_hash();
+                let error = EvidenceError::WrongConfiguration { expected, actual };
+                (actual == expected).then_some(()).ok_or(error)
+            }
+            Self::Receipt(ref proof) => {
+                let chain = ConfigurationChain::new(Arc::clone(configuration), &Ed25519);
+                let header =
+                    verify_admission(&chain, proof).map_err(EvidenceError::InvalidReceipt)?;
+                let id = header.compute_id();
+                record.find_entry_index(id).ok_or(EvidenceError::OmittedTransaction(id))?;
+                let AdmissionProof::Inclusion(inclusion) = proof else { return Ok(()) };
+                let hash = inclusion.final_header.header.compute_hash();
+                Self::Record(hash).check_record(configuration, record)
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Links every record that is read to the newest verified one.
+//!
+//! A certificate is only as trustworthy as the keys of its round, which may have been retired and
+//! leaked since. So an old record counts only if `previous_hash` leads to it from the latest record,
+//! and the latest record only if it leads to the one that this client verified before.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use futures::{StreamExt, stream};
+use zkpot_api::MAX_PAGE_LENGTH;
+use zkpot_files::{Access, FileFormat, IfExists};
+use zkpot_ledger::{Configuration, FinalHeader, RecordHash, RecordHeader, Round, Verified};
+
+use crate::config::get_directory;
+use crate::files::create_directory;
+use crate::reads::{HEDGE_DELAY, check_answer};
+use crate::record_hashes::RecordHashes;
+use crate::{Client, Endpoint, QuorumRead, ReadError, RecordReference};
+
+const CONCURRENT_PAGE_COUNT: usize = 8;
+
+/// A client's linked hashes.
+#[derive(Debug)]
+pub(crate) struct Links {
+    hashes: Mutex<RecordHashes>,
+    /// Held while `hashes` is extended, so that concurrent reads download each header once.
+    extension_lock: tokio::sync::Mutex<()>,
+    path: OnceLock<PathBuf>,
+}
+
+impl Links {
+    pub fn new(trusted: &Configuration) -> Self {
+        let hashes = Mutex::new(RecordHashes::new(trusted.chain_id, trusted.activation_round));
+        Self { hashes, extension_lock: Default::default(), path: OnceLock::new() }
+    }
+
+    pub fn lock_hashes(&self) -> MutexGuard<'_, RecordHashes> {
+        self.hashes.lock().expect("the lock is never held across a panic")
+    }
+
+    /// Loads the file at `path`, and keeps it up to date from now on. A file that is damaged or of
+    /// another chain is replaced.
+    pub fn attach_file(&self, path: PathBuf) {
+        let mut hashes = self.lock_hashes();
+        if let Ok(mut stored) = RecordHashes::read_file(&path)
+            && stored.chain_id == hashes.chain_id
+        {
+            stored.approved_round = stored.approved_round.max(hashes.approved_round);
+            *hashes = stored;
+        }
+        self.path.get_or_init(|| path);
+    }
+
+    /// A failure is ignored, because reads must work with a read-only state directory.
+    fn store_file(&self) {
+        let Some(path) = self.path.get() else { return };
+        let stored = self.lock_hashes().select_stored();
+        let _ = create_directory(get_directory(path), Access::OwnerOnly)
+            .and_then(|()| stored.write_file(path, IfExists::Replace));
+    }
+}
+
+impl Client {
+    /// Returns the newest verified record, to which all earlier reads are linked.
+    pub fn get_newest_record(&self) -> Option<RecordReference> {
+        self.links.lock_hashes().get_newest()
+    }
+
+    /// Returns the header of the latest final round, or `None` before round 1 is final.
+    pub async fn fetch_latest_header(
+        &self,
+    ) -> Result<QuorumRead<Option<Verified<FinalHeader>>>, ReadError> {
+        let read = self.query_latest_header().await?;
+        if let Some(latest) = &read.value {
+            let _guard = self.links.extension_lock.lock().await;
+            self.link_latest(&latest.header, read.is_confirmed()).await?;
+        }
+        Ok(read)
+    }
+
+    /// Returns the hash that the newest verified record implies for the final `round`.
+    pub async fn fetch_record_hash(&self, round: Round) -> Result<RecordHash, ReadError> {
+        self.get_chain().get_committee(round)?;
+        loop {
+            let descendant = self.links.lock_hashes().find_descendant(round);
+            match descendant {
+                Some(known) if known.round == round => return Ok(known.hash),
+                Some(_) => {
+                    let _guard = self.links.extension_lock.lock().await;
+                    self.link_ancestor(round).await?;
+                }
+                None => self.link_new_header(self.fetch_certified_header(round).await?).await?,
+            }
+        }
+    }
+
+    /// Extends the linked hashes to the round of `header`. The header itself is used only if the
+    /// validators that answer first have not reported its round yet.
+    async fn link_new_header(&self, header: Verified<FinalHeader>) -> Result<(), ReadError> {
+        let _guard = self.links.extension_lock.lock().await;
+        let round = header.header.round;
+        let is_covered = || self.links.lock_hashes().find_descendant(round).is_some();
+        if is_covered() {
+            return Ok(());
+        }
+        let read = self.query_latest_header().await?;
+        if let Some(latest) = &read.value {
+            self.link_latest(&latest.header, read.is_confirmed()).await?;
+        }
+        if is_covered() {
+            return Ok(());
+        }
+        // The query may have learned that another configuration governs `round`.
+        let header = self.get_chain().verify_header(header.into_inner())?;
+        self.link_latest(&header.header, read.is_confirmed()).await
+    }
+
+    /// Checks that `header` and the confirmed record are on one hash chain, and makes the later one
+    /// the newest. The caller holds `extension_lock`.
+    async fn link_latest(
+        &self,
+        header: &RecordHeader,
+        is_confirmed: bool,
+    ) -> Result<(), ReadError> {
+        let latest = RecordReference::from(header);
+        let confirmed = self.links.lock_hashes().get_confirmed();
+        let mut ancestors = Vec::new();
+        if let Some(confirmed) = confirmed {
+            if latest.round <= confirmed.round {
+                let known = self.link_ancestor(latest.round).await?;
+                return known.map_or(Ok(()), |known| check_same_record(known, latest));
+            }
+            let parent = RecordReference { round: latest.round - 1, hash: header.previous_hash };
+            ancestors = self.fetch_ancestors(parent, confirmed.round).await?;
+            check_same_record(confirmed, *ancestors.last().expect("the list starts with parent"))?;
+        }
+        {
+            let mut hashes = self.links.lock_hashes();
+            hashes.set_newest(latest, is_confirmed);
+            hashes.add_ancestors(ancestors);
+        }
+        if is_confirmed {
+            self.links.store_file();
+        }
+        Ok(())
+    }
+
+    /// Links `round` to its nearest known descendant, if it has one. The caller holds
+    /// `extension_lock`.
+    async fn link_ancestor(&self, round: Round) -> Result<Option<RecordReference>, ReadError> {
+        let Some(descendant) = self.links.lock_hashes().find_descendant(round) else {
+            return Ok(None);
+        };
+        let ancestors = self.fetch_ancestors(descendant, round).await?;
+        let oldest = ancestors.last().copied();
+        let stored_count =
+            |links: &Links| links.lock_hashes().select_stored().list_confirmed().count();
+        let previous_count = stored_count(&self.links);
+        self.links.lock_hashes().add_ancestors(ancestors);
+        if stored_count(&self.links) > previous_count {
+            self.links.store_file();
+        }
+        Ok(oldest)
+    }
+
+    /// Returns `descendant` and its ancestors back to `first_round`, newest first.
+    async fn fetch_ancestors(
+        &self,
+        mut descendant: RecordReference,
+        first_round: Round,
+    ) -> Result<Vec<RecordReference>, ReadError> {
+        let page_length = Round::from(MAX_PAGE_LENGTH);
+        let last_rounds = (first_round + 1..=descendant.round).rev().step_by(page_length as usize);
+        // A page's hash is known only after the later page, so pages are downloaded unchecked.
+        let mut pages = stream::iter(last_rounds)
+            .map(|last_round| async move {
+                let rounds =
+                    last_round.saturating_sub(page_length).max(first_round) + 1..=last_round;
+                (rounds.clone(), self.fetch_page(rounds, None).await)
+            })
+            .buffered(CONCURRENT_PAGE_COUNT);
+        let mut ancestors = vec![descendant];
+        while let Some((rounds, page)) = pages.next().await {
+            let mut page = page?;
+            if let Some(unlinked) = find_unlinked_header(&page, descendant.hash) {
+                let certified = self.get_chain().verify_header(unlinked.clone());
+                let broken_link = ReadError::BrokenLink { round: unlinked.header.round + 1 };
+                let result = self.fetch_page(rounds, Some(descendant.hash)).await;
+                page = result.map_err(|error| certified.map_or(error, |_| broken_link))?;
+            }
+            for FinalHeader { header, .. } in page.iter().rev() {
+                descendant =
+                    RecordReference { round: header.round - 1, hash: header.previous_hash };
+                ancestors.push(descendant);
+            }
+        }
+        Ok(ancestors)
+    }
+
+    /// Returns the headers of `rounds`, which form a hash chain that ends in any `last_hash`.
+    async fn fetch_page(
+        &self,
+        rounds: RangeInclusive<Round>,
+        last_hash: Option<RecordHash>,
+    ) -> Result<Vec<FinalHeader>, ReadError> {
+        let rounds = &rounds;
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let page = endpoint.fetch_headers(rounds.clone()).await?;
+            let has_rounds = page.iter().map(|header| header.header.round).eq(rounds.clone());
+            check_answer(has_rounds, "the headers of other rounds")?;
+            let is_linked =
+                last_hash.is_none_or(|hash| find_unlinked_header(&page, hash).is_none());
+            check_answer(is_linked, UNLINKED_RECORD).map(|()| page)
+        };
+        let resource = format!("the headers of rounds {} to {}", rounds.start(), rounds.end());
+        self.query_existing(resource, HEDGE_DELAY, fetch).await
+    }
+}
+
+/// Describes an answer that contradicts the linked hashes.
+pub(crate) const UNLINKED_RECORD: &str = "a record that the newest record does not link to";
+
+/// Returns the newest header of `page` that is not on the hash chain that ends in `last_hash`.
+fn find_unlinked_header(page: &[FinalHeader], mut last_hash: RecordHash) -> Option<&FinalHeader> {
+    page.iter().rev().find(|FinalHeader { header, .. }| {
+        header.compute_hash() != std::mem::replace(&mut last_hash, header.previous_hash)
+    })
+}
+
+/// Checks that two certified records of one round are equal.
+pub(crate) fn check_same_record(
+    first: RecordReference,
+    second: RecordReference,
+) -> Result<(), ReadError> {
+    if first != second {
+        return Err(ReadError::Fork { round: first.round, first: first.hash, second: second.hash });
+    }
+    Ok(())
+}

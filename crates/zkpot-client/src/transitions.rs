@@ -1,0 +1,137 @@
+//! Learns configuration changes. Validators' signatures show when a change took effect; only the
+//! operators' approvals show that it was allowed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::spawn_blocking;
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Body, Configuration, ConfigurationHash, ConfigurationTransition, Ed25519,
+    FinalHeader, InclusionProof, Settings,
+};
+
+use crate::query::is_absence;
+use crate::reads::{HEDGE_DELAY, check_answer};
+use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector};
+
+impl Client {
+    /// Fetches changes from `endpoint` until `target` is known or it has no more.
+    pub(crate) async fn follow_configurations(
+        &self,
+        endpoint: &Endpoint,
+        target: ConfigurationHash,
+    ) -> Result<(), RequestError> {
+        while !self.is_known_configuration(target) {
+            let newest = Arc::clone(self.get_chain().get_newest());
+            let changes = self.fetch_changes(endpoint, &newest).await?;
+            // A faulty validator must not be able to block the task that fails over from it.
+            let client = self.clone();
+            spawn_blocking(move || changes.into_iter().try_for_each(|c| client.add_change(c)))
+                .await
+                .map_err(RequestError::from_invalid)??;
+            if self.get_chain().get_newest().get_hash() == newest.get_hash() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the approvals of the configurations that [`Client::add_transition`] added, unless an
+    /// earlier process has. Release 0.1 stored configurations without that check.
+    pub(crate) async fn check_stored_approvals(&self) -> Result<(), ReadError> {
+        for pair in self.get_chain().get_configurations().windows(2) {
+            let (parent, child) = (&pair[0], &pair[1]);
+            if child.activation_round <= self.links.lock_hashes().approved_round {
+                continue;
+            }
+            let fetch = |endpoint: Arc<Endpoint>| async move {
+                let mut changes = self.fetch_changes(&endpoint, parent).await?.into_iter();
+                let change = changes.find(|change| get_result(change) == Some(child.get_hash()));
+                let change = change.ok_or_else(|| RequestError::from_invalid("no such change"))?;
+                self.verify_change(change)
+            };
+            let resource = format!("the approvals of configuration {}", child.get_hash());
+            self.query_existing(resource, HEDGE_DELAY, fetch).await?;
+            self.mark_approved(parent, child);
+        }
+        Ok(())
+    }
+
+    /// Returns the entries of the next few changes after `parent`, unverified.
+    async fn fetch_changes(
+        &self,
+        endpoint: &Endpoint,
+        parent: &Configuration,
+    ) -> Result<Vec<InclusionProof>, RequestError> {
+        match endpoint.fetch_changes(parent.activation_round).await {
+            Err(error) if is_absence(&error) => {}
+            result => return result,
+        }
+        // Release 0.1 lacks that route, so the change is taken from its record.
+        let transitions: Vec<(FinalHeader, Settings)> =
+            borsh::from_slice(&endpoint.fetch_encoded_transitions(parent).await?)
+                .map_err(RequestError::from_invalid)?;
+        let mut headers = transitions.into_iter().map(|(final_header, _)| final_header);
+        let Some(header) = headers.find(|h| h.header.configuration_hash == parent.get_hash())
+        else {
+            return Ok(Vec::new());
+        };
+        let header = self.get_chain().verify_header(header).map_err(RequestError::from_invalid)?;
+        let round = RoundSelector::Number(header.header.round);
+        let record = endpoint.fetch_record(round, Duration::ZERO).await?;
+        Ok(Vec::from_iter(zkpot_api::prove_applied_change(&record)))
+    }
+
+    fn add_change(&self, change: InclusionProof) -> Result<(), RequestError> {
+        // All validators announce a change at once, and only the first answer needs the work.
+        let _guard = self.change_lock.lock().expect("the lock is never held across a panic");
+        if get_result(&change).is_some_and(|hash| self.is_known_configuration(hash)) {
+            return Ok(());
+        }
+        let (chain, transition) = (self.get_chain(), self.verify_change(change)?);
+        let child = Arc::clone(&transition.configuration);
+        self.add_transition(transition).map_err(RequestError::from_invalid)?;
+        self.mark_approved(chain.get_newest(), &child);
+        Ok(())
+    }
+
+    /// Checks that operators approved `change`, and that its record schedules its result.
+    fn verify_change(
+        &self,
+        change: InclusionProof,
+    ) -> Result<ConfigurationTransition, RequestError> {
+        let scheduled_hash = get_result(&change);
+        let change = self.get_chain().verify_inclusion(change);
+        let InclusionProof { final_header, entry, .. } =
+            change.map_err(RequestError::from_invalid)?.into_inner();
+        let Body::Change(signed_change) = entry.header.body else {
+            return Err(RequestError::from_invalid("the entry is not a configuration change"));
+        };
+        let round = final_header.header.round;
+        let parent = self.get_configuration(round);
+        let configuration = (signed_change.verify_approvals(&parent, &Ed25519))
+            .and_then(|_| {
+                signed_change.change.apply_to(&parent, round.saturating_add(ACTIVATION_DELAY))
+            })
+            .map_err(|error| RequestError::from_invalid(format!("round {round}: {error}")))?;
+        let is_scheduled = scheduled_hash == Some(configuration.get_hash());
+        check_answer(is_scheduled, "a change whose result the record does not schedule")?;
+        Ok(ConfigurationTransition { final_header, configuration: Arc::new(configuration) })
+    }
+
+    fn mark_approved(&self, parent: &Configuration, child: &Configuration) {
+        let approved_round = &mut self.links.lock_hashes().approved_round;
+        if parent.activation_round <= *approved_round {
+            *approved_round = child.activation_round.max(*approved_round);
+        }
+    }
+
+    pub(crate) fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
+        self.get_chain().get_configurations().iter().rev().any(|known| known.get_hash() == hash)
+    }
+}
+
+/// Returns the configuration that the record of `change` schedules.
+fn get_result(change: &InclusionProof) -> Option<ConfigurationHash> {
+    change.final_header.header.scheduled_configuration_hash
+}

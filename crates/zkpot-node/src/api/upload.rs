@@ -1,0 +1,119 @@
+//! Receives benchmark uploads into temporary files.
+//!
+//! A round without its benchmark is empty, so no upload evicts another. Uploads share a budget of
+//! disk space, which counts the bytes that have arrived. A member can exhaust that budget with
+//! wrong files, so the curator and each operator have one upload outside it.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+use zkpot_api::ErrorCode;
+use zkpot_files::FileFormat;
+use zkpot_ledger::PublicKey;
+use zkpot_model::Benchmark;
+
+use super::request::{get_body_timeout, refuse_malformed};
+use super::response::{ApiResult, Failure};
+
+const MAX_LENGTH: usize = Benchmark::MAX_LENGTH as usize;
+/// The unit of a budget. An upload holds at least one, which bounds the open files.
+const BLOCK_LENGTH: usize = 1 << 20;
+const MAX_BLOCK_COUNT: usize = MAX_LENGTH.div_ceil(BLOCK_LENGTH);
+const SHARED_BLOCK_COUNT: usize = 4 * MAX_BLOCK_COUNT;
+/// The longest pause within a body.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The blocks that uploads may occupy.
+pub(super) struct UploadBudgets {
+    shared: Arc<Semaphore>,
+    reserved: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
+}
+
+impl Default for UploadBudgets {
+    fn default() -> Self {
+        Self { shared: Arc::new(Semaphore::new(SHARED_BLOCK_COUNT)), reserved: Mutex::default() }
+    }
+}
+
+impl UploadBudgets {
+    /// Returns the budget that is reserved for `key`, or without a key the shared one.
+    pub fn get_budget(&self, key: Option<PublicKey>) -> Arc<Semaphore> {
+        let Some(key) = key else { return Arc::clone(&self.shared) };
+        let mut reserved = self.reserved.lock();
+        reserved.retain(|_, budget| budget.strong_count() > 0);
+        reserved.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let budget = Arc::new(Semaphore::new(MAX_BLOCK_COUNT));
+            reserved.insert(key, Arc::downgrade(&budget));
+            budget
+        })
+    }
+}
+
+/// Writes `body` to `file`, and returns the blocks of `budget` that it occupies.
+pub(super) async fn receive_upload(
+    body: Body,
+    file: &mut tokio::fs::File,
+    budget: Arc<Semaphore>,
+) -> ApiResult<Vec<OwnedSemaphorePermit>> {
+    let refuse_length = || {
+        let message = format!("the body exceeds the limit of {MAX_LENGTH} bytes");
+        Failure::new(ErrorCode::TooLarge, message)
+    };
+    if body.size_hint().lower() > Benchmark::MAX_LENGTH {
+        return Err(refuse_length());
+    }
+    let acquire_block = || {
+        let message = "too many benchmark uploads are in progress";
+        let block = Arc::clone(&budget).try_acquire_owned();
+        block.map_err(|_| Failure::new(ErrorCode::Overloaded, message))
+    };
+    let (mut blocks, mut chunks) = (vec![acquire_block()?], body.into_data_stream());
+    let (start_time, mut length) = (Instant::now(), 0);
+    loop {
+        let deadline = (start_time + get_body_timeout(length)).min(Instant::now() + CHUNK_TIMEOUT);
+        let chunk = timeout_at(deadline, chunks.next()).await;
+        let chunk = chunk.map_err(|_| refuse_malformed("the body arrives too slowly"))?;
+        let Some(chunk) = chunk.transpose().map_err(refuse_malformed)? else { break };
+        length += chunk.len();
+        if length > MAX_LENGTH {
+            return Err(refuse_length());
+        }
+        while blocks.len() * BLOCK_LENGTH < length {
+            blocks.push(acquire_block()?);
+        }
+        file.write_all(&chunk).await.map_err(refuse_write)?;
+    }
+    file.flush().await.map_err(refuse_write)?;
+    Ok(blocks)
+}
+
+pub(super) fn refuse_write(error: std::io::Error) -> Failure {
+    Failure::new(ErrorCode::Internal, format!("cannot write the upload to disk: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reserved_budget_accepts_an_upload_while_the_shared_one_is_exhausted() {
+        let budgets = UploadBudgets::default();
+        let _blocks = budgets.shared.acquire_many(SHARED_BLOCK_COUNT as u32 - 1).await.unwrap();
+        let upload_two_blocks = async |key| {
+            let mut file = tokio::fs::File::from_std(tempfile::tempfile().unwrap());
+            let body = Body::from(vec![0; BLOCK_LENGTH + 1]);
+            let result = receive_upload(body, &mut file, budgets.get_budget(key)).await;
+            result.map(|blocks| blocks.len()).map_err(|failure| failure.0.code)
+        };
+        assert_eq!(upload_two_blocks(None).await, Err(ErrorCode::Overloaded));
+        assert_eq!(upload_two_blocks(Some(PublicKey([1; 32]))).await, Ok(2));
+        assert_eq!(budgets.shared.available_permits(), 1);
+    }
+}

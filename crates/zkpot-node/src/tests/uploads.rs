@@ -1,0 +1,60 @@
+//! Concurrent, repeated and wrong uploads of benchmarks.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{BenchmarkDigest, Digest};
+use zkpot_model::Benchmark;
+
+use super::cluster::{TestCluster, read_response};
+use crate::ApiAccess;
+
+/// Sends the header of an upload of the cluster's benchmark.
+fn start_upload(cluster: &TestCluster, length: u64) -> TcpStream {
+    let digest = BenchmarkDigest(cluster.benchmark.get_digest());
+    let header =
+        format!("PUT /v1/benchmarks/{digest} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n");
+    cluster.send_raw(header.as_bytes())
+}
+
+#[test]
+fn answers_the_upload_of_a_stored_benchmark_without_its_body() {
+    let cluster = TestCluster::start(1);
+    assert_eq!(read_response(start_upload(&cluster, Benchmark::MAX_LENGTH)).0, 204);
+}
+
+#[test]
+fn concurrent_uploads_of_the_largest_length_all_succeed_once_one_is_complete() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].benchmarks.clear();
+    cluster.start_node(0);
+    cluster.wait_for_availability(0, Availability::NoBenchmark);
+    let file = cluster.benchmark.encode_file();
+    let mut uploads = vec![start_upload(&cluster, file.len() as u64)];
+    for _ in 0..8 {
+        uploads.push(start_upload(&cluster, Benchmark::MAX_LENGTH));
+        // The sockets buffer less than this, so the validator has started to read the body.
+        uploads.last().unwrap().write_all(&vec![0; 16 << 20]).unwrap();
+    }
+    uploads[0].write_all(&file).unwrap();
+    let statuses: Vec<_> = uploads.into_iter().map(|upload| read_response(upload).0).collect();
+    assert_eq!(statuses, [204; 9]);
+}
+
+#[test]
+fn refuses_a_benchmark_with_another_schema_at_release_and_admission() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.consortium.settings.schema_digest = Digest([7; 32]);
+    // The validator's configuration file names the benchmark, so it is on the disk.
+    cluster.start_node(0);
+    cluster.wait_for_availability(0, Availability::NoBenchmark);
+    let (endpoint, file) = (cluster.connect_to(0), cluster.benchmark.encode_file().into());
+    let (digest, release) =
+        (cluster.benchmark.get_digest().into(), BenchmarkRelease { signature: None });
+    let code = cluster.expect_code(endpoint.store_benchmark(digest, release, file));
+    assert_eq!(code, ErrorCode::WrongBenchmark);
+    let refusal = cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap_err();
+    assert_eq!(refusal.get_code(), Some(ErrorCode::BenchmarkUnavailable));
+}
