@@ -3,6 +3,7 @@
 mod clock;
 mod commands;
 mod faults;
+mod network;
 mod population;
 mod proof_cache;
 mod requests;

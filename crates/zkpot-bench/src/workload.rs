@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ pub struct Workload {
     pub gateway_zipf: f64,
     #[serde(default)]
     pub round_trip_ms: f64,
+    /// By default `round_trip_ms`.
+    bank_round_trip_ms: Option<f64>,
+    pub bank_uplink_mbit_s: Option<f64>,
     #[serde(default)]
     pub loss_percent: f64,
     pub models: Vec<ModelShare>,
@@ -114,6 +118,7 @@ pub struct FaultSpec {
     pub offset_seconds: Option<f64>,
     pub loss_percent: Option<f64>,
     pub behavior: Option<Behavior>,
+    pub client_behavior: Option<ClientBehavior>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -157,6 +162,14 @@ pub enum Behavior {
     FakeIds,
     CloseEarly,
     CorruptData,
+}
+
+/// How a Byzantine validator responds to a bank's transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientBehavior {
+    Stall,
+    Lie,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -206,6 +219,11 @@ impl Workload {
         (self.round_seconds * 1000.0).round() as u64
     }
 
+    /// Returns the round trip that is added between a bank and each validator.
+    pub fn get_bank_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.bank_round_trip_ms.unwrap_or(self.round_trip_ms) / 1000.0)
+    }
+
     /// Returns the number of validator processes: those of the genesis, then their replacements.
     pub fn get_process_count(&self) -> usize {
         self.validator_count
@@ -237,6 +255,9 @@ impl Workload {
         check_range("benchmark_rows", self.benchmark_rows, 1..=MAX_ROW_COUNT)?;
         check_range("gateway_zipf", self.gateway_zipf, 0.0..=20.0)?;
         check_range("round_trip_ms", self.round_trip_ms, 0.0..=MAX_DELAY_MS)?;
+        let bank_round_trip_ms = self.bank_round_trip_ms.unwrap_or(0.0);
+        check_range("bank_round_trip_ms", bank_round_trip_ms, 0.0..=MAX_DELAY_MS)?;
+        check_range("bank_uplink_mbit_s", self.bank_uplink_mbit_s.unwrap_or(1.0), 0.01..=1e6)?;
         check_range("loss_percent", self.loss_percent, 0.0..100.0)?;
         check_shares("models", self.models.iter().map(|model| model.share))?;
         check_shares("arrivals", self.arrivals.iter().map(|arrival| arrival.share))?;
@@ -302,8 +323,11 @@ impl Workload {
             ensure!(is_consistent, "{key} is required for the kind {kind}, and only for it");
             check_range(key, value.unwrap_or(0.0), range)?;
         }
-        let is_consistent = fault.behavior.is_none() || fault.kind == FaultKind::Byzantine;
-        ensure!(is_consistent, "behavior is only for the kind byzantine");
+        let has_behavior = fault.behavior.is_some() || fault.client_behavior.is_some();
+        ensure!(
+            !has_behavior || fault.kind == FaultKind::Byzantine,
+            "behavior and client_behavior are only for the kind byzantine"
+        );
         Ok(())
     }
 }
@@ -369,6 +393,7 @@ pub mod tests {
         for (keys, expected) in [
             ("round_trip = 1".into(), "unknown field `round_trip`"),
             ("round_trip_ms = nan".into(), "round_trip_ms is NaN"),
+            ("bank_round_trip_ms = -1".into(), "bank_round_trip_ms is -1.0"),
             (fault("kind = 'kill', select = 'random'"), "entry 1 of [[faults]]: count is missing"),
             (fault("kind = 'kill', select = 'first'"), "or a list of validator indexes"),
             (fault("kind = 'kill', select = [7]"), "index is 7, expected 0..7"),

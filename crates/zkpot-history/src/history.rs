@@ -12,6 +12,11 @@ use zkpot_ledger::{
     TransactionId,
 };
 
+/// A submission is on time if it is first sent at least this long before the deadline, and at least
+/// [`ON_TIME_ROUND_TRIP_COUNT`] of its bank's round trips.
+const MIN_ON_TIME_MARGIN_US: u64 = 400_000;
+const ON_TIME_ROUND_TRIP_COUNT: u64 = 4;
+
 /// When a request or a fault started and ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeRange {
@@ -44,6 +49,12 @@ pub struct SubmissionEvent {
     pub attempts: Vec<AttemptEvent>,
     /// What the client reported.
     pub outcome: SubmissionOutcome,
+    /// The reason that the client gave for an outcome other than `Saved`.
+    pub refusal: Option<ErrorCode>,
+    /// When the call began, before it connected. `None` if it could use only some validators.
+    pub start_us: Option<u64>,
+    /// When the client first held an admission certificate.
+    pub certificate_us: Option<u64>,
 }
 
 /// What a client reported about a transaction.
@@ -52,13 +63,15 @@ pub struct SubmissionEvent {
 pub enum SubmissionOutcome {
     /// It is saved, with this evidence.
     Saved(AdmissionProof),
-    /// Every attempt was refused.
+    /// The validators' answers show that it will not be in the record.
     Refused,
+    /// The round's final record lacks it.
+    Absent,
     /// The record may or may not contain it.
     Unknown,
 }
 
-/// One request to one gateway.
+/// One signed attempt at one validator, with the polls for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptEvent {
     /// The gateway.
@@ -75,6 +88,8 @@ pub struct AttemptEvent {
 pub enum AttemptAnswer {
     /// A receipt or an inclusion proof.
     Saved,
+    /// A vote or other progress, and no refusal afterwards.
+    Accepted,
     /// An error.
     Error(ErrorCode),
     /// None.
@@ -187,6 +202,9 @@ pub struct History {
     pub last_round: Round,
     /// The most that a correct validator's clock differs from the clients' clock.
     pub clock_tolerance_us: u64,
+    /// The round trip between a bank and each validator.
+    #[serde(default)]
+    pub bank_round_trip_us: u64,
     /// The submissions, registrations and configuration changes.
     pub submissions: Vec<SubmissionEvent>,
     /// The reads of records.
@@ -216,6 +234,7 @@ impl History {
             last_round,
             // Validators round their clocks to milliseconds.
             clock_tolerance_us: 1000,
+            bank_round_trip_us: 0,
             submissions: Vec::new(),
             reads: Vec::new(),
             final_headers: Vec::new(),
@@ -251,6 +270,13 @@ impl History {
     /// Returns the deadline of `round`.
     pub fn get_deadline_us(&self, round: Round) -> u64 {
         self.genesis.timing.get_deadline_ms(round).saturating_mul(1000)
+    }
+
+    /// Returns whether a submission for `round` that is first sent at `start_us` is on time.
+    pub fn is_on_time(&self, round: Round, start_us: u64) -> bool {
+        let round_trips_us = self.bank_round_trip_us.saturating_mul(ON_TIME_ROUND_TRIP_COUNT);
+        let margin_us = MIN_ON_TIME_MARGIN_US.max(round_trips_us);
+        start_us.saturating_add(margin_us) <= self.get_deadline_us(round)
     }
 
     /// Returns when `validator` first showed `round` or a later one, at or after `min_time_us`.

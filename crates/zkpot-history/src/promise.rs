@@ -8,10 +8,15 @@ use serde::Serialize;
 #[strum(serialize_all = "snake_case")]
 pub enum Promise {
     /// A client reports `saved` only with a quorum's signatures on that transaction, and `refused`
-    /// only if every attempt was refused.
+    /// only if every attempt was refused or f + 1 validators found the transaction invalid.
     ProvenOutcome,
     /// Every saved transaction is in its round's record.
     SavedIsRecorded,
+    /// A valid transaction that reaches a quorum of faultless validators before the deadline is
+    /// recorded, whatever its sender does afterwards.
+    DeliveredIsRecorded,
+    /// The final outcome of an on-time submission is never `late`.
+    OnTimeIsNotLate,
     /// Rounds finalize in order, with no gap, and not before their deadlines.
     OrderedRounds,
     /// All validators report the same record for a round, and never change it.

@@ -11,8 +11,9 @@ use zkpot_client::Client;
 use zkpot_ledger::{Configuration, LedgerState, PublicKey, Round, Signer, ValidatorIndex};
 
 use crate::clock::SECOND_US;
+use crate::network::LinkConditions;
 use crate::scenario::{Scenario, create_rng};
-use crate::validator::{Conditions, LinkConditions};
+use crate::validator::Conditions;
 use crate::workload::{Behavior, FaultKind, FaultSpec, Selection};
 
 /// The order of the proposers of each round, as far as the records are known.
@@ -165,6 +166,7 @@ impl<'a> FaultPlan<'a> {
             if spec.kind == FaultKind::Byzantine {
                 let default = Behavior::VARIANTS[position % Behavior::VARIANTS.len()];
                 conditions.behavior = Some(spec.behavior.unwrap_or(default));
+                conditions.client_behavior = spec.client_behavior;
             }
         }
         conditions

@@ -4,7 +4,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::watch;
-use zkpot_client::{Answer, Client, RequestError, RoundSelector, SubmitOptions, SubmitOutcome};
+use zkpot_client::{
+    Answer, Client, RequestError, RoundSelector, SubmitOptions, SubmitOutcome, TcpConnector,
+};
 use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
     SubmissionOutcome, TimeRange,
@@ -12,6 +14,7 @@ use zkpot_history::{
 use zkpot_ledger::{Configuration, Round, SecretKey, Transaction, Validator};
 
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
+use crate::network::BankLink;
 use crate::scenario::Scenario;
 
 /// The most that the clocks of separate, synchronized hosts are assumed to differ.
@@ -54,6 +57,7 @@ impl Session {
     ) -> Self {
         let mut history = History::new(Arc::clone(&genesis), scenario.workload.last_round);
         history.validator_keys = validators.iter().map(|validator| validator.public_key).collect();
+        history.bank_round_trip_us = scenario.workload.get_bank_round_trip().as_micros() as u64;
         if is_remote {
             history.clock_tolerance_us = REMOTE_CLOCK_TOLERANCE_US;
         }
@@ -102,7 +106,14 @@ impl Session {
     }
 
     fn create_client_with_transitions(&self, key: &SecretKey, max_count: usize) -> Client {
-        let client = Client::new(Arc::clone(&self.genesis), Some(key));
+        let mut client = Client::new(Arc::clone(&self.genesis), Some(key));
+        let workload = &self.scenario.workload;
+        let (round_trip, uplink_mbit_s) =
+            (workload.get_bank_round_trip(), workload.bank_uplink_mbit_s);
+        if !round_trip.is_zero() || uplink_mbit_s.is_some() {
+            let link = BankLink::new(TcpConnector, round_trip, uplink_mbit_s);
+            client = client.with_connector(Arc::new(link));
+        }
         for transition in self.auditor.get_transitions().into_iter().take(max_count) {
             client.add_transition(transition).expect("the auditor verified it");
         }
@@ -118,6 +129,7 @@ impl Session {
         options: &SubmitOptions,
         is_authentic: bool,
     ) -> anyhow::Result<SubmitResult> {
+        let start_us = options.allowed_gateways.is_empty().then(get_time_us);
         let report = client.submit(key, transaction, options).await?;
         let end_us = get_time_us();
         let header = transaction.get_header().clone();
@@ -140,7 +152,21 @@ impl Session {
             SubmitOutcome::Refused(_) | SubmitOutcome::Unreachable(_) => SubmissionOutcome::Refused,
             SubmitOutcome::Unknown { .. } => SubmissionOutcome::Unknown,
         };
-        let event = SubmissionEvent { header, is_authentic, attempts: attempts.collect(), outcome };
+        let refusal = match &report.outcome {
+            SubmitOutcome::Refused(error) | SubmitOutcome::Unknown { refusal: Some(error) } => {
+                Some(error.code)
+            }
+            _ => None,
+        };
+        let event = SubmissionEvent {
+            header,
+            is_authentic,
+            attempts: attempts.collect(),
+            outcome,
+            refusal,
+            start_us,
+            certificate_us: None,
+        };
         let submissions = &mut self.lock_history().submissions;
         submissions.push(event);
         Ok(SubmitResult {

@@ -15,8 +15,6 @@ use crate::schedule::Purpose;
 use crate::statistics::{Percentiles, format_value};
 use crate::workload::FaultKind;
 
-/// A submission is on time if it is first sent at least this long before the deadline.
-const ON_TIME_MARGIN_US: u64 = SECOND_US;
 /// A validator counts towards finality if it has had no fault since this long before the deadline.
 const FAULT_FREE_MARGIN_US: u64 = 5 * SECOND_US;
 /// The distinct transactions that a validator takes from one bank in one round.
@@ -92,11 +90,14 @@ impl<'a> Sample<'a> {
         let classified = honest.map(|measurement| {
             let Measurement { request, scheduled_us, .. } = *measurement;
             let is_over_limit = ids[&(request.round, request.bank)].len() > SUBMISSION_LIMIT;
-            let class = match history.get_deadline_us(request.round).saturating_sub(scheduled_us) {
-                _ if is_over_limit => Class::OverLimit,
-                0 => Class::Late,
-                1..ON_TIME_MARGIN_US => Class::LastSecond,
-                _ => Class::OnTime,
+            let class = if is_over_limit {
+                Class::OverLimit
+            } else if history.is_on_time(request.round, scheduled_us) {
+                Class::OnTime
+            } else if scheduled_us < history.get_deadline_us(request.round) {
+                Class::LastSecond
+            } else {
+                Class::Late
             };
             (class, measurement)
         });

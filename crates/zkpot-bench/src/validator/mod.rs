@@ -4,7 +4,7 @@
 //! starts after the first line.
 
 mod byzantine;
-mod link;
+mod false_responses;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -20,9 +20,9 @@ use zkpot_ledger::{Configuration, PublicKey, SecretKey};
 use zkpot_node::{Environment, LogFormat, ValidatorConfig, WallClock};
 
 use self::byzantine::Adversary;
-pub use self::link::LinkConditions;
-use self::link::Network;
-use crate::workload::Behavior;
+use self::false_responses::ResponseForger;
+use crate::network::{LinkConditions, Network};
+use crate::workload::{Behavior, ClientBehavior};
 
 /// The faults that apply inside one validator process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,7 @@ pub struct Conditions {
     pub inbound_links: BTreeMap<PublicKey, LinkConditions>,
     pub clock_offset_ms: i64,
     pub behavior: Option<Behavior>,
+    pub client_behavior: Option<ClientBehavior>,
 }
 
 #[derive(Default)]
@@ -53,22 +54,24 @@ pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Resu
     let config = ValidatorConfig::read_file(config_path)?;
     let clock = Arc::new(SkewedClock::default());
     let network = Arc::new(Network::default());
-    let mut adversary = None;
+    let (mut adversary, mut forger) = (None, None);
     if may_be_byzantine {
         let genesis = Arc::new(Configuration::read_file(&config.genesis)?);
-        adversary =
-            Some(Arc::new(Adversary::new(genesis, SecretKey::read_file(&config.secret_key)?)));
+        let key = SecretKey::read_file(&config.secret_key)?;
+        adversary = Some(Arc::new(Adversary::new(Arc::clone(&genesis), key.clone())));
+        forger = Some(Arc::new(ResponseForger::new(genesis, key)));
     }
     let environment = Environment {
         clock: clock.clone(),
         stream_decorator: Some(network.clone()),
         message_decorator: adversary.clone().map(|adversary| adversary as _),
-        response_decorator: None,
+        response_decorator: forger.clone().map(|forger| forger as _),
     };
     let apply_conditions = move |conditions: Conditions| {
         clock.offset_ms.store(conditions.clock_offset_ms, Ordering::Relaxed);
         network.set_conditions(conditions.inbound_links);
         adversary.iter().for_each(|adversary| adversary.set_behavior(conditions.behavior));
+        forger.iter().for_each(|forger| forger.set_behavior(conditions.client_behavior));
     };
     let mut updates = serde_json::Deserializer::from_reader(io::stdin()).into_iter();
     apply_conditions(updates.next().context("the standard input has no conditions")??);

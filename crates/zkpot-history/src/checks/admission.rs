@@ -1,11 +1,12 @@
 //! What gateways and clients said about each transaction agrees with the records.
 
-use zkpot_api::AdmissionProof;
-use zkpot_ledger::{
-    Committee, ConfigurationChain, Ed25519, Header, TransactionId, ValidatorSignature,
-};
+use std::collections::BTreeSet;
 
-use super::{Ledger, Transactions, Violations, has_quorum};
+use zkpot_api::AdmissionProof;
+use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header, ValidatorSignature};
+
+use super::refusals::INVALIDITY_CODES;
+use super::{TransactionFacts, Violations, has_quorum};
 use crate::{
     AttemptAnswer, AttemptEvent, FaultEffect, History, Promise, SubmissionEvent, SubmissionOutcome,
     TimeRange,
@@ -18,35 +19,20 @@ const FAULTY_GATEWAY_GRACE_US: u64 = 4_000_000;
 const REFUSAL_TIMEOUT_US: u64 = 5_000_000;
 /// The time that an injected partition may need to take effect.
 const PARTITION_ONSET_US: u64 = 100_000;
+/// Validators that a partition keeps from a quorum vote for at most this long: the time to suspect
+/// the others, plus `quorum_grace_period`.
+const PARTITION_DETECTION_US: u64 = 4_000_000;
 
-pub(super) fn check_admission(
-    history: &History,
-    ledger: &Ledger,
-    transactions: &Transactions,
-    violations: &mut Violations,
-) {
-    for (&id, calls) in transactions {
-        let header = &calls[0].header;
-        let evidence = Evidence {
-            history,
-            id,
-            committee: ledger.get_committee(header.round),
-            attempts: calls.iter().flat_map(|call| &call.attempts).collect(),
-            is_recorded: ledger.recorded_ids.contains(&id),
-        };
-        calls.iter().for_each(|call| evidence.check_outcome(call, violations));
-        let is_saved = calls.iter().any(|call| matches!(call.outcome, SubmissionOutcome::Saved(_)));
-        if is_saved && !evidence.is_recorded && ledger.records.contains_key(&header.round) {
-            evidence.report_violation(
-                violations,
-                Promise::SavedIsRecorded,
-                "is saved but not recorded",
-            );
-        }
-        evidence.check_absence(violations);
-        evidence.check_lateness(violations);
-        evidence.check_minority(violations);
+pub(super) fn check_admission(facts: &TransactionFacts, violations: &mut Violations) {
+    facts.calls.iter().for_each(|call| facts.check_outcome(call, violations));
+    let is_saved =
+        facts.calls.iter().any(|call| matches!(call.outcome, SubmissionOutcome::Saved(_)));
+    if is_saved && facts.is_absent() {
+        facts.report_violation(violations, Promise::SavedIsRecorded, "is saved but not recorded");
     }
+    facts.check_absence(violations);
+    facts.check_lateness(violations);
+    facts.check_minority(violations);
 }
 
 fn get_signatures(proof: &AdmissionProof) -> &[ValidatorSignature] {
@@ -54,6 +40,10 @@ fn get_signatures(proof: &AdmissionProof) -> &[ValidatorSignature] {
         AdmissionProof::Receipt(receipt) => &receipt.certificate.signatures,
         AdmissionProof::Inclusion(proof) => &proof.final_header.certificate.signatures,
     }
+}
+
+fn count_gateways<'a>(attempts: impl Iterator<Item = &'a AttemptEvent>) -> usize {
+    attempts.map(|attempt| attempt.gateway).collect::<BTreeSet<_>>().len()
 }
 
 fn can_move_deadline(effect: FaultEffect) -> bool {
@@ -71,25 +61,7 @@ pub(super) fn has_too_many_faulty_clocks(
     faulty_validators.count() > committee.get_fault_limit()
 }
 
-/// All that the history holds about one transaction.
-struct Evidence<'a> {
-    history: &'a History,
-    id: TransactionId,
-    committee: Committee,
-    attempts: Vec<&'a AttemptEvent>,
-    is_recorded: bool,
-}
-
-impl Evidence<'_> {
-    fn report_violation(&self, violations: &mut Violations, promise: Promise, finding: &str) {
-        let (id, round) = (self.id, self.committee.get_round());
-        violations.add(promise, format!("transaction {id:.16} of round {round} {finding}"));
-    }
-
-    fn has_fault(&self, attempt: &AttemptEvent, effect: FaultEffect) -> bool {
-        self.history.iterate_effects(attempt.gateway, attempt.time).any(|other| other == effect)
-    }
-
+impl TransactionFacts<'_> {
     fn check_outcome(&self, call: &SubmissionEvent, violations: &mut Violations) {
         let finding = match &call.outcome {
             SubmissionOutcome::Saved(proof) => match self.verify_proof(proof) {
@@ -100,12 +72,26 @@ impl Evidence<'_> {
                 Ok(_) => "is reported as saved with another transaction's evidence".to_owned(),
                 Err(error) => format!("is reported as saved, but: {error}"),
             },
-            SubmissionOutcome::Refused if call.attempts.iter().any(|a| !a.answer.is_refusal()) => {
+            SubmissionOutcome::Refused if !self.is_refusal_proven(call) => {
                 "is reported as refused, but an attempt was not refused".to_owned()
             }
-            SubmissionOutcome::Refused | SubmissionOutcome::Unknown => return,
+            SubmissionOutcome::Absent if self.is_recorded => {
+                "is reported as absent from the record, which contains it".to_owned()
+            }
+            _ => return,
         };
         self.report_violation(violations, Promise::ProvenOutcome, &finding);
+    }
+
+    /// Returns whether the client saw no certificate, and either every attempt was refused or
+    /// f + 1 validators found the transaction invalid.
+    fn is_refusal_proven(&self, call: &SubmissionEvent) -> bool {
+        let rejections = call.attempts.iter().filter(
+            |attempt| matches!(attempt.answer, AttemptAnswer::Error(code) if INVALIDITY_CODES.contains(&code)),
+        );
+        call.certificate_us.is_none()
+            && (call.attempts.iter().all(|attempt| attempt.answer.is_refusal())
+                || count_gateways(rejections) > self.committee.get_fault_limit())
     }
 
     fn verify_proof(&self, proof: &AdmissionProof) -> Result<Header, zkpot_ledger::ChainError> {
@@ -119,8 +105,9 @@ impl Evidence<'_> {
     }
 
     fn check_absence(&self, violations: &mut Violations) {
-        let is_correct = |attempt| !self.has_fault(attempt, FaultEffect::Byzantine);
-        if self.is_recorded && self.attempts.iter().all(|a| a.answer.is_refusal() && is_correct(a))
+        if self.is_recorded
+            && self.calls.iter().all(|call| self.is_refusal_proven(call))
+            && !self.attempts.iter().any(|attempt| self.has_fault(attempt, FaultEffect::Byzantine))
         {
             self.report_violation(
                 violations,
@@ -158,12 +145,27 @@ impl Evidence<'_> {
     }
 
     fn check_minority(&self, violations: &mut Violations) {
-        for attempt in self.attempts.iter().filter(|attempt| self.is_on_minority_side(attempt)) {
+        // The sender itself can carry a quorum's votes across a split that they have not detected.
+        let undetected = self
+            .attempts
+            .iter()
+            .copied()
+            .filter(|attempt| !self.is_on_minority_side(attempt, PARTITION_DETECTION_US));
+        if count_gateways(undetected) >= self.committee.get_quorum_size()
+            && self.calls.iter().any(|call| call.certificate_us.is_some())
+        {
+            return;
+        }
+        for attempt in self
+            .attempts
+            .iter()
+            .filter(|attempt| self.is_on_minority_side(attempt, PARTITION_ONSET_US))
+        {
             // A gateway may know that another attempt got the transaction admitted.
             let has_other_route = self.attempts.iter().any(|other| {
                 other.time.start_us <= attempt.time.end_us
                     && !other.answer.is_refusal()
-                    && !self.is_on_minority_side(other)
+                    && !self.is_on_minority_side(other, PARTITION_ONSET_US)
             });
             if !has_other_route {
                 self.check_explicit_refusal(attempt, Promise::MinorityIsRefused, violations);
@@ -171,9 +173,10 @@ impl Evidence<'_> {
         }
     }
 
-    /// Returns whether one partition kept the gateway from a quorum until it answered, or until it
-    /// should have. Otherwise a gateway could hold an attempt until the partition ends.
-    fn is_on_minority_side(&self, attempt: &AttemptEvent) -> bool {
+    /// Returns whether one partition kept the gateway from a quorum, from `onset_us` before the
+    /// attempt until it answered or should have. Otherwise a gateway could hold an attempt until
+    /// the partition ends.
+    fn is_on_minority_side(&self, attempt: &AttemptEvent, onset_us: u64) -> bool {
         let History { faults, validator_keys, clock_tolerance_us, .. } = self.history;
         let end_us = attempt.time.end_us.min(attempt.time.start_us + REFUSAL_TIMEOUT_US);
         faults.iter().any(|fault| {
@@ -183,8 +186,7 @@ impl Evidence<'_> {
                     && self.committee.find_index(key).is_some()
             });
             fault.effect == FaultEffect::Partitioned
-                && fault.time.start_us + PARTITION_ONSET_US + clock_tolerance_us
-                    <= attempt.time.start_us
+                && fault.time.start_us + onset_us + clock_tolerance_us <= attempt.time.start_us
                 && end_us + clock_tolerance_us <= fault.time.end_us
                 && same_side.count() < self.committee.get_quorum_size()
         })
@@ -197,7 +199,15 @@ impl Evidence<'_> {
         violations: &mut Violations,
     ) {
         let is_excused = match attempt.answer {
-            AttemptAnswer::Unanswered => {
+            // A vote needs an on-time attempt, and a validator that has not detected a partition.
+            AttemptAnswer::Accepted
+                if promise == Promise::MinorityIsRefused
+                    && self.is_on_minority_side(attempt, PARTITION_DETECTION_US) =>
+            {
+                false
+            }
+            AttemptAnswer::Accepted if promise == Promise::LateIsRefused => false,
+            AttemptAnswer::Unanswered | AttemptAnswer::Accepted => {
                 attempt.time.get_duration_us() < REFUSAL_TIMEOUT_US
                     || self.has_fault(attempt, FaultEffect::Stopped)
             }

@@ -6,6 +6,8 @@ mod reads;
 mod records;
 mod refusals;
 mod rewards;
+mod timeliness;
+mod transaction_facts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use zkpot_ledger::{
     Committee, Configuration, Ed25519, Record, Round, TransactionId, ValidatorSignature,
 };
 
+use self::transaction_facts::TransactionFacts;
 use crate::{History, Promise, SubmissionEvent, Violation};
 
 /// Returns every violation in `history`, grouped by promise.
@@ -27,8 +30,11 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     reads::check_reads(history, &ledger, &mut violations);
     entries::check_entries(history, &ledger, &transactions, &mut violations);
     rewards::check_rewards(history, &ledger, &mut violations);
-    admission::check_admission(history, &ledger, &transactions, &mut violations);
-    refusals::check_refusals(history, &ledger, &transactions, &mut violations);
+    for facts in transaction_facts::collect_facts(history, &ledger, &transactions) {
+        admission::check_admission(&facts, &mut violations);
+        refusals::check_refusals(&facts, &mut violations);
+        timeliness::check_timeliness(&facts, &mut violations);
+    }
     for failure in &history.failures {
         violations.add(Promise::Recovery, failure.clone());
     }

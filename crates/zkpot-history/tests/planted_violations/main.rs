@@ -1,5 +1,7 @@
 //! Each test plants one violation in a correct history, and expects the checker to name its promise.
 
+mod direct_admission;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -86,6 +88,9 @@ impl Fixture {
             is_authentic: true,
             attempts,
             outcome,
+            refusal: None,
+            start_us: None,
+            certificate_us: None,
         })
     }
 

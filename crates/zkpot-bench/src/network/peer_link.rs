@@ -22,7 +22,7 @@ use zkpot_node::{ByteStream, StreamDecorator};
 
 /// The most bytes in flight on one connection, like Linux's largest default TCP window.
 const WINDOW_LENGTH: usize = 6 << 20;
-const CHUNK_LENGTH: usize = 16 << 10;
+pub(super) const CHUNK_LENGTH: usize = 16 << 10;
 const SEGMENT_LENGTH: usize = 1448;
 /// TCP notices a loss from the acknowledgements of this many later segments.
 const FAST_RETRANSMIT_SEGMENT_COUNT: usize = 3;
@@ -83,19 +83,12 @@ impl Network {
 
 impl StreamDecorator for Network {
     fn decorate_stream(&self, peer: PublicKey, stream: Box<dyn ByteStream>) -> Box<dyn ByteStream> {
-        Box::new(FaultyStream {
-            stream,
-            conditions: self.get_link(peer).subscribe(),
-            heal: None,
-            chunks: VecDeque::new(),
-            queued_length: 0,
-            has_ended: false,
-            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-        })
+        Box::new(FaultyStream::new(stream, self.get_link(peer).subscribe()))
     }
 }
 
-struct FaultyStream {
+/// A stream whose reads are subject to [`LinkConditions`].
+pub(super) struct FaultyStream {
     stream: Box<dyn ByteStream>,
     conditions: watch::Receiver<LinkConditions>,
     /// Completes when the current cut ends.
@@ -108,6 +101,18 @@ struct FaultyStream {
 }
 
 impl FaultyStream {
+    pub fn new(stream: Box<dyn ByteStream>, conditions: watch::Receiver<LinkConditions>) -> Self {
+        Self {
+            stream,
+            conditions,
+            heal: None,
+            chunks: VecDeque::new(),
+            queued_length: 0,
+            has_ended: false,
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+        }
+    }
+
     /// Returns the conditions once the link is not cut.
     fn poll_conditions(&mut self, context: &mut Context<'_>) -> Poll<LinkConditions> {
         loop {

@@ -1,0 +1,56 @@
+//! A transaction that is sent in time is neither lost nor called late.
+
+use std::collections::BTreeSet;
+
+use zkpot_api::ErrorCode;
+
+use super::admission::has_too_many_faulty_clocks;
+use super::{TransactionFacts, Violations};
+use crate::{Promise, SubmissionEvent, TimeRange};
+
+pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violations) {
+    if facts.calls.iter().any(|call| is_wrongly_late(facts, call)) {
+        facts.report_violation(
+            violations,
+            Promise::OnTimeIsNotLate,
+            "is on time but ended as late",
+        );
+    }
+    if facts.is_absent() && has_reached_quorum(facts) && facts.is_admissible(facts.attempts[0]) {
+        let finding = "reached a quorum in time but is not recorded";
+        facts.report_violation(violations, Promise::DeliveredIsRecorded, finding);
+    }
+}
+
+fn is_wrongly_late(facts: &TransactionFacts, call: &SubmissionEvent) -> bool {
+    let (history, round) = (facts.history, call.header.round);
+    let time = TimeRange { start_us: 0, end_us: history.get_deadline_us(round) };
+    call.refusal == Some(ErrorCode::Late)
+        && call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us))
+        && !has_too_many_faulty_clocks(history, &facts.committee, time)
+}
+
+/// Returns whether on-time calls wrote the transaction to a quorum of validators that had no fault
+/// from the round's opening until they showed its record.
+fn has_reached_quorum(facts: &TransactionFacts) -> bool {
+    let (history, round) = (facts.history, facts.committee.get_round());
+    let opening_us = history.get_deadline_us(round - 1);
+    let margin_us = history.clock_tolerance_us + history.bank_round_trip_us / 2;
+    let write_times = opening_us + history.clock_tolerance_us
+        ..history.get_deadline_us(round).saturating_sub(margin_us);
+    let on_time_calls = facts
+        .calls
+        .iter()
+        .filter(|call| call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us)));
+    let mut recipients: BTreeSet<_> = on_time_calls
+        .flat_map(|call| &call.attempts)
+        .filter(|attempt| write_times.contains(&attempt.time.start_us))
+        .map(|attempt| attempt.gateway)
+        .collect();
+    recipients.retain(|&validator| {
+        let end_us = history.find_report_us(validator, round, 0).unwrap_or(u64::MAX);
+        let time = TimeRange { start_us: opening_us, end_us };
+        history.iterate_effects(validator, time).next().is_none()
+    });
+    recipients.len() >= facts.committee.get_quorum_size()
+}

@@ -1,0 +1,97 @@
+//! Violations in calls that send to several validators at once.
+
+use super::*;
+
+const ACCEPTED: AttemptAnswer = AttemptAnswer::Accepted;
+const INVALID: AttemptAnswer = AttemptAnswer::Error(ErrorCode::InvalidProof);
+const NO_QUORUM: AttemptAnswer = AttemptAnswer::Error(ErrorCode::NoQuorum);
+
+/// Replaces the attempt of `call` by one per answer, at validators 0, 1 and so on.
+fn set_answers(call: &mut SubmissionEvent, answers: &[AttemptAnswer]) {
+    let time = call.attempts[0].time;
+    let answers = answers.iter().enumerate();
+    call.attempts =
+        answers.map(|(gateway, &answer)| AttemptEvent { gateway, time, answer }).collect();
+    call.start_us = Some(time.start_us);
+}
+
+#[test]
+fn detects_the_loss_of_a_valid_transaction_that_reached_a_faultless_quorum() {
+    let create_fixture = |recipient_count, is_authentic| {
+        let mut fixture = Fixture::new().finalize_rounds();
+        let call = fixture.submit(2, 1, 40, AttemptAnswer::Unanswered);
+        set_answers(call, &vec![AttemptAnswer::Unanswered; recipient_count]);
+        call.is_authentic = is_authentic;
+        fixture
+    };
+    create_fixture(2, true).assert_broken(&[]);
+    create_fixture(3, false).assert_broken(&[]);
+    let mut fixture = create_fixture(3, true);
+    fixture.assert_broken(&[Promise::DeliveredIsRecorded]);
+    fixture.add_fault(FaultEffect::Stopped, &[1]);
+    fixture.assert_broken(&[]);
+}
+
+#[test]
+fn detects_an_on_time_submission_that_ends_as_late() {
+    for (lead_ms, round_trip_ms, is_on_time) in
+        [(400, 0, true), (399, 0, false), (1000, 250, true), (999, 250, false)]
+    {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.history.bank_round_trip_us = round_trip_ms * 1000;
+        let call = fixture.submit(2, 1, 59, AttemptAnswer::Error(ErrorCode::Late));
+        call.start_us = Some(60 * SECOND_US - lead_ms * 1000);
+        call.refusal = Some(ErrorCode::Late);
+        fixture.assert_broken(if is_on_time { &[Promise::OnTimeIsNotLate] } else { &[] });
+    }
+}
+
+#[test]
+fn accepts_a_partial_refusal_only_if_more_than_f_validators_found_the_proof_invalid() {
+    for (answers, expected) in [
+        ([INVALID, INVALID, ACCEPTED], &[][..]),
+        ([INVALID, NO_QUORUM, ACCEPTED], &[Promise::ProvenOutcome]),
+    ] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        let call = fixture.submit(2, 1, 40, INVALID);
+        set_answers(call, &answers);
+        call.is_authentic = false;
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_a_refusal_reported_by_the_holder_of_a_certificate() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 40, NO_QUORUM).certificate_us = Some(41 * SECOND_US);
+    fixture.assert_broken(&[Promise::ProvenOutcome]);
+}
+
+#[test]
+fn detects_a_recorded_transaction_reported_as_absent() {
+    let mut fixture = Fixture::new();
+    fixture.submit(2, 1, 40, AttemptAnswer::Unanswered).outcome = SubmissionOutcome::Absent;
+    fixture.finalize_rounds().assert_broken(&[Promise::ProvenOutcome]);
+}
+
+#[test]
+fn accepts_a_receipt_across_a_split_only_before_its_detection() {
+    for (second, expected) in [(42, &[][..]), (45, &[Promise::MinorityIsRefused])] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultEffect::Partitioned, &[0, 1]);
+        fixture.history.faults[0].time = create_time(40, 58);
+        let call = fixture.submit(2, 1, second, AttemptAnswer::Saved);
+        call.attempts[0].time = create_time(second, second + 1);
+        set_answers(call, &[ACCEPTED; 4]);
+        call.certificate_us = call.start_us;
+        fixture.finalize_rounds().assert_broken(expected);
+    }
+}
+
+#[test]
+fn detects_a_standby_that_the_minority_never_refuses() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.add_fault(FaultEffect::Partitioned, &[1]);
+    fixture.submit(2, 1, 40, ACCEPTED).attempts[0].gateway = 1;
+    fixture.assert_broken(&[Promise::MinorityIsRefused]);
+}
