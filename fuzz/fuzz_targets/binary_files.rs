@@ -22,7 +22,10 @@ fn check_content<T: BorshSerialize + BorshDeserialize>(mut remainder: &[u8]) {
 
 /// A mutated file fails its checksum, so its content is also decoded without one.
 fn check_file<T: FileFormat>(bytes: &[u8]) {
-    if let Ok(value) = T::decode_file(bytes) {
+    // A file of an older version is encoded in the current one.
+    if let Ok(value) = T::decode_file(bytes)
+        && bytes[..PREFIX_LENGTH].ends_with(&T::VERSION.to_le_bytes())
+    {
         assert_eq!(value.encode_file(), bytes);
     }
     check_content::<T>(bytes.get(PREFIX_LENGTH..).unwrap_or_default());

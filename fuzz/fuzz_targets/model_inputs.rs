@@ -28,6 +28,6 @@ fuzz_target!(|bytes: &[u8]| {
         dataset.quantize_rows(&fitted_schema);
     }
     if let Ok(model) = import_model(&path, schema, &ImportOptions::default()) {
-        ModelFile::create(model, schema);
+        drop(ModelFile::from_source(model, schema));
     }
 });

@@ -70,7 +70,7 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
     const NAME: &'static str;
     /// The first bytes of the file.
     const MAGIC: [u8; 8];
-    /// The format version.
+    /// The format version that is written. Every version from 1 up to it is read.
     const VERSION: u32 = 1;
     /// The largest file that is read, in bytes.
     const MAX_LENGTH: u64;
@@ -86,6 +86,11 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
         bytes
     }
 
+    /// Parses the `content` of a file whose `version` is below [`Self::VERSION`].
+    fn decode_older_version(version: u32, _content: &[u8]) -> Result<Self, FileErrorKind> {
+        Err(FileErrorKind::UnsupportedVersion { actual: version, supported: Self::VERSION })
+    }
+
     /// Parses the bytes of a file.
     fn decode_file(bytes: &[u8]) -> Result<Self, FileErrorKind> {
         let (version, remainder) = bytes
@@ -93,13 +98,16 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
             .and_then(<[u8]>::split_first_chunk)
             .ok_or(FileErrorKind::WrongFormat { expected: Self::NAME })?;
         let actual = u32::from_le_bytes(*version);
-        if actual != Self::VERSION {
+        if !(1..=Self::VERSION).contains(&actual) {
             return Err(FileErrorKind::UnsupportedVersion { actual, supported: Self::VERSION });
         }
         match remainder.split_last_chunk::<CHECKSUM_LENGTH>() {
             Some((content, checksum))
                 if Sha256::digest(&bytes[..bytes.len() - CHECKSUM_LENGTH])[..] == checksum[..] =>
             {
+                if actual < Self::VERSION {
+                    return Self::decode_older_version(actual, content);
+                }
                 Ok(borsh::from_slice(content)?)
             }
             _ => Err(FileErrorKind::ChecksumMismatch),

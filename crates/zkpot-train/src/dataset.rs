@@ -9,6 +9,8 @@ use zkpot_model::{
     Benchmark, BenchmarkError, FeatureColumn, FeatureSchema, MAX_FEATURE_MAGNITUDE, SchemaError,
 };
 
+use crate::OriginalValues;
+
 /// The share of values at each end of a column that is clamped before its moments are taken.
 const WINSORIZED_SHARE: f64 = 0.001;
 /// The distance from a column's centre to its largest quantized value, in standard deviations.
@@ -51,14 +53,26 @@ impl Dataset {
         FeatureSchema::new(columns.collect(), self.label_name.clone())
     }
 
+    /// Returns a benchmark of the rows, whose columns must be in the order of `schema`, and their
+    /// unrounded values.
+    pub fn into_benchmark(
+        self,
+        schema: FeatureSchema,
+        salt: [u8; 32],
+    ) -> Result<(Benchmark, OriginalValues), BenchmarkError> {
+        let benchmark = self.quantize_rows(&schema).into_benchmark(schema, salt)?;
+        let original_values = OriginalValues::new(&benchmark, self.features);
+        Ok((benchmark, original_values))
+    }
+
     /// Quantizes the rows, whose columns must be in the order of `schema`.
-    pub fn quantize_rows(self, schema: &FeatureSchema) -> QuantizedDataset {
+    pub fn quantize_rows(&self, schema: &FeatureSchema) -> QuantizedDataset {
         let columns = schema.get_columns();
         assert_eq!(self.features.ncols(), columns.len(), "feature count");
         let features = Zip::from(&self.features)
             .and_broadcast(ndarray::aview1(columns))
             .map_collect(|&raw_value, column| quantize_feature(column, raw_value));
-        QuantizedDataset { features, labels: self.labels }
+        QuantizedDataset { features, labels: self.labels.clone() }
     }
 
     /// Writes a header and the rows, with the label in the last column.
@@ -76,11 +90,6 @@ impl QuantizedDataset {
     /// Returns the number of rows with a positive label.
     pub fn get_positive_count(&self) -> usize {
         self.labels.iter().filter(|&&label| label).count()
-    }
-
-    /// Returns the number of values that are at or beyond the ends of their column's range.
-    pub fn count_clamped_values(&self) -> usize {
-        self.features.iter().filter(|value| value.abs() == MAX_FEATURE_MAGNITUDE).count()
     }
 
     /// Draws one in `divisor` rows of each class, rounded up, so that a rare class stays present.

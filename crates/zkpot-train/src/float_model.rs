@@ -1,14 +1,10 @@
 //! A multilayer perceptron before quantization.
 
 use std::fmt;
-use std::str::FromStr;
 
-use ndarray::{Array1, Array2, ArrayView2, Axis};
-use rayon::prelude::*;
+use ndarray::{Array1, Array2};
 use zkpot_model::{Architecture, ArchitectureError};
 
-/// The number of rows that inference converts to floats at a time.
-const BLOCK_ROW_COUNT: usize = 1024;
 /// The largest magnitude of a parameter, low enough that no product across four layers overflows.
 const MAX_PARAMETER_MAGNITUDE: f64 = f32::MAX as f64;
 
@@ -22,27 +18,6 @@ pub enum FloatModelError {
     Dimensions,
     #[error("layer {layer_number} has a parameter that is NaN or exceeds the float32 range")]
     InvalidParameter { layer_number: usize },
-}
-
-/// The probability from which a row is predicted positive.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Threshold(f64);
-
-impl Default for Threshold {
-    fn default() -> Self {
-        Self(0.5)
-    }
-}
-
-impl FromStr for Threshold {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.parse() {
-            Ok(probability) if 0.0 < probability && probability < 1.0 => Ok(Self(probability)),
-            _ => Err("expected a probability above 0 and below 1"),
-        }
-    }
 }
 
 /// The affine map `inputs * weights + biases`.
@@ -63,7 +38,7 @@ impl<T: ndarray::LinalgScalar + std::ops::AddAssign> FloatLayer<T> {
     }
 }
 
-/// ReLU layers followed by one logit. The inputs are quantized features.
+/// ReLU layers followed by one logit.
 #[derive(Clone, PartialEq)]
 pub struct FloatModel {
     architecture: Architecture,
@@ -101,25 +76,17 @@ impl FloatModel {
         &self.layers
     }
 
-    /// Shifts the logit so that it is 0 where the probability was `threshold`.
-    pub fn with_threshold(mut self, Threshold(probability): Threshold) -> Self {
-        let output_layer = self.layers.last_mut().expect("a model has an output layer");
-        output_layer.biases -= (probability / (1.0 - probability)).ln();
-        self
+    /// Returns the logit of each row of `inputs`.
+    pub fn compute_logits(&self, inputs: Array2<f64>) -> Array1<f64> {
+        self.complete_logits(self.layers[0].compute_outputs(&inputs))
     }
 
-    /// Returns the logit of each row of `features`.
-    pub fn compute_logits(&self, features: ArrayView2<i16>) -> Vec<f64> {
-        let (output_layer, hidden_layers) =
-            self.layers.split_last().expect("a model has an output layer");
-        let blocks = features.axis_chunks_iter(Axis(0), BLOCK_ROW_COUNT);
-        let logits = blocks.into_par_iter().flat_map_iter(|block| {
-            let activations = hidden_layers.iter().fold(block.mapv(f64::from), |inputs, layer| {
-                layer.compute_outputs(&inputs).mapv_into(|output| output.max(0.0))
-            });
-            output_layer.compute_outputs(&activations)
-        });
-        logits.collect()
+    /// Returns the logit of each row, given the `outputs` of the first layer before its ReLU.
+    pub(crate) fn complete_logits(&self, mut outputs: Array2<f64>) -> Array1<f64> {
+        for layer in &self.layers[1..] {
+            outputs = layer.compute_outputs(&outputs.mapv_into(|output| output.max(0.0)));
+        }
+        outputs.into_flat()
     }
 }
 

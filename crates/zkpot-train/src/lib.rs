@@ -1,24 +1,34 @@
 //! From a bank's data or ONNX model to a provable integer model.
 //!
-//! [`csv`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] or
-//! [`onnx::import_model`] produces a [`FloatModel`], which [`ModelFile::create`] quantizes and
-//! blinds. [`SyntheticPopulation`] generates a benchmark and a private data set per bank from a seed.
+//! [`csv`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] produces a
+//! [`FloatModel`], and [`onnx::import_model`] a [`SourceModel`]. [`ModelFile`] quantizes and blinds
+//! either, and [`check_fidelity`] compares the result with its source. [`SyntheticPopulation`]
+//! generates a benchmark and a private data set per bank from a seed.
 
 pub mod csv;
 mod dataset;
+mod fidelity;
 mod float_model;
 mod model_file;
 mod names;
 pub mod onnx;
+mod original_values;
 mod quantizer;
+mod source_model;
 mod synthetic;
+mod threshold;
 mod trainer;
 
 pub use dataset::{Dataset, QuantizedDataset, view_features};
-pub use float_model::{FloatLayer, FloatModel, FloatModelError, Threshold};
+pub use fidelity::{FidelityError, check_fidelity};
+pub use float_model::{FloatLayer, FloatModel, FloatModelError};
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
+pub use original_values::OriginalValues;
 pub use quantizer::quantize_model;
+pub use source_model::SourceModel;
+use source_model::{InputType, SourceInput};
 pub use synthetic::SyntheticPopulation;
+pub use threshold::Threshold;
 pub use trainer::{ClassWeight, TrainError, TrainingOptions, parse_hidden_widths, train_model};
 
 /// Returns a blinding seed or a holdout salt.

@@ -5,10 +5,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
-use zkpot_files::{Access, FileFormat};
+use zkpot_files::{Access, FileErrorKind, FileFormat};
 use zkpot_model::{Benchmark, ConfusionMatrix, FeatureSchema, PrivateModel};
 
-use crate::{FloatLayer, FloatModel, generate_secret, quantize_model, view_features};
+use crate::{
+    FloatLayer, FloatModel, FloatModelError, OriginalValues, SourceInput, SourceModel,
+    generate_secret, quantize_model,
+};
 
 /// The model was quantized for another feature schema than the benchmark's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,11 +21,11 @@ use crate::{FloatLayer, FloatModel, generate_secret, quantize_model, view_featur
 )]
 pub struct SchemaMismatch;
 
-/// A provable model, and the float model that it approximates.
+/// A provable model, and the source model that it approximates.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ModelFile {
     private_model: PrivateModel,
-    float_model: FloatModel,
+    source_model: SourceModel,
 }
 
 /// The predictions of both forms of a model on a benchmark.
@@ -30,28 +33,44 @@ pub struct ModelFile {
 pub struct Evaluation {
     /// The score that a proof states.
     pub integer_score: ConfusionMatrix,
-    /// The score of the float weights on the same quantized features.
-    pub float_score: ConfusionMatrix,
-    /// The number of rows on which the two forms disagree.
-    pub changed_row_count: usize,
+    /// The score of the source model on the original values, or on an estimate of them.
+    pub source_score: ConfusionMatrix,
+    /// The rows on which the two forms disagree.
+    pub changed_row_indexes: Vec<usize>,
+    /// The number of rows that either form predicts positive.
+    pub flagged_row_count: usize,
     /// The integer model's prediction for each row.
     pub predictions: Vec<bool>,
 }
 
 impl ModelFile {
-    /// Quantizes `float_model` with [`quantize_model`] and draws a fresh blinding seed.
+    /// Quantizes a trained `float_model` with [`quantize_model`] and draws a fresh blinding seed.
     pub fn create(float_model: FloatModel, schema: &FeatureSchema) -> Self {
+        Self::from_source(SourceModel::from_trained(float_model), schema)
+            .expect("a trained network is already in the units of the schema")
+    }
+
+    /// Quantizes `source_model` with [`quantize_model`] and draws a fresh blinding seed.
+    pub fn from_source(
+        source_model: SourceModel,
+        schema: &FeatureSchema,
+    ) -> Result<Self, FloatModelError> {
         let private_model = PrivateModel {
             schema_digest: schema.get_digest(),
-            model: quantize_model(&float_model),
+            model: quantize_model(&source_model.to_schema_units(schema)?),
             blinding_seed: generate_secret(),
         };
-        Self { private_model, float_model }
+        Ok(Self { private_model, source_model })
     }
 
     /// Returns the model that was quantized.
+    pub fn get_source_model(&self) -> &SourceModel {
+        &self.source_model
+    }
+
+    /// Returns the unrounded weights.
     pub fn get_float_model(&self) -> &FloatModel {
-        &self.float_model
+        &self.source_model.network
     }
 
     /// Returns the prover's input.
@@ -64,8 +83,13 @@ impl ModelFile {
         self.private_model
     }
 
-    /// Scores the integer and float models on `benchmark`.
-    pub fn evaluate_on(&self, benchmark: &Benchmark) -> Result<Evaluation, SchemaMismatch> {
+    /// Scores the integer model on `benchmark`, and the source model on its `original_values` or
+    /// else on an estimate of them.
+    pub fn evaluate_on(
+        &self,
+        benchmark: &Benchmark,
+        original_values: Option<&OriginalValues>,
+    ) -> Result<Evaluation, SchemaMismatch> {
         let PrivateModel { schema_digest, model, .. } = &self.private_model;
         if *schema_digest != benchmark.get_schema().get_digest()
             || model.get_architecture().get_feature_count() != benchmark.get_feature_count()
@@ -77,34 +101,54 @@ impl ModelFile {
             .par_chunks_exact(benchmark.get_feature_count())
             .map(|row| model.predict_label(row))
             .collect();
-        let logits = self.float_model.compute_logits(view_features(benchmark));
-        let float_predictions: Vec<bool> = logits.iter().map(|&logit| logit >= 0.0).collect();
+        let source_predictions = self.source_model.predict_labels(benchmark, original_values);
         let compute_score = |predictions: &[bool]| {
             let labels = benchmark.get_labels().iter().copied();
             ConfusionMatrix::count_outcomes(labels.zip(predictions.iter().copied()))
         };
-        let prediction_pairs = predictions.iter().zip(&float_predictions);
+        let is_changed = |&index: &usize| predictions[index] != source_predictions[index];
+        let is_flagged = |&index: &usize| predictions[index] || source_predictions[index];
         Ok(Evaluation {
             integer_score: compute_score(&predictions),
-            float_score: compute_score(&float_predictions),
-            changed_row_count: prediction_pairs.filter(|(integer, float)| integer != float).count(),
+            source_score: compute_score(&source_predictions),
+            changed_row_indexes: (0..predictions.len()).filter(is_changed).collect(),
+            flagged_row_count: (0..predictions.len()).filter(is_flagged).count(),
             predictions,
         })
     }
 }
 
-/// The private model, then each float layer's weights (one input after another) and biases.
+/// The private model, then each float layer's weights (one input after another) and biases. Version
+/// 2 appends the source model's inputs and its least positive logit.
 impl BorshSerialize for ModelFile {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.private_model.serialize(writer)?;
-        let layers = self.float_model.get_layers().iter();
+        let layers = self.source_model.network.get_layers().iter();
         layers
             .flat_map(|layer| layer.weights.iter().chain(&layer.biases))
-            .try_for_each(|parameter| parameter.serialize(writer))
+            .try_for_each(|parameter| parameter.serialize(writer))?;
+        (&self.source_model.inputs, self.source_model.min_logit).serialize(writer)
     }
 }
 
 impl BorshDeserialize for ModelFile {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let Version1(mut model_file) = Version1::deserialize_reader(reader)?;
+        let (inputs, min_logit) = <(Option<Vec<SourceInput>>, f64)>::deserialize_reader(reader)?;
+        let feature_count = model_file.private_model.model.get_architecture().get_feature_count();
+        if inputs.as_ref().is_some_and(|inputs| inputs.len() != feature_count) {
+            return Err(io::Error::other(format!("expected {feature_count} source inputs")));
+        }
+        model_file.source_model.inputs = inputs;
+        model_file.source_model.min_logit = min_logit;
+        Ok(model_file)
+    }
+}
+
+/// A model file of version 1, whose network always takes the units of the schema.
+struct Version1(ModelFile);
+
+impl BorshDeserialize for Version1 {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let private_model = PrivateModel::deserialize_reader(reader)?;
         let mut read_parameters = |count| -> io::Result<Vec<f64>> {
@@ -118,13 +162,19 @@ impl BorshDeserialize for ModelFile {
             layers
                 .push(FloatLayer { weights, biases: read_parameters(shape.output_count)?.into() });
         }
-        Ok(Self { private_model, float_model: FloatModel::new(layers).map_err(io::Error::other)? })
+        let network = FloatModel::new(layers).map_err(io::Error::other)?;
+        Ok(Self(ModelFile { private_model, source_model: SourceModel::from_trained(network) }))
     }
 }
 
 impl FileFormat for ModelFile {
     const NAME: &'static str = "model";
     const MAGIC: [u8; 8] = *b"ZKPOTMOD";
+    const VERSION: u32 = 2;
     const MAX_LENGTH: u64 = 1 << 20;
     const ACCESS: Access = Access::OwnerOnly;
+
+    fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
+        Ok(borsh::from_slice::<Version1>(content)?.0)
+    }
 }

@@ -26,9 +26,11 @@ pub fn quantize_model(model: &FloatModel) -> IntegerModel {
     let zeros = Array1::zeros(architecture.get_feature_count());
     let mut activations =
         Activations { steps: &zeros + 1.0, float_centres: zeros.clone(), integer_centres: zeros };
-    let layers = model.get_layers().iter().zip(architecture.get_layer_shapes());
-    let layers =
-        layers.map(|(layer, shape)| quantize_layer(layer, shape, &mut activations)).collect();
+    let layers = model.get_layers().iter().zip(architecture.get_layer_shapes()).enumerate();
+    let layers = layers.map(|(index, (layer, shape))| {
+        quantize_layer(layer, shape, index + 1 == model.get_layers().len(), &mut activations)
+    });
+    let layers = layers.collect();
     IntegerModel::new(architecture.clone(), layers).expect("the parameters are clamped to range")
 }
 
@@ -36,6 +38,7 @@ pub fn quantize_model(model: &FloatModel) -> IntegerModel {
 fn quantize_layer(
     layer: &FloatLayer,
     shape: LayerShape,
+    is_output: bool,
     activations: &mut Activations,
 ) -> IntegerLayer {
     let weights = &layer.weights * &activations.steps.view().insert_axis(Axis(1));
@@ -55,7 +58,12 @@ fn quantize_layer(
     let sums = activations.integer_centres.dot(&weights);
     let divisor = (1u64 << shape.shift) as f64;
     let biases = (&float_outputs / &steps - &sums).round() + (divisor / 2.0).floor();
-    let biases = biases.clamp(-bias_bound, bias_bound - 1.0);
+    let mut biases = biases.clamp(-bias_bound, bias_bound - 1.0);
+    // Every row that activates no unit has the output bias as its logit. A bias within one step of 0
+    // keeps its sign, so that those rows keep their side of the tie.
+    if is_output && layer.biases[0].abs() < steps[0] {
+        biases[0] = if layer.biases[0] < 0.0 { biases[0].min(-1.0) } else { biases[0].max(0.0) };
+    }
 
     *activations = Activations {
         steps: steps * divisor,

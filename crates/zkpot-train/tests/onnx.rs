@@ -10,21 +10,25 @@ use rand_chacha::ChaCha8Rng;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::csv::{CsvOptions, read_dataset};
 use zkpot_train::onnx::{ImportOptions, NodeError, OnnxError, import_model};
-use zkpot_train::{FloatModel, ModelFile, view_features};
+use zkpot_train::{ModelFile, OriginalValues, SourceModel};
 
-static BENCHMARK: LazyLock<Benchmark> = LazyLock::new(|| {
+static ROWS: LazyLock<(Benchmark, OriginalValues)> = LazyLock::new(|| {
     let (dataset, _) =
         read_dataset(&get_fixture_path("rows.csv"), "label", &CsvOptions::default()).unwrap();
     let schema = dataset.fit_schema().unwrap();
-    dataset.quantize_rows(&schema).into_benchmark(schema, Benchmark::PUBLIC_SALT).unwrap()
+    dataset.into_benchmark(schema, Benchmark::PUBLIC_SALT).unwrap()
 });
+
+fn get_schema() -> &'static FeatureSchema {
+    ROWS.0.get_schema()
+}
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
-fn import_fixture(name: &str, options: &ImportOptions) -> Result<FloatModel, OnnxError> {
-    import_model(&get_fixture_path(&format!("{name}.onnx")), BENCHMARK.get_schema(), options)
+fn import_fixture(name: &str, options: &ImportOptions) -> Result<SourceModel, OnnxError> {
+    import_model(&get_fixture_path(&format!("{name}.onnx")), get_schema(), options)
 }
 
 /// Returns each model's predictions in Python, by threshold.
@@ -49,19 +53,16 @@ fn exports_predict_as_their_python_models_do() {
             };
             let model =
                 import_fixture(&name, &options).unwrap_or_else(|error| panic!("{name}: {error}"));
-            let logits = model.compute_logits(view_features(&BENCHMARK));
-            let model_file = ModelFile::create(model, BENCHMARK.get_schema());
-            let predictions = model_file.evaluate_on(&BENCHMARK).unwrap().predictions;
-            let mut changed_row_count = 0;
-            for (index, expected) in expected.bytes().map(|digit| digit == b'1').enumerate() {
-                // Rounding the features moves a logit slightly.
-                let logit = logits[index];
-                assert!(
-                    (logit >= 0.0) == expected || logit.abs() < 0.02,
-                    "{name}, {rule}, row {index}: {logit}"
-                );
-                changed_row_count += usize::from(predictions[index] != expected);
-            }
+            let (benchmark, original_values) = (&ROWS.0, Some(&ROWS.1));
+            let expected = Vec::from_iter(expected.bytes().map(|digit| digit == b'1'));
+            assert_eq!(
+                model.predict_labels(benchmark, original_values),
+                expected,
+                "{name}, {rule}"
+            );
+            let model_file = ModelFile::from_source(model, get_schema()).unwrap();
+            let evaluation = model_file.evaluate_on(benchmark, original_values).unwrap();
+            let changed_row_count = evaluation.changed_row_indexes.len();
             assert!(changed_row_count <= 2, "{name}, {rule}: {changed_row_count} rows changed");
         }
     }
@@ -103,7 +104,7 @@ fn threshold_needs_more_than_a_label() {
 
 #[test]
 fn input_columns_select_and_order_the_features() {
-    let columns = BENCHMARK.get_schema().get_columns();
+    let columns = get_schema().get_columns();
     let mut other_columns: Vec<_> = columns.iter().rev().cloned().collect();
     other_columns.push(zkpot_model::FeatureColumn { name: "extra".into(), centre: 0.0, step: 1.0 });
     let other_schema = FeatureSchema::new(other_columns, "label".into()).unwrap();
@@ -119,6 +120,8 @@ fn input_columns_select_and_order_the_features() {
         &ImportOptions { input_columns, ..ImportOptions::default() },
     );
     let original = import_fixture("torch_logit", &ImportOptions::default()).unwrap();
+    let original = original.to_schema_units(get_schema()).unwrap();
+    let model = model.unwrap().to_schema_units(&other_schema);
     let expected: Vec<f64> =
         original.get_layers()[0].weights.column(0).iter().rev().copied().chain([0.0]).collect();
     assert_eq!(model.unwrap().get_layers()[0].weights.column(0).to_vec(), expected);
@@ -128,7 +131,7 @@ fn input_columns_select_and_order_the_features() {
 fn import_with_external_location(
     directory: &Path,
     location: &str,
-) -> Result<FloatModel, OnnxError> {
+) -> Result<SourceModel, OnnxError> {
     let original = b"torch_float64_wide.onnx.data";
     // A location of the same length leaves the Protocol Buffers framing valid.
     let location = format!("{location:_<width$}", width = original.len());
@@ -138,7 +141,7 @@ fn import_with_external_location(
     }
     let path = directory.join("model.onnx");
     fs::write(&path, bytes).unwrap();
-    import_model(&path, BENCHMARK.get_schema(), &ImportOptions::default())
+    import_model(&path, get_schema(), &ImportOptions::default())
 }
 
 #[test]
@@ -182,12 +185,10 @@ fn corrupted_files_import_or_fail_without_a_panic() {
                     [0, 1, 2, 0x7f, 0xff, rng.random()][rng.random_range(0..6)];
             }
             fs::write(&path, bytes).unwrap();
-            match import_model(&path, BENCHMARK.get_schema(), &ImportOptions::default()) {
-                Ok(model) => {
-                    ModelFile::create(model, BENCHMARK.get_schema());
-                    success_count += 1;
-                }
-                Err(_) => failure_count += 1,
+            let model = import_model(&path, get_schema(), &ImportOptions::default());
+            match model.map(|model| ModelFile::from_source(model, get_schema())) {
+                Ok(Ok(_)) => success_count += 1,
+                _ => failure_count += 1,
             }
         }
     }

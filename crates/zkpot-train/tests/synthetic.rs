@@ -29,7 +29,7 @@ fn banks_beat_the_constant_classifier_with_different_scores() {
         let mut correct_counts = BTreeSet::new();
         for bank_index in 0..12 {
             let model = population.train_bank_model(bank_index, hidden_widths, 0).unwrap();
-            let score = model.evaluate_on(&benchmark).unwrap().integer_score;
+            let score = model.evaluate_on(&benchmark, None).unwrap().integer_score;
             assert!(
                 score.get_correct_count() > score.get_negative_count(),
                 "{feature_count} features, {hidden_widths:?}, bank {bank_index}: {score:?}"
@@ -65,7 +65,7 @@ fn balanced_class_weight_raises_recall() {
     let [plain, balanced] = [ClassWeight::Ratio(1.0), ClassWeight::Balanced].map(|class_weight| {
         let model = train_model(&rows, &create_options(class_weight)).unwrap();
         let model = ModelFile::create(model, population.get_schema());
-        model.evaluate_on(&benchmark).unwrap().integer_score
+        model.evaluate_on(&benchmark, None).unwrap().integer_score
     });
     assert!(balanced.true_positives > plain.true_positives, "{balanced:?} against {plain:?}");
 }
@@ -93,7 +93,7 @@ fn model_file_is_private_and_round_trips() {
 #[test]
 fn evaluation_rejects_another_schema() {
     let model = create_population(1, 4).0.train_bank_model(0, &[], 0).unwrap();
-    assert_eq!(model.evaluate_on(&create_population(2, 4).1), Err(SchemaMismatch));
+    assert_eq!(model.evaluate_on(&create_population(2, 4).1, None), Err(SchemaMismatch));
 }
 
 #[test]
@@ -101,7 +101,8 @@ fn quantization_changes_few_predictions_at_every_depth() {
     let (population, benchmark) = create_population(4, 30);
     for hidden_widths in [&[][..], &[16], &[128], &[64, 32], &[64, 32, 16], &[128, 128, 128]] {
         let model = population.train_bank_model(0, hidden_widths, 0).unwrap();
-        let changed_row_count = model.evaluate_on(&benchmark).unwrap().changed_row_count;
+        let changed_row_count =
+            model.evaluate_on(&benchmark, None).unwrap().changed_row_indexes.len();
         assert!(changed_row_count <= 10, "{hidden_widths:?}: {changed_row_count} of 5000 rows");
     }
 }

@@ -15,7 +15,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("model | product | no correction | bias at centre | bias on rows | and compensation");
     for path in paths {
         let model = import_model(&path, benchmark.get_schema(), &ImportOptions::default())?;
-        let logits = model.compute_logits(features);
+        let model = model.to_schema_units(benchmark.get_schema())?;
+        let logits = model.compute_logits(features.mapv(f64::from));
         let counts = [
             zkpot_train::quantize_model(&model),
             calibrated_quantizer::quantize_model(&model, centre.slice(ndarray::s![..0, ..]), false),

@@ -86,35 +86,57 @@ pub fn read_dataset(
     label_name: &str,
     options: &CsvOptions,
 ) -> Result<(Dataset, CsvSummary), CsvError> {
-    let selection =
-        ColumnSelection { label_name, feature_names: None, ignored_names: &options.ignored_names };
-    let Table { feature_names, label_name, features, labels, summary } =
-        read_table(path, &selection, options, |_, value| value)
-            .map_err(|kind| CsvError { path: path.to_owned(), kind })?;
-    Ok((Dataset { feature_names, label_name, features, labels }, summary))
+    read_table(path, None, label_name, options, |_, value| value).map(Table::into_dataset)
 }
 
-/// Reads and quantizes the features of `schema`, which the file may have in any order.
+/// Reads the features of `schema`, which the file may have in any order.
+pub fn read_schema_dataset(
+    path: &Path,
+    schema: &FeatureSchema,
+    label_name: &str,
+    options: &CsvOptions,
+) -> Result<(Dataset, CsvSummary), CsvError> {
+    read_table(path, Some(schema), label_name, options, |_, value| value).map(Table::into_dataset)
+}
+
+/// Reads as [`read_schema_dataset`] does, and quantizes each row at once to save memory.
 pub fn read_quantized_dataset(
     path: &Path,
     schema: &FeatureSchema,
     label_name: &str,
     options: &CsvOptions,
 ) -> Result<(QuantizedDataset, CsvSummary), CsvError> {
-    let columns = schema.get_columns();
-    let feature_names = Some(columns.iter().map(|column| column.name.as_str()).collect());
-    let selection =
-        ColumnSelection { label_name, feature_names, ignored_names: &options.ignored_names };
     let Table { features, labels, summary, .. } =
-        read_table(path, &selection, options, |index, value| {
-            quantize_feature(&columns[index], value)
-        })
-        .map_err(|kind| CsvError { path: path.to_owned(), kind })?;
+        read_table(path, Some(schema), label_name, options, |index, value| {
+            quantize_feature(&schema.get_columns()[index], value)
+        })?;
     Ok((QuantizedDataset { features, labels }, summary))
+}
+
+impl Table<f64> {
+    fn into_dataset(self) -> (Dataset, CsvSummary) {
+        let Self { feature_names, label_name, features, labels, summary } = self;
+        (Dataset { feature_names, label_name, features, labels }, summary)
+    }
 }
 
 /// `convert_feature` takes a feature's index and its value, which is NaN if it is missing.
 fn read_table<T: Clone + Default + Send>(
+    path: &Path,
+    schema: Option<&FeatureSchema>,
+    label_name: &str,
+    options: &CsvOptions,
+    convert_feature: impl Fn(usize, f64) -> T + Sync,
+) -> Result<Table<T>, CsvError> {
+    let feature_names = schema
+        .map(|schema| schema.get_columns().iter().map(|column| column.name.as_str()).collect());
+    let selection =
+        ColumnSelection { label_name, feature_names, ignored_names: &options.ignored_names };
+    read_csv(path, &selection, options, convert_feature)
+        .map_err(|kind| CsvError { path: path.to_owned(), kind })
+}
+
+fn read_csv<T: Clone + Default + Send>(
     path: &Path,
     selection: &ColumnSelection,
     options: &CsvOptions,

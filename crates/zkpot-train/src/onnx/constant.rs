@@ -5,29 +5,57 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path};
 
+use half::f16;
+
+use super::data_type::DataType;
+use super::element::Element;
 use super::error::NodeError;
-use super::proto::{TensorProto, data_type};
+use super::proto::TensorProto;
 use super::tensor::{Tensor, count_elements};
 
 const EXTERNAL_LOCATION: i32 = 1;
 
-/// Decodes a numeric tensor. `directory` is the canonical path of the model's directory.
+/// Decodes a tensor. `directory` is the canonical path of the model's directory.
 pub(super) fn decode_constant(proto: &TensorProto, directory: &Path) -> Result<Tensor, NodeError> {
     let shape: Result<Vec<usize>, _> =
         proto.dimensions.iter().map(|&length| length.try_into()).collect();
     let shape = shape.map_err(|_| NodeError::Malformed { item: "shape of a constant" })?;
     let source = RawSource { proto, directory, element_count: count_elements(&shape, 1)? };
-    let values = match proto.data_type {
-        data_type::FLOAT => source.read_values(&proto.float_data, f32::from_le_bytes, f64::from),
-        data_type::DOUBLE => source.read_values(&proto.double_data, f64::from_le_bytes, f64::from),
-        data_type::INT32 => source.read_values(&proto.int32_data, i32::from_le_bytes, f64::from),
-        data_type::INT64 => {
+    let data_type = DataType::from_repr(proto.data_type).ok_or_else(|| NodeError::DataType {
+        name: proto.name.clone(),
+        data_type: proto.data_type,
+    })?;
+    let values = match data_type {
+        DataType::Float16 => source.read_values(
+            &proto.int32_data,
+            |bytes| u16::from_le_bytes(bytes).into(),
+            |bits| f16::from_bits(bits as u16).into(),
+        ),
+        DataType::Float32 => source.read_values(&proto.float_data, f32::from_le_bytes, f64::from),
+        DataType::Float64 => source.read_values(&proto.double_data, f64::from_le_bytes, f64::from),
+        DataType::Int32 => source.read_values(&proto.int32_data, i32::from_le_bytes, f64::from),
+        DataType::Int64 => {
             source.read_values(&proto.int64_data, i64::from_le_bytes, |value| value as f64)
         }
-        data_type::BOOL => source.read_values(&proto.int32_data, |[byte]| byte.into(), f64::from),
-        data_type => Err(NodeError::DataType { name: proto.name.clone(), data_type }),
+        DataType::Int16 => source.read_values(
+            &proto.int32_data,
+            |bytes| i16::from_le_bytes(bytes).into(),
+            f64::from,
+        ),
+        DataType::Int8 => source.read_values(
+            &proto.int32_data,
+            |bytes| i8::from_le_bytes(bytes).into(),
+            f64::from,
+        ),
+        DataType::Boolean | DataType::UInt8 => {
+            source.read_values(&proto.int32_data, |[byte]| byte.into(), f64::from)
+        }
+        DataType::String => {
+            let elements = proto.string_data.iter().map(|bytes| Element::from_utf8(bytes));
+            return Tensor::from_elements(shape, elements.collect(), data_type);
+        }
     };
-    Tensor::from_values(shape, values?)
+    Tensor::from_elements(shape, values?.into_iter().map(Element::Number).collect(), data_type)
 }
 
 struct RawSource<'a> {

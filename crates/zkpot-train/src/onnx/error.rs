@@ -31,6 +31,12 @@ pub enum OnnxError {
          the input, or list the model's columns in order with --input-columns"
     )]
     UnknownColumn { name: String, columns: String },
+    #[error(
+        "input {name:?} takes all features, but the graph also has the inputs {others:?}, whose \
+         values the exporter left out; export them as constants (for Keras, with \
+         tf2onnx.convert.from_keras)"
+    )]
+    UnboundInputs { name: String, others: Vec<String> },
     #[error("node {name:?} ({}): {cause}", operator.escape_debug())]
     Node { name: String, operator: String, cause: NodeError },
     #[error("tensor {name:?}: {cause}")]
@@ -68,6 +74,8 @@ pub enum NodeError {
     ShapeMismatch { first: Vec<usize>, second: Vec<usize> },
     #[error("the tensor {name:?} is not defined by an earlier node; export the model again")]
     UndefinedTensor { name: String },
+    #[error("the attribute {name:?} is not supported; export the model with opset 13 or later")]
+    UnknownAttribute { name: String },
     #[error("the {item} is missing or invalid; export the model again")]
     Malformed { item: &'static str },
     #[error(
@@ -96,8 +104,8 @@ pub(super) mod unsupported {
     pub const ACTIVATION: NodeError =
         describe_unsupported("this activation cannot be proven; use ReLU in every hidden layer");
     pub const HIDDEN_SIGMOID: NodeError = describe_unsupported(
-        "it takes the result of a sigmoid, softmax or comparison, which is supported only as the \
-         model's output; use ReLU in every hidden layer",
+        "it takes the result of a sigmoid, comparison or other nonlinear function, which is \
+         supported only on the model's final score; use ReLU in every hidden layer",
     );
     pub const SINGLE_SCORE: NodeError = describe_unsupported(
         "its axis does not hold two class scores; use the class axis, or a sigmoid on a single logit",
@@ -113,6 +121,29 @@ pub(super) mod unsupported {
     pub const NONLINEAR: NodeError = describe_unsupported(
         "it is not an affine function of the features; compute such features before training, as \
          columns of the benchmark",
+    );
+    pub const NOT_MONOTONE: NodeError = describe_unsupported(
+        "it is not a monotone function of one score; output the logit, a probability or a label",
+    );
+    pub const INTEGER_ARITHMETIC: NodeError = describe_unsupported(
+        "it truncates values that depend on the features to integers; compute in float32 or \
+         float64, or make the truncated values columns of the benchmark",
+    );
+    pub const IMPUTER: NodeError = describe_unsupported(
+        "an imputer must replace NaN, with one value per column, before any step that mixes columns",
+    );
+    pub const KERNEL: NodeError =
+        describe_unsupported("only the linear kernel can be proven; train with kernel=\"linear\"");
+    pub const UNSPECIFIED_SCORES: NodeError = describe_unsupported(
+        "ONNX runtimes disagree on the class scores of this form of the operator; output its label \
+         and omit --threshold",
+    );
+    pub const NOT_A_SCORE: NodeError = describe_unsupported(
+        "it is not a label, probability, log-probability or logit; compare it with a threshold in \
+         the graph",
+    );
+    pub const CONSTANT_DECISION: NodeError = describe_unsupported(
+        "it predicts the same class for every row; use a threshold within the range of the score",
     );
     pub const REGRESSOR: NodeError = describe_unsupported(
         "a regressor has no classes; train a classifier, such as LogisticRegression",

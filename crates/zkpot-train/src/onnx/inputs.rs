@@ -3,16 +3,19 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
-use ndarray::Array2;
 use zkpot_model::FeatureSchema;
 
-use super::error::OnnxError;
+use super::data_type::DataType;
+use super::element::Element;
+use super::error::{NodeError, OnnxError};
+use super::form::AffineForm;
 use super::interpreter::Interpreter;
 use super::proto::{GraphProto, ValueInfoProto};
-use super::tensor::{Link, Tensor};
+use super::tensor::Tensor;
+use crate::InputType;
 use crate::names::match_names;
 
-/// Defines each input that a node reads as `centre + step * quantized feature`.
+/// Defines each input that a node reads as columns of `schema`, in their original units.
 ///
 /// The inputs' elements take `input_columns` in order. Without that list, a single input takes all
 /// columns of the schema in order, and inputs of one element each are matched by name.
@@ -26,6 +29,18 @@ pub(super) fn bind_inputs<'a>(
     let mut inputs: Vec<&ValueInfoProto> =
         graph.inputs.iter().filter(|input| !interpreter.is_initializer(&input.name)).collect();
     let is_single = inputs.len() == 1;
+    let column_count =
+        if input_columns.is_empty() { schema.get_feature_count() } else { input_columns.len() };
+    let takes_all_columns =
+        |input: &&ValueInfoProto| count_row_elements(&get_row_shape(input, 1).0) == column_count;
+    if let Some(index) = inputs.iter().position(takes_all_columns)
+        && !is_single
+        && column_count > 1
+    {
+        let name = inputs.remove(index).name.clone();
+        let others = inputs.iter().map(|input| input.name.clone()).collect();
+        return Err(OnnxError::UnboundInputs { name, others });
+    }
     let is_matched_by_name = !is_single && input_columns.is_empty();
     if is_matched_by_name {
         inputs.retain(|input| used_names.contains(&input.name));
@@ -41,9 +56,8 @@ pub(super) fn bind_inputs<'a>(
     let default_width = if is_single { columns.len() } else { 1 };
     let (shapes, batch_sizes): (Vec<_>, Vec<_>) =
         inputs.iter().map(|input| get_row_shape(input, default_width)).unzip();
-    let count_row_elements =
-        |shape: &Vec<usize>| shape.iter().copied().fold(1, usize::saturating_mul);
-    let actual = shapes.iter().map(count_row_elements).fold(0, usize::saturating_add);
+    let actual =
+        shapes.iter().map(|shape| count_row_elements(shape)).fold(0, usize::saturating_add);
     if actual != columns.len() {
         let names = inputs.iter().map(|input| input.name.as_str()).collect::<Vec<_>>().join(", ");
         return Err(OnnxError::FeatureCount { names, expected: columns.len(), actual });
@@ -53,22 +67,30 @@ pub(super) fn bind_inputs<'a>(
     let hidden_layers = Rc::new(Vec::new());
     let mut remaining_columns = columns.into_iter();
     for (input, shape) in inputs.into_iter().zip(shapes) {
-        let mut terms = Array2::zeros((count_row_elements(&shape), 1 + schema.get_feature_count()));
-        for (mut element, index) in terms.rows_mut().into_iter().zip(&mut remaining_columns) {
-            element[0] = schema.get_columns()[index].centre;
-            element[1 + index] = schema.get_columns()[index].step;
+        let describe_failure = |cause| OnnxError::Tensor { name: input.name.clone(), cause };
+        let (data_type, input_type) = get_input_type(input).map_err(describe_failure)?;
+        let mut elements = Vec::new();
+        for index in remaining_columns.by_ref().take(count_row_elements(&shape)) {
+            interpreter.inputs[index].input_type = input_type;
+            let form = AffineForm::from_variable(&hidden_layers, index, schema.get_feature_count());
+            elements.push(Element::from(form));
         }
-        let tensor = Tensor {
-            shape,
-            terms: terms.into(),
-            hidden_layers: hidden_layers.clone(),
-            link: Link::Identity,
-        };
-        interpreter
-            .define_tensor(&input.name, tensor)
-            .map_err(|cause| OnnxError::Tensor { name: input.name.clone(), cause })?;
+        Tensor::from_elements(shape, elements, data_type)
+            .and_then(|tensor| interpreter.define_tensor(&input.name, tensor))
+            .map_err(describe_failure)?;
     }
     Ok(())
+}
+
+fn get_input_type(input: &ValueInfoProto) -> Result<(DataType, InputType), NodeError> {
+    let code = input.get_type_code().unwrap_or(DataType::Float64 as i32);
+    DataType::from_repr(code)
+        .and_then(|data_type| Some((data_type, data_type.to_input_type()?)))
+        .ok_or_else(|| NodeError::DataType { name: input.name.clone(), data_type: code })
+}
+
+fn count_row_elements(shape: &[usize]) -> usize {
+    shape.iter().copied().fold(1, usize::saturating_mul)
 }
 
 /// Returns the input's shape for a batch of one row, and its declared batch size.

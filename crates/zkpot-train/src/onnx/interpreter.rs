@@ -4,10 +4,13 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use super::constant::decode_constant;
+use super::data_type::DataType;
+use super::element::Element;
 use super::error::{NodeError, OnnxError};
 use super::operators::evaluate_operator;
-use super::proto::{AttributeProto, GraphProto, NodeProto, TensorProto, data_type};
+use super::proto::{AttributeProto, GraphProto, NodeProto, TensorProto};
 use super::tensor::Tensor;
+use crate::SourceInput;
 
 /// The most coefficients that all nodes read and produce together. It bounds time and memory.
 const MAX_TOTAL_TERM_COUNT: usize = 1 << 24;
@@ -17,19 +20,28 @@ pub(super) struct Interpreter<'a> {
     pub directory: &'a Path,
     /// The row count that the graph's inputs declare, if it is fixed.
     pub batch_size: Option<usize>,
-    /// The names of classes 0 and 1, if a node declares them.
-    pub classes: Option<[String; 2]>,
+    /// The labels of class indexes 0 and 1, if a node declares them.
+    pub classes: Option<[Element; 2]>,
+    /// How the graph reads each column of the schema.
+    pub inputs: Vec<SourceInput>,
+    /// The nodes that could not be evaluated. They matter only if a required output depends on them.
+    pub failures: Vec<OnnxError>,
+    /// The index in `failures` of the reason why a tensor has no value.
+    failure_indexes: HashMap<&'a str, usize>,
     initializers: HashMap<&'a str, &'a TensorProto>,
     tensors: HashMap<&'a str, Tensor>,
     total_term_count: usize,
 }
 
 impl<'a> Interpreter<'a> {
-    pub fn new(graph: &'a GraphProto, directory: &'a Path) -> Self {
+    pub fn new(graph: &'a GraphProto, directory: &'a Path, feature_count: usize) -> Self {
         Self {
             directory,
             batch_size: None,
             classes: None,
+            inputs: vec![SourceInput::default(); feature_count],
+            failures: Vec::new(),
+            failure_indexes: HashMap::new(),
             initializers: graph
                 .initializers
                 .iter()
@@ -42,6 +54,11 @@ impl<'a> Interpreter<'a> {
 
     pub fn is_initializer(&self, name: &str) -> bool {
         self.initializers.contains_key(name)
+    }
+
+    /// Returns the index in `failures` of the first failed node on which `name` depends.
+    pub fn find_failure(&self, name: &str) -> Option<usize> {
+        self.failure_indexes.get(name).copied()
     }
 
     pub fn define_tensor(&mut self, name: &'a str, tensor: Tensor) -> Result<(), NodeError> {
@@ -60,30 +77,52 @@ impl<'a> Interpreter<'a> {
         Ok(tensor)
     }
 
+    /// Defines the node's outputs, or records why they have no value. Fails only at a size limit.
     pub fn run_node(&mut self, proto: &'a NodeProto) -> Result<(), OnnxError> {
-        let outputs = evaluate_operator(&mut Node { proto, interpreter: self });
-        let result = outputs.and_then(|outputs| {
-            let mut named_outputs = proto.outputs.iter().zip(outputs);
-            named_outputs.try_for_each(|(name, tensor)| self.define_tensor(name, tensor))
-        });
-        result.map_err(|cause| {
+        let mut failure_index =
+            proto.inputs.iter().filter_map(|name| self.find_failure(name)).min();
+        if failure_index.is_none()
+            && let Err(cause) = self.define_outputs(proto)
+        {
+            let is_fatal = matches!(cause, NodeError::TooLarge { .. });
             // Exporters may leave nodes unnamed.
             let name =
                 [&proto.name].into_iter().chain(&proto.outputs).find(|name| !name.is_empty());
-            OnnxError::Node {
-                name: name.cloned().unwrap_or_default(),
-                operator: proto.operator.clone(),
-                cause,
+            let name = name.cloned().unwrap_or_default();
+            let error = OnnxError::Node { name, operator: proto.operator.clone(), cause };
+            if is_fatal {
+                return Err(error);
             }
-        })
+            failure_index = Some(self.failures.len());
+            self.failures.push(error);
+        }
+        if let Some(index) = failure_index {
+            let names = proto.outputs.iter().map(String::as_str);
+            let names = names.filter(|name| !name.is_empty() && !self.tensors.contains_key(name));
+            self.failure_indexes.extend(names.map(|name| (name, index)));
+        }
+        Ok(())
     }
 
-    fn check_tensor(&mut self, tensor: &Tensor) -> Result<(), NodeError> {
-        self.total_term_count += 1 + tensor.terms.len();
+    /// Refuses a node with an attribute that its operator did not read, which could change its result.
+    fn define_outputs(&mut self, proto: &'a NodeProto) -> Result<(), NodeError> {
+        let mut node = Node { proto, interpreter: self, read_attribute_names: Vec::new() };
+        let outputs = evaluate_operator(&mut node)?;
+        let mut names = proto.attributes.iter().map(|attribute| attribute.name.as_str());
+        if let Some(name) = names.find(|name| !node.read_attribute_names.contains(name)) {
+            return Err(NodeError::UnknownAttribute { name: name.to_owned() });
+        }
+        let mut named_outputs = proto.outputs.iter().zip(outputs);
+        named_outputs.try_for_each(|(name, tensor)| self.define_tensor(name, tensor?))
+    }
+
+    /// Counts `tensor` towards [`MAX_TOTAL_TERM_COUNT`], and checks that its terms are finite.
+    pub fn check_tensor(&mut self, tensor: &Tensor) -> Result<(), NodeError> {
+        self.total_term_count += 1 + tensor.elements.len() * tensor.count_element_terms();
         if self.total_term_count > MAX_TOTAL_TERM_COUNT {
             return Err(NodeError::TooLarge { max: MAX_TOTAL_TERM_COUNT });
         }
-        if tensor.terms.iter().all(|term| term.is_finite()) {
+        if tensor.elements.iter().all(Element::is_finite) {
             Ok(())
         } else {
             Err(NodeError::NonFinite)
@@ -95,6 +134,7 @@ impl<'a> Interpreter<'a> {
 pub(super) struct Node<'a, 'b> {
     pub proto: &'a NodeProto,
     pub interpreter: &'b mut Interpreter<'a>,
+    read_attribute_names: Vec<&'static str>,
 }
 
 impl<'a> Node<'a, '_> {
@@ -116,7 +156,7 @@ impl<'a> Node<'a, '_> {
     pub fn load_integers(
         &mut self,
         index: usize,
-        attribute_name: &str,
+        attribute_name: &'static str,
     ) -> Result<Option<Vec<i64>>, NodeError> {
         match self.load_optional_input(index)? {
             Some(tensor) => {
@@ -128,38 +168,43 @@ impl<'a> Node<'a, '_> {
         }
     }
 
-    /// Returns the elements of the constant input `index`, which may be strings, as text.
-    pub fn load_labels(&mut self, index: usize) -> Result<Vec<String>, NodeError> {
-        let name = self.proto.inputs.get(index).map_or("", String::as_str);
-        match self.interpreter.initializers.get(name) {
-            Some(proto) if proto.data_type == data_type::STRING => {
-                Ok(decode_strings(&proto.string_data))
-            }
-            _ => Ok(self.load_input(index)?.get_values()?.iter().map(f64::to_string).collect()),
-        }
-    }
-
-    pub fn get_attribute(&self, name: &str) -> Option<&'a AttributeProto> {
+    pub fn get_attribute(&mut self, name: &'static str) -> Option<&'a AttributeProto> {
+        self.read_attribute_names.push(name);
         self.proto.attributes.iter().find(|attribute| attribute.name == name)
     }
 
-    pub fn get_integer(&self, name: &str, default: i64) -> i64 {
+    /// Accepts attributes that do not affect the result in any supported case.
+    pub fn ignore_attributes(&mut self, names: &[&'static str]) {
+        self.read_attribute_names.extend(names);
+    }
+
+    pub fn get_integer(&mut self, name: &'static str, default: i64) -> i64 {
         self.get_attribute(name).map_or(default, |attribute| attribute.integer)
     }
 
-    pub fn get_float(&self, name: &str, default: f64) -> f64 {
-        self.get_attribute(name).map_or(default, |attribute| attribute.float.into())
+    pub fn get_float(&mut self, name: &'static str, default: f32) -> f64 {
+        self.get_attribute(name).map_or(default, |attribute| attribute.float).into()
+    }
+
+    pub fn get_string(&mut self, name: &'static str, default: &'static str) -> &'a [u8] {
+        self.get_attribute(name).map_or(default.as_bytes(), |attribute| &attribute.string)
+    }
+
+    /// Returns the attribute's floats, integers or strings; none if it is absent.
+    pub fn get_list(&mut self, name: &'static str) -> Vec<Element> {
+        let Some(attribute) = self.get_attribute(name) else { return Vec::new() };
+        let floats = attribute.floats.iter().map(|&value| f64::from(value));
+        let numbers = floats.chain(attribute.integers.iter().map(|&value| value as f64));
+        let strings = attribute.strings.iter().map(|bytes| Element::from_utf8(bytes));
+        numbers.map(Element::Number).chain(strings).collect()
     }
 
     /// Returns the attribute's floats, or `[default]`.
-    pub fn get_floats(&self, name: &str, default: f64) -> Vec<f64> {
-        let attribute = self.get_attribute(name).filter(|attribute| !attribute.floats.is_empty());
-        attribute.map_or(vec![default], |attribute| {
-            attribute.floats.iter().map(|&value| value.into()).collect()
-        })
+    pub fn get_vector(&mut self, name: &'static str, default: f64) -> Result<Tensor, NodeError> {
+        let mut elements = self.get_list(name);
+        if elements.is_empty() {
+            elements.push(Element::Number(default));
+        }
+        Tensor::from_elements(vec![elements.len()], elements, DataType::Float32)
     }
-}
-
-pub(super) fn decode_strings(strings: &[Vec<u8>]) -> Vec<String> {
-    strings.iter().map(|bytes| String::from_utf8_lossy(bytes).into_owned()).collect()
 }

@@ -1,14 +1,20 @@
 //! Imports linear and ReLU classifiers from ONNX.
 //!
 //! The importer matches no exporter's patterns. It evaluates the graph on one symbolic row, holding
-//! each tensor as affine forms of the latest hidden layer, so any chain of affine operators folds
-//! into one layer and each ReLU closes a layer.
+//! each element as a monotone function of an affine form of the latest hidden layer. Any chain of
+//! affine operators folds into one layer, each ReLU closes a layer, and each comparison becomes a
+//! boundary on the form.
 
 mod constant;
+mod data_type;
+mod element;
 mod error;
+mod form;
 mod inputs;
 mod interpreter;
+mod link;
 mod operators;
+mod outputs;
 mod proto;
 mod tensor;
 #[cfg(test)]
@@ -22,11 +28,10 @@ use prost::Message;
 use zkpot_model::FeatureSchema;
 
 pub use self::error::{NodeError, OnnxError};
+use self::form::list_layers;
 use self::interpreter::Interpreter;
 use self::proto::{GraphProto, ModelProto};
-use self::tensor::{Link, Tensor};
-use crate::csv::{is_same_label, parse_binary_label};
-use crate::{FloatModel, Threshold};
+use crate::{FloatModel, SourceModel, Threshold};
 
 /// The largest supported network takes 0.4 MB in float64.
 const MAX_FILE_LENGTH: u64 = 8 << 20;
@@ -44,12 +49,12 @@ pub struct ImportOptions {
     pub threshold: Option<Threshold>,
 }
 
-/// Reads the ONNX file at `path` as a model over the quantized features of `schema`.
+/// Reads the ONNX file at `path` as a model over the columns of `schema`.
 pub fn import_model(
     path: &Path,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<FloatModel, OnnxError> {
+) -> Result<SourceModel, OnnxError> {
     let mut bytes = Vec::new();
     if File::open(path)?.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_LENGTH
     {
@@ -68,63 +73,17 @@ fn fold_graph(
     directory: &Path,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<FloatModel, OnnxError> {
+) -> Result<SourceModel, OnnxError> {
     let node_count = graph.nodes.len() + graph.inputs.len() + graph.outputs.len();
     if node_count > MAX_NODE_COUNT {
         return Err(OnnxError::NodeCount { actual: node_count, max: MAX_NODE_COUNT });
     }
-    let mut interpreter = Interpreter::new(graph, directory);
+    let mut interpreter = Interpreter::new(graph, directory, schema.get_feature_count());
     inputs::bind_inputs(&mut interpreter, graph, schema, &options.input_columns)?;
     for node in &graph.nodes {
         interpreter.run_node(node)?;
     }
-    let logit = select_logit(&mut interpreter, graph, options.threshold.is_some())?;
-    let classes = interpreter.classes.unwrap_or_else(|| ["0".into(), "1".into()]);
-    let is_positive = |class: &String| match &options.positive_label {
-        Some(label) => Some(is_same_label(label, class)),
-        None => parse_binary_label(class),
-    };
-    let logit = match classes.each_ref().map(is_positive) {
-        [Some(false), Some(true)] => logit,
-        [Some(true), Some(false)] => logit.scale_terms(-1.0),
-        _ => return Err(OnnxError::PositiveClass { classes }),
-    };
-    let model = FloatModel::new(logit.list_layers())?;
-    Ok(model.with_threshold(options.threshold.unwrap_or_default()))
-}
-
-/// Returns the logit of class 1, from the label output if there is one and `needs_probability` is
-/// false, and otherwise from the probabilities or the raw scores.
-fn select_logit(
-    interpreter: &mut Interpreter,
-    graph: &GraphProto,
-    needs_probability: bool,
-) -> Result<Tensor, OnnxError> {
-    let describe_failure = |name: &String, cause| OnnxError::Tensor { name: name.clone(), cause };
-    let mut outputs = Vec::new();
-    for name in graph.outputs.iter().map(|output| &output.name) {
-        outputs.push((
-            name,
-            interpreter.load_tensor(name).map_err(|cause| describe_failure(name, cause))?,
-        ));
-    }
-    outputs.retain(|(_, tensor)| tensor.terms.ncols() > 1);
-    let links = outputs.iter().map(|(_, tensor)| tensor.link);
-    let link = match links.filter(|&link| link != Link::Step || !needs_probability).min() {
-        Some(link) => link,
-        None if outputs.is_empty() => return Err(OnnxError::NoOutput),
-        None => return Err(OnnxError::LabelOnly),
-    };
-    let mut logits = Vec::new();
-    for (name, tensor) in outputs.into_iter().filter(|(_, tensor)| tensor.link == link) {
-        logits.push((name, tensor.compute_logit().map_err(|cause| describe_failure(name, cause))?));
-    }
-    let (first_name, logit) = logits.swap_remove(0);
-    let layers = logit.list_layers();
-    match logits.iter().find(|(_, other)| other.list_layers() != layers) {
-        Some((name, _)) => {
-            Err(OnnxError::AmbiguousOutputs { first: first_name.clone(), second: (*name).clone() })
-        }
-        None => Ok(logit),
-    }
+    let condition = outputs::find_positive_condition(&mut interpreter, graph, options)?;
+    let network = FloatModel::new(list_layers(&[condition.form]))?;
+    Ok(SourceModel::from_imported(network, interpreter.inputs, condition.boundary))
 }

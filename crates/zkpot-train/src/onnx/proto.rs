@@ -2,16 +2,6 @@
 
 use prost::Message;
 
-/// Values of `TensorProto.DataType`.
-pub(super) mod data_type {
-    pub const FLOAT: i32 = 1;
-    pub const INT32: i32 = 6;
-    pub const INT64: i32 = 7;
-    pub const STRING: i32 = 8;
-    pub const BOOL: i32 = 9;
-    pub const DOUBLE: i32 = 11;
-}
-
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct ModelProto {
     #[prost(message, optional, tag = "7")]
@@ -110,6 +100,11 @@ pub(super) struct ValueInfoProto {
 }
 
 impl ValueInfoProto {
+    /// Returns the declared `TensorProto.DataType`, or `None` if this is not declared as a tensor.
+    pub fn get_type_code(&self) -> Option<i32> {
+        Some(self.value_type.as_ref()?.tensor_type.as_ref()?.element_type)
+    }
+
     /// Returns the declared dimensions, with `None` for a dynamic one.
     pub fn get_dimensions(&self) -> Option<Vec<Option<usize>>> {
         let shape = self.value_type.as_ref()?.tensor_type.as_ref()?.shape.as_ref()?;
@@ -128,6 +123,8 @@ pub(super) struct TypeProto {
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct TensorTypeProto {
+    #[prost(int32, tag = "1")]
+    pub element_type: i32,
     #[prost(message, optional, tag = "2")]
     pub shape: Option<TensorShapeProto>,
 }

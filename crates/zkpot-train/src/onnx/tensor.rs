@@ -2,37 +2,23 @@
 
 use std::rc::Rc;
 
-use ndarray::{ArcArray2, Array1, Array2, ArrayD, ArrayView1, Axis, s};
+use ndarray::{ArcArray, IxDyn};
 use zkpot_model::Architecture;
 
+use super::data_type::DataType;
+use super::element::Element;
 use super::error::{NodeError, unsupported};
-use crate::FloatLayer;
+use super::form::{AffineForm, list_layers};
+use super::link::Function;
 
 /// The most coefficients in one tensor.
 const MAX_TERM_COUNT: usize = 1 << 20;
 const MAX_RANK: usize = 8;
 
-/// The function that is applied to each affine form of a [`Tensor`], in the order of preference as
-/// the model's output.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Link {
-    /// 1 if the form is nonnegative, and otherwise 0: a class index.
-    Step,
-    Sigmoid,
-    LogSigmoid,
-    Identity,
-}
-
-/// A tensor whose elements are `link(affine form)` of the last hidden layer's activations, or of
-/// the quantized features if there is no hidden layer yet.
 #[derive(Clone)]
 pub(super) struct Tensor {
-    pub shape: Vec<usize>,
-    /// One row per element, in row-major order: the constant term, then one coefficient per
-    /// variable. A constant tensor has no variables.
-    pub terms: ArcArray2<f64>,
-    pub hidden_layers: Rc<Vec<FloatLayer>>,
-    pub link: Link,
+    pub elements: ArcArray<Element, IxDyn>,
+    pub data_type: DataType,
 }
 
 /// Returns the element count of `shape`, if a tensor with `term_count` terms per element fits.
@@ -46,138 +32,149 @@ pub(super) fn count_elements(shape: &[usize], term_count: usize) -> Result<usize
 }
 
 impl Tensor {
-    pub fn from_values(shape: Vec<usize>, values: Vec<f64>) -> Result<Self, NodeError> {
-        if count_elements(&shape, 1)? != values.len() {
-            return Err(NodeError::Malformed { item: "data of a constant" });
+    /// Takes `elements` in row-major order, and converts their constants to `data_type`.
+    pub fn from_elements(
+        shape: Vec<usize>,
+        mut elements: Vec<Element>,
+        data_type: DataType,
+    ) -> Result<Self, NodeError> {
+        count_elements(&shape, 1)?;
+        if data_type != DataType::String {
+            for element in elements.iter_mut().filter(|element| element.is_discrete()) {
+                *element =
+                    Element::map_numbers([element], |[value]| data_type.convert_value(value))?;
+            }
         }
-        let terms = Array1::from(values).insert_axis(Axis(1)).into();
-        Ok(Self { shape, terms, hidden_layers: Rc::default(), link: Link::Identity })
+        let elements = ArcArray::from_shape_vec(shape, elements)
+            .map_err(|_| NodeError::Malformed { item: "data of a constant" })?;
+        Ok(Self { elements, data_type })
     }
 
-    pub fn from_vector(values: Vec<f64>) -> Result<Self, NodeError> {
-        Self::from_values(vec![values.len()], values)
+    pub fn from_scalar(value: f64, data_type: DataType) -> Self {
+        Self { elements: ArcArray::from_elem(Vec::new(), Element::Number(value)), data_type }
     }
 
-    pub fn from_scalar(value: f64) -> Self {
-        Self::from_values(Vec::new(), vec![value]).expect("a scalar has one element")
+    pub fn with_type(self, data_type: DataType) -> Self {
+        Self { data_type, ..self }
     }
 
-    /// Returns a tensor over the same variables.
-    pub fn with_terms(&self, shape: Vec<usize>, terms: Array2<f64>) -> Self {
-        Self { shape, terms: terms.into(), ..self.clone() }
-    }
-
-    pub fn with_link(self, link: Link) -> Self {
-        Self { link, ..self }
+    pub fn get_shape(&self) -> &[usize] {
+        self.elements.shape()
     }
 
     pub fn get_element_count(&self) -> usize {
-        self.terms.nrows()
+        self.elements.len()
+    }
+
+    /// Returns the elements in row-major order.
+    pub fn list_elements(&self) -> Vec<Element> {
+        self.elements.iter().cloned().collect()
+    }
+
+    /// Returns the number of coefficients in the largest element.
+    pub fn count_element_terms(&self) -> usize {
+        self.elements.iter().map(Element::count_terms).fold(1, usize::max)
     }
 
     pub fn is_constant(&self) -> bool {
-        self.terms.ncols() == 1 && self.link == Link::Identity
+        self.count_variable_elements() == 0
     }
 
-    /// Returns whether this is a constant whose every element is `value`.
-    pub fn is_filled_with(&self, value: f64) -> bool {
-        self.is_constant() && self.terms.iter().all(|&term| term == value)
-    }
-
-    /// Returns the elements of a constant.
-    pub fn get_values(&self) -> Result<ArrayView1<'_, f64>, NodeError> {
-        self.check_affine()?;
-        if self.is_constant() { Ok(self.terms.column(0)) } else { Err(unsupported::NONLINEAR) }
-    }
-
-    pub fn check_affine(&self) -> Result<(), NodeError> {
-        if self.link == Link::Identity { Ok(()) } else { Err(unsupported::HIDDEN_SIGMOID) }
-    }
-
-    /// Returns the index of each element, in the tensor's shape.
-    pub fn create_indexes(&self) -> ArrayD<usize> {
-        let indexes = (0..self.get_element_count()).collect();
-        ArrayD::from_shape_vec(self.shape.clone(), indexes).expect("one row per element")
-    }
-
-    /// Returns the elements that `indexes` selects, in its shape.
-    pub fn select_elements(
-        &self,
-        indexes: &ndarray::ArrayRef<usize, ndarray::IxDyn>,
-    ) -> Result<Self, NodeError> {
-        count_elements(indexes.shape(), self.terms.ncols())?;
-        let rows: Vec<usize> = indexes.iter().copied().collect();
-        Ok(self.with_terms(indexes.shape().to_vec(), self.terms.select(Axis(0), &rows)))
+    /// Returns the number of elements that depend on the features.
+    pub fn count_variable_elements(&self) -> usize {
+        self.elements.iter().filter(|element| !element.is_constant()).count()
     }
 
     pub fn reshape_to(&self, shape: Vec<usize>) -> Result<Self, NodeError> {
-        if count_elements(&shape, self.terms.ncols())? != self.get_element_count() {
-            return Err(NodeError::ShapeMismatch { first: self.shape.clone(), second: shape });
+        if count_elements(&shape, 1)? != self.get_element_count() {
+            return Err(NodeError::ShapeMismatch { first: self.get_shape().into(), second: shape });
         }
-        Ok(Self { shape, ..self.clone() })
+        Self::from_elements(shape, self.list_elements(), self.data_type)
     }
 
-    /// Expresses a constant over the variables of `other`. Any other tensor must already be.
-    pub fn align_with(&self, other: &Self) -> Result<Self, NodeError> {
-        if other.is_constant() {
-            Ok(self.clone())
-        } else if self.is_constant() {
-            other.check_affine()?;
-            let element_count = count_elements(&self.shape, other.terms.ncols())?;
-            let mut terms = Array2::zeros((element_count, other.terms.ncols()));
-            terms.column_mut(0).assign(&self.terms.column(0));
-            Ok(other.with_terms(self.shape.clone(), terms))
-        } else if !Rc::ptr_eq(&self.hidden_layers, &other.hidden_layers) {
-            Err(unsupported::BRANCHES)
-        } else if self.link != other.link {
-            Err(unsupported::HIDDEN_SIGMOID)
-        } else {
-            Ok(self.clone())
+    pub fn into_transpose(self) -> Self {
+        Self { elements: self.elements.reversed_axes(), ..self }
+    }
+
+    /// Applies `function` element by element after broadcasting `tensors` as NumPy does.
+    pub fn zip_tensors<const COUNT: usize>(
+        tensors: [&Self; COUNT],
+        data_type: DataType,
+        mut function: impl FnMut([&Element; COUNT]) -> Result<Element, NodeError>,
+    ) -> Result<Self, NodeError> {
+        let mut shape =
+            vec![1; tensors.iter().map(|tensor| tensor.elements.ndim()).fold(0, usize::max)];
+        for tensor in tensors {
+            let pairs = shape.iter_mut().rev().zip(tensor.get_shape().iter().rev());
+            pairs.filter(|(length, _)| **length == 1).for_each(|(length, other)| *length = *other);
         }
+        let term_count = tensors.map(Self::count_element_terms).into_iter().fold(1, usize::max);
+        let element_count = count_elements(&shape, term_count)?;
+        let mut operands = Vec::new();
+        for tensor in tensors {
+            let view = tensor.elements.broadcast(shape.clone()).ok_or_else(|| {
+                NodeError::ShapeMismatch { first: shape.clone(), second: tensor.get_shape().into() }
+            })?;
+            operands.push(Vec::from_iter(view));
+        }
+        let elements = (0..element_count)
+            .map(|index| function(std::array::from_fn(|operand| operands[operand][index])));
+        Self::from_elements(shape, elements.collect::<Result<_, _>>()?, data_type)
+    }
+
+    pub fn map_elements(
+        &self,
+        function: impl Fn(&Element) -> Result<Element, NodeError>,
+    ) -> Result<Self, NodeError> {
+        Self::zip_tensors([self], self.data_type, |[element]| function(element))
+    }
+
+    pub fn combine_with(
+        &self,
+        other: &Self,
+        function: impl Fn(&Element, &Element) -> Result<Element, NodeError>,
+    ) -> Result<Self, NodeError> {
+        Self::zip_tensors([self, other], self.data_type, |[first, second]| function(first, second))
     }
 
     pub fn add_tensor(&self, other: &Self) -> Result<Self, NodeError> {
-        let (first, second) = broadcast_pair(self, other)?;
-        first.check_affine()?;
-        second.check_affine()?;
-        let (first, second) = (first.align_with(&second)?, second.align_with(&first)?);
-        Ok(first.with_terms(first.shape.clone(), &first.terms + &second.terms))
+        self.combine_with(other, Element::add_element)
     }
 
     pub fn subtract_tensor(&self, other: &Self) -> Result<Self, NodeError> {
-        self.add_tensor(&other.scale_terms(-1.0))
+        self.combine_with(other, Element::subtract_element)
     }
 
-    /// Multiplies element by element. One operand must be constant.
     pub fn multiply_tensor(&self, other: &Self) -> Result<Self, NodeError> {
-        let (first, second) = broadcast_pair(self, other)?;
-        let (tensor, factors) =
-            if second.is_constant() { (first, second) } else { (second, first) };
-        if !factors.is_filled_with(1.0) {
-            tensor.check_affine()?;
+        self.combine_with(other, Element::multiply_element)
+    }
+
+    pub fn scale_by(&self, factor: f64) -> Result<Self, NodeError> {
+        self.map_elements(|element| element.apply_affine_map(factor, 0.0))
+    }
+
+    /// Applies a nonlinear `function` to class scores. More than two variable elements are
+    /// features or a hidden layer, and so are two under a function that yields no probability.
+    pub fn apply_function(&self, function: Function) -> Result<Self, NodeError> {
+        use Function::{Atan, Sigmoid, Softplus, Softsign, Tanh};
+        match (function, self.count_variable_elements()) {
+            (Tanh | Softplus | Softsign | Atan, 2..) | (Sigmoid, 3..) => {
+                Err(unsupported::ACTIVATION)
+            }
+            (_, 3..) if function.has_integer_values() => Err(unsupported::INTEGER_ARITHMETIC),
+            (_, 3..) => Err(unsupported::NONLINEAR),
+            _ => self.map_elements(|element| element.apply_function(function)),
         }
-        let terms = &tensor.terms * &factors.get_values()?.insert_axis(Axis(1));
-        Ok(tensor.with_terms(tensor.shape.clone(), terms))
-    }
-
-    /// Multiplies the affine forms, beneath the link, by `factor`.
-    pub fn scale_terms(&self, factor: f64) -> Self {
-        self.with_terms(self.shape.clone(), &self.terms * factor)
-    }
-
-    /// Applies `function` to each element of a constant.
-    pub fn map_constant(&self, function: impl Fn(f64) -> f64) -> Result<Self, NodeError> {
-        Ok(self
-            .with_terms(self.shape.clone(), self.get_values()?.mapv(function).insert_axis(Axis(1))))
     }
 
     /// Multiplies a single row by a constant matrix or vector.
     pub fn multiply_matrix(&self, matrix: &Self) -> Result<Self, NodeError> {
-        self.check_affine()?;
-        let mismatch =
-            || NodeError::ShapeMismatch { first: self.shape.clone(), second: matrix.shape.clone() };
-        let (&input_count, leading_shape) = self.shape.split_last().ok_or_else(mismatch)?;
-        let output_shape = match matrix.shape.split_first() {
+        let mismatch = || NodeError::ShapeMismatch {
+            first: self.get_shape().into(),
+            second: matrix.get_shape().into(),
+        };
+        let (&input_count, leading_shape) = self.get_shape().split_last().ok_or_else(mismatch)?;
+        let output_shape = match matrix.get_shape().split_first() {
             Some((&rows, output_shape @ ([] | [_])))
                 if rows == input_count && rows == self.get_element_count() =>
             {
@@ -186,72 +183,66 @@ impl Tensor {
             _ => return Err(mismatch()),
         };
         let shape = [leading_shape, output_shape].concat();
-        let output_count = count_elements(&shape, self.terms.ncols())?;
-        let values = matrix.get_values()?;
-        let weights = values.to_shape((input_count, output_count)).map_err(|_| mismatch())?;
-        Ok(self.with_terms(shape, weights.t().dot(&self.terms)))
-    }
-
-    /// Closes a hidden layer. Its activations become the variables of the result.
-    pub fn apply_relu(&self) -> Result<Self, NodeError> {
-        self.check_affine()?;
-        if self.is_constant() {
-            return self.map_constant(|value| value.max(0.0));
-        }
-        let hidden_layers = self.list_layers();
-        let widths: Vec<usize> = hidden_layers.iter().map(|layer| layer.biases.len()).collect();
-        Architecture::new(hidden_layers[0].weights.nrows(), &widths)?;
-        let unit_count = self.get_element_count();
-        let terms = Array2::from_shape_fn((unit_count, 1 + unit_count), |(unit, term)| {
-            f64::from(term == unit + 1)
-        });
-        Ok(Self {
-            hidden_layers: Rc::new(hidden_layers),
-            ..self.with_terms(self.shape.clone(), terms)
-        })
-    }
-
-    /// Returns the hidden layers followed by the layer that computes this tensor's affine forms.
-    pub fn list_layers(&self) -> Vec<FloatLayer> {
-        let weights = self.terms.slice(s![.., 1..]).t().to_owned();
-        let layer = FloatLayer { weights, biases: self.terms.column(0).to_owned() };
-        self.hidden_layers.iter().cloned().chain([layer]).collect()
-    }
-
-    /// Reads the elements as class scores and returns the log-odds of class 1 as a scalar.
-    pub fn compute_logit(&self) -> Result<Self, NodeError> {
-        let logit = match (self.get_element_count(), self.link) {
-            (1, _) => self.terms.row(0).to_owned(),
-            (2, Link::Identity) => &self.terms.row(1) - &self.terms.row(0),
-            // The probabilities of two classes are sigmoid(-logit) and sigmoid(logit).
-            (2, Link::Sigmoid | Link::LogSigmoid) => {
-                (&self.terms.row(1) - &self.terms.row(0)) / 2.0
-            }
-            (actual, _) => return Err(NodeError::ClassCount { actual }),
+        let output_count = count_elements(&shape, self.count_element_terms())?;
+        let inputs = match &self.list_elements()[..] {
+            [element] if output_count > 1 => vec![close_single_unit(element)?],
+            elements => elements.to_vec(),
         };
-        Ok(self.with_terms(Vec::new(), logit.insert_axis(Axis(0))).with_link(Link::Identity))
+        let mut sums = vec![Element::Number(0.0); output_count];
+        for (index, weight) in matrix.get_values()?.into_iter().enumerate() {
+            let product = inputs[index / output_count].apply_affine_map(weight, 0.0)?;
+            sums[index % output_count] = sums[index % output_count].add_element(&product)?;
+        }
+        Self::from_elements(shape, sums, self.data_type)
+    }
+
+    /// Returns the elements of a numeric constant.
+    pub fn get_values(&self) -> Result<Vec<f64>, NodeError> {
+        self.elements.iter().map(Element::get_number).collect()
+    }
+
+    /// Applies ReLU to affine elements, whose activations become the variables of the result.
+    pub fn close_layer(&self) -> Result<Self, NodeError> {
+        Self::from_elements(
+            self.get_shape().into(),
+            close_layer(self.list_elements())?,
+            self.data_type,
+        )
     }
 }
 
-/// Repeats the elements of both tensors to their common shape, as NumPy does.
-pub(super) fn broadcast_pair(
-    first: &Tensor,
-    second: &Tensor,
-) -> Result<(Tensor, Tensor), NodeError> {
-    let get_length = |shape: &[usize], offset| shape.iter().rev().nth(offset).copied().unwrap_or(1);
-    let shape: Vec<usize> = (0..first.shape.len().max(second.shape.len()))
-        .rev()
-        .map(|offset| match get_length(&first.shape, offset) {
-            1 => get_length(&second.shape, offset),
-            length => length,
-        })
-        .collect();
-    let broadcast = |tensor: &Tensor| match tensor.create_indexes().broadcast(shape.clone()) {
-        Some(indexes) => tensor.select_elements(&indexes),
-        None => Err(NodeError::ShapeMismatch {
-            first: first.shape.clone(),
-            second: second.shape.clone(),
-        }),
-    };
-    Ok((broadcast(first)?, broadcast(second)?))
+fn close_layer(mut elements: Vec<Element>) -> Result<Vec<Element>, NodeError> {
+    let forms = elements.iter().filter(|element| !element.is_constant());
+    let forms: Option<Vec<_>> = forms.map(|element| element.as_affine_form().cloned()).collect();
+    let forms = forms.ok_or(unsupported::HIDDEN_SIGMOID)?;
+    if forms.is_empty() {
+        return Err(NodeError::Malformed { item: "shape of a hidden layer" });
+    } else if !forms.iter().all(|form| form.has_same_variables(&forms[0])) {
+        return Err(unsupported::BRANCHES);
+    }
+    let hidden_layers = Rc::new(list_layers(&forms));
+    let widths: Vec<usize> = hidden_layers.iter().map(|layer| layer.biases.len()).collect();
+    Architecture::new(hidden_layers[0].weights.nrows(), &widths)?;
+    let mut unit = 0;
+    for element in &mut elements {
+        if element.is_constant() {
+            *element = element.apply_function(Function::Maximum(0.0))?;
+        } else {
+            *element = AffineForm::from_variable(&hidden_layers, unit, forms.len()).into();
+            unit += 1;
+        }
+    }
+    Ok(elements)
+}
+
+/// The ReLU of a single element is kept as a monotone function, until a wider layer shows that it
+/// is a hidden layer of one unit.
+fn close_single_unit(element: &Element) -> Result<Element, NodeError> {
+    if let Element::Score(score) = element
+        && let (&[Function::Maximum(bound)], scale, offset) = score.split_link()
+    {
+        let activations = close_layer(vec![score.form.apply_affine_map(1.0, -bound).into()])?;
+        return activations[0].apply_affine_map(scale, scale * bound + offset);
+    }
+    Ok(element.clone())
 }

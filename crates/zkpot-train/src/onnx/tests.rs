@@ -5,41 +5,55 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use zkpot_model::FeatureColumn;
 
-use super::proto::{AttributeProto, NodeProto, TensorProto, ValueInfoProto, data_type};
+use super::data_type::DataType;
+use super::proto::{AttributeProto, NodeProto, TensorProto, ValueInfoProto};
 use super::*;
 
 fn create_constant(name: &str, dimensions: &[i64], values: &[f64]) -> TensorProto {
     TensorProto {
         name: name.into(),
         dimensions: dimensions.to_vec(),
-        data_type: data_type::DOUBLE,
+        data_type: DataType::Float64 as i32,
         double_data: values.to_vec(),
         ..TensorProto::default()
     }
+}
+
+fn get_domain(operator: &str) -> String {
+    if ML_OPERATORS.split(' ').any(|name| name == operator) { "ai.onnx.ml" } else { "" }.into()
+}
+
+fn create_schema() -> FeatureSchema {
+    let columns =
+        ["a", "b"].map(|name| FeatureColumn { name: name.into(), centre: 10.0, step: 0.5 });
+    FeatureSchema::new(columns.into(), "label".into()).unwrap()
 }
 
 /// Parses `"operator input... output"`.
 fn parse_node(text: &str) -> NodeProto {
     let mut words: Vec<String> = text.split(' ').map(String::from).collect();
     let (outputs, operator) = (vec![words.pop().unwrap()], words.remove(0));
-    NodeProto { operator, inputs: words, outputs, ..NodeProto::default() }
+    NodeProto {
+        domain: get_domain(&operator),
+        operator,
+        inputs: words,
+        outputs,
+        ..NodeProto::default()
+    }
 }
 
 /// Folds a graph whose input is `x`, with two features, and whose output is the last node's.
 fn fold_nodes(
     nodes: Vec<NodeProto>,
     initializers: Vec<TensorProto>,
-) -> Result<FloatModel, OnnxError> {
+) -> Result<SourceModel, OnnxError> {
     let declare = |name: &str| vec![ValueInfoProto { name: name.into(), value_type: None }];
     let outputs = declare(&nodes.last().unwrap().outputs[0]);
     let graph = GraphProto { nodes, initializers, inputs: declare("x"), outputs };
-    let columns =
-        ["a", "b"].map(|name| FeatureColumn { name: name.into(), centre: 10.0, step: 0.5 });
-    let schema = FeatureSchema::new(columns.into(), "label".into()).unwrap();
-    fold_graph(&graph, Path::new("."), &schema, &ImportOptions::default())
+    fold_graph(&graph, Path::new("."), &create_schema(), &ImportOptions::default())
 }
 
-fn fold_text(nodes: &[&str]) -> Result<FloatModel, OnnxError> {
+fn fold_text(nodes: &[&str]) -> Result<SourceModel, OnnxError> {
     let initializers = vec![
         create_constant("w", &[2, 1], &[3.0, -1.0]),
         create_constant("wide", &[2, 129], &[1.0; 258]),
@@ -55,9 +69,34 @@ fn fold_text(nodes: &[&str]) -> Result<FloatModel, OnnxError> {
 #[test]
 fn schema_and_comparison_fold_into_the_layer() {
     let model = fold_text(&["MatMul x w z", "Sigmoid z p", "Less p fifth label"]).unwrap();
+    let model = model.to_schema_units(&create_schema()).unwrap();
     let [layer] = model.get_layers() else { panic!("expected one layer") };
     assert_eq!(layer.weights, ndarray::array![[-1.5], [0.5]]);
     assert!((layer.biases[0] - (0.25f64.ln() - 20.0)).abs() < 1e-12);
+}
+
+#[test]
+fn only_a_strict_comparison_excludes_the_tie() {
+    // The rows' scores are -1, 0 and 1.
+    let rows = ndarray::array![[1.0, 4.0], [1.0, 3.0], [1.0, 2.0]];
+    for (operator, expected) in [
+        ("Greater", [false, false, true]),
+        ("GreaterOrEqual", [false, true, true]),
+        ("Less", [true, false, false]),
+        ("LessOrEqual", [true, true, false]),
+    ] {
+        let model = fold_text(&["MatMul x w z", &format!("{operator} z zero label")]).unwrap();
+        let logits = model.network.compute_logits(rows.clone());
+        assert_eq!(logits.mapv(|logit| logit >= model.min_logit).to_vec(), expected, "{operator}");
+    }
+}
+
+#[test]
+fn attribute_that_the_operator_does_not_read_is_refused() {
+    let attribute = AttributeProto { name: "broadcast".into(), ..AttributeProto::default() };
+    let node = NodeProto { attributes: vec![attribute], ..parse_node("Add x x y") };
+    let message = fold_nodes(vec![node], Vec::new()).unwrap_err().to_string();
+    assert!(message.contains("attribute \"broadcast\" is not supported"), "{message}");
 }
 
 #[test]
@@ -91,12 +130,13 @@ fn unsupported_graphs_name_the_node_and_the_cause() {
     }
 }
 
-const OPERATORS: &str = "Identity Constant Cast Dropout Imputer Add Sub Mul Div Neg Sqrt Pow Equal Where Scaler \
-    BatchNormalization MatMul Gemm Relu Shape Reshape Flatten Squeeze Unsqueeze Transpose Concat FeatureVectorizer \
-    Gather Slice ArrayFeatureExtractor LinearClassifier Sigmoid Softmax Log Abs ReduceSum Normalizer ArgMax Greater \
-    Round ZipMap";
+const OPERATORS: &str = "Identity Constant Cast CastLike Dropout Add Sub Mul Div Neg Sqrt Pow Equal Not Where \
+    BatchNormalization MatMul Gemm Relu Max Min Clip Shape Reshape Flatten Squeeze Unsqueeze Transpose Concat Gather \
+    Slice Sigmoid Softmax Exp Log Abs ReduceSum ReduceLogSumExp ArgMax Greater Round";
+const ML_OPERATORS: &str = "Imputer Scaler FeatureVectorizer ArrayFeatureExtractor LinearClassifier SVMClassifier \
+    Normalizer Binarizer ZipMap";
 const ATTRIBUTE_NAMES: &str = "axis axes perm shape start end starts ends steps keepdims to transA transB value_ints \
-    offset coefficients intercepts";
+    offset coefficients intercepts classlabels_ints";
 const TENSOR_NAMES: [&str; 6] = ["x", "x", "c0", "c1", "t0", ""];
 
 fn generate_integer() -> impl Strategy<Value = i64> {
@@ -114,15 +154,20 @@ fn generate_node() -> impl Strategy<Value = NodeProto> {
             },
         );
     let inputs = vec(select(&TENSOR_NAMES[..]).prop_map(String::from), 0..6);
-    (split_words(OPERATORS), inputs, vec(attribute, 0..8), select(&["x", "t0"][..])).prop_map(
-        |(operator, inputs, attributes, output)| NodeProto {
+    (
+        prop_oneof![4 => split_words(OPERATORS), 1 => split_words(ML_OPERATORS)],
+        inputs,
+        prop_oneof![Just(Vec::new()), vec(attribute, 0..8)],
+        select(&["x", "t0"][..]),
+    )
+        .prop_map(|(operator, inputs, attributes, output)| NodeProto {
+            domain: get_domain(&operator),
             operator,
             inputs,
             attributes,
             outputs: vec![output.into()],
             ..NodeProto::default()
-        },
-    )
+        })
 }
 
 fn generate_constant(name: &'static str) -> impl Strategy<Value = TensorProto> {
@@ -142,7 +187,7 @@ proptest! {
         initializers in [generate_constant("c0"), generate_constant("c1")],
     ) {
         if let Ok(model) = fold_nodes(nodes, initializers.into()) {
-            prop_assert_eq!(model.get_architecture().get_feature_count(), 2);
+            prop_assert_eq!(model.network.get_architecture().get_feature_count(), 2);
         }
     }
 }

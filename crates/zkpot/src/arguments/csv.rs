@@ -4,7 +4,7 @@ use std::fmt;
 
 use clap::{Args, ValueEnum};
 use serde::Serialize;
-use zkpot_train::QuantizedDataset;
+use zkpot_model::MAX_FEATURE_MAGNITUDE;
 use zkpot_train::csv::{CsvOptions, CsvSummary, DecimalMark};
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -21,7 +21,7 @@ pub struct CsvArguments {
     ignore_column: Vec<String>,
     /// The label of the positive class, if labels are not 1 and 0, true and false, or yes and no.
     #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
-    positive_label: Option<String>,
+    pub positive_label: Option<String>,
     /// Replace empty, NA and NaN features with the mean of their column in the feature schema.
     #[arg(long)]
     fill_missing: bool,
@@ -31,10 +31,10 @@ pub struct CsvArguments {
 }
 
 impl CsvArguments {
-    pub fn into_options(self, max_row_count: usize) -> CsvOptions {
+    pub fn to_options(&self, max_row_count: usize) -> CsvOptions {
         CsvOptions {
-            ignored_names: self.ignore_column,
-            positive_label: self.positive_label,
+            ignored_names: self.ignore_column.clone(),
+            positive_label: self.positive_label.clone(),
             decimal_mark: self.decimal_mark.map(|mark| match mark {
                 DecimalMarkArgument::Point => DecimalMark::Point,
                 DecimalMarkArgument::Comma => DecimalMark::Comma,
@@ -57,13 +57,19 @@ pub struct CsvReport {
 }
 
 impl CsvReport {
-    pub fn new(rows: &QuantizedDataset, summary: CsvSummary) -> Self {
-        let (row_count, feature_count) = rows.features.dim();
+    /// `features` holds one row of quantized values for each of `labels`, which must not be empty.
+    pub fn new<'a>(
+        features: impl ExactSizeIterator<Item = &'a i16>,
+        labels: &[bool],
+        summary: CsvSummary,
+    ) -> Self {
         Self {
-            row_count,
-            positive_count: rows.get_positive_count(),
-            feature_count,
-            clamped_cell_count: rows.count_clamped_values(),
+            row_count: labels.len(),
+            positive_count: labels.iter().filter(|&&label| label).count(),
+            feature_count: features.len() / labels.len(),
+            clamped_cell_count: features
+                .filter(|value| value.abs() == MAX_FEATURE_MAGNITUDE)
+                .count(),
             summary,
         }
     }

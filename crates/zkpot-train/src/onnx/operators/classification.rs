@@ -1,173 +1,171 @@
-//! Operators that turn a logit into probabilities or a label.
+//! Operators that combine the scores of the two classes into probabilities or a label.
 
-use super::layout::{concatenate_tensors, gather_elements};
+use super::Outputs;
+use super::layout::gather_elements;
 use super::resolve_index;
+use crate::onnx::data_type::DataType;
+use crate::onnx::element::{Comparison, Element};
 use crate::onnx::error::{NodeError, unsupported};
-use crate::onnx::interpreter::{Node, decode_strings};
-use crate::onnx::tensor::{Link, Tensor, broadcast_pair};
+use crate::onnx::interpreter::Node;
+use crate::onnx::link::Function;
+use crate::onnx::tensor::Tensor;
 
-/// Returns the label and the scores.
-pub(super) fn apply_linear_classifier(node: &mut Node) -> Result<Vec<Tensor>, NodeError> {
-    record_class_attributes(node, "classlabels_ints")?;
-    let input = node.load_input(0)?;
-    let feature_count = input.get_element_count();
-    let coefficients = Tensor::from_vector(node.get_floats("coefficients", 0.0))?;
-    let score_count = coefficients.get_element_count() / feature_count.max(1);
-    let weights = coefficients.reshape_to(vec![score_count, feature_count])?;
-    let mut scores = input
-        .reshape_to(vec![1, feature_count])?
-        .multiply_matrix(&weights.select_elements(&weights.create_indexes().t())?)?
-        .add_tensor(&Tensor::from_vector(node.get_floats("intercepts", 0.0))?)?;
-    let label = scores.compute_logit()?.reshape_to(vec![1])?.with_link(Link::Step);
-    if scores.get_element_count() == 1 {
-        scores = concatenate_tensors(&[scores.scale_terms(-1.0), scores], 1)?;
-    }
-    let scores = match node.get_attribute("post_transform").map(|attribute| &attribute.string[..]) {
-        None | Some(b"NONE") => scores,
-        Some(b"LOGISTIC") => apply_sigmoid(scores)?,
-        Some(b"SOFTMAX") => apply_softmax(&scores, 1)?,
-        Some(_) => return Err(unsupported::ACTIVATION),
+/// Returns the label and the scores. A tie selects the first class.
+pub(super) fn apply_linear_classifier(node: &mut Node) -> Result<Outputs, NodeError> {
+    node.ignore_attributes(&["multi_class"]);
+    let classes = read_classes(node, "classlabels_ints")?;
+    let input = load_row(node)?;
+    let weights = read_matrix(node, "coefficients", input.get_element_count())?;
+    let scores = input
+        .multiply_matrix(&weights.into_transpose())?
+        .add_tensor(&node.get_vector("intercepts", 0.0)?)?;
+    let class_index = match &scores.list_elements()[..] {
+        [score] => score.compare_with(&Element::Number(0.0), f64::gt, scores.data_type)?,
+        [first, second] => second.compare_with(first, f64::gt, scores.data_type)?,
+        scores => return Err(NodeError::ClassCount { actual: scores.len() }),
     };
-    Ok(vec![label, scores])
+    let scores = match node.get_string("post_transform", "NONE") {
+        // onnxruntime returns [1 - s, s] for a single score s, and ONNX's reference transforms [-s, s].
+        _ if scores.get_element_count() == 1 => Err(unsupported::UNSPECIFIED_SCORES),
+        b"NONE" => Ok(scores),
+        b"LOGISTIC" => scores.apply_function(Function::Sigmoid),
+        b"SOFTMAX" => apply_softmax(&scores, 1),
+        _ => Err(unsupported::UNSPECIFIED_SCORES),
+    };
+    Ok(vec![look_up_label(&classes, class_index), scores])
 }
 
-pub(super) fn apply_sigmoid(logits: Tensor) -> Result<Tensor, NodeError> {
-    logits.check_affine()?;
-    Ok(logits.with_link(Link::Sigmoid))
+/// Returns the label of a linear-kernel support vector machine. A positive score selects the first
+/// class.
+pub(super) fn apply_svm_classifier(node: &mut Node) -> Result<Outputs, NodeError> {
+    // These affect only other kernels and the scores.
+    node.ignore_attributes(&["kernel_params", "post_transform", "prob_a", "prob_b"]);
+    let classes = read_classes(node, "classlabels_ints")?;
+    if node.get_string("kernel_type", "LINEAR") != b"LINEAR" {
+        return Err(unsupported::KERNEL);
+    } else if node.get_list("vectors_per_class").len() != 2 {
+        return Err(NodeError::Malformed { item: "vectors_per_class attribute" });
+    }
+    let input = load_row(node)?;
+    let vectors = read_matrix(node, "support_vectors", input.get_element_count())?;
+    let weights = node.get_vector("coefficients", 0.0)?.multiply_matrix(&vectors)?;
+    let score = input.multiply_matrix(&weights)?.add_tensor(&node.get_vector("rho", 0.0)?)?;
+    let score = &score.reshape_to(vec![1])?.list_elements()[0];
+    let class_index = Element::Number(0.0).compare_with(score, f64::ge, input.data_type)?;
+    Ok(vec![look_up_label(&classes, class_index), Err(unsupported::UNSPECIFIED_SCORES)])
 }
 
 pub(super) fn apply_softmax(logits: &Tensor, axis: i64) -> Result<Tensor, NodeError> {
-    logits.check_affine()?;
-    resolve_class_axis(logits, axis)?;
-    let logit = logits.compute_logit()?.reshape_to(vec![1])?;
-    apply_sigmoid(
-        concatenate_tensors(&[logit.scale_terms(-1.0), logit], 0)?
-            .reshape_to(logits.shape.clone())?,
+    let [first, second] = get_class_scores(logits, axis)?;
+    let differences = vec![first.subtract_element(&second)?, second.subtract_element(&first)?];
+    Tensor::from_elements(logits.get_shape().into(), differences, logits.data_type)?
+        .apply_function(Function::Sigmoid)
+}
+
+/// Sums the two classes' `scores`, by which exporters normalize them.
+pub(super) fn sum_classes(scores: &Tensor, node: &mut Node) -> Result<Tensor, NodeError> {
+    node.ignore_attributes(&["noop_with_empty_axes"]);
+    let Some(&[axis]) = node.load_integers(1, "axes")?.as_deref() else {
+        return Err(unsupported::SINGLE_SCORE);
+    };
+    let [first, second] = get_class_scores(scores, axis)?;
+    Tensor::from_elements(
+        reduce_shape(node, scores),
+        vec![first.add_element(&second)?],
+        scores.data_type,
     )
-}
-
-pub(super) fn apply_logarithm(tensor: Tensor) -> Result<Tensor, NodeError> {
-    if tensor.link == Link::Sigmoid {
-        Ok(tensor.with_link(Link::LogSigmoid))
-    } else {
-        tensor.map_constant(f64::ln)
-    }
-}
-
-pub(super) fn apply_absolute_value(tensor: Tensor) -> Result<Tensor, NodeError> {
-    if tensor.link == Link::Sigmoid { Ok(tensor) } else { tensor.map_constant(f64::abs) }
-}
-
-pub(super) fn round_probability(tensor: Tensor) -> Result<Tensor, NodeError> {
-    if tensor.link == Link::Sigmoid {
-        Ok(tensor.with_link(Link::Step))
-    } else {
-        tensor.map_constant(f64::round_ties_even)
-    }
-}
-
-/// Supports the sum of both classes' probabilities, by which exporters normalize them.
-pub(super) fn sum_probabilities(node: &mut Node) -> Result<Tensor, NodeError> {
-    let probabilities = node.load_input(0)?;
-    match node.load_integers(1, "axes")?.as_deref() {
-        Some(&[axis]) if is_distribution(&probabilities) => {
-            Tensor::from_scalar(1.0).reshape_to(reduce_shape(node, &probabilities, axis)?)
-        }
-        _ => Err(unsupported::OPERATOR),
-    }
 }
 
 pub(super) fn normalize_probabilities(node: &mut Node) -> Result<Tensor, NodeError> {
-    let probabilities = node.load_input(0)?;
-    let is_sum_norm = node.get_attribute("norm").is_some_and(|norm| norm.string == b"L1");
-    if is_sum_norm && is_distribution(&probabilities) {
-        Ok(probabilities)
-    } else {
-        Err(unsupported::NONLINEAR)
+    let scores = node.load_input(0)?.with_type(DataType::Float32);
+    let is_nonnegative = |element: &Element| element.compute_range()[0] >= 0.0;
+    if node.get_string("norm", "MAX") != b"L1" || !scores.elements.iter().all(is_nonnegative) {
+        return Err(unsupported::NONLINEAR);
     }
+    let [first, second] = get_class_scores(&scores, -1)?;
+    let sum = first.add_element(&second)?;
+    scores.map_elements(|score| score.divide_element(&sum))
 }
 
-pub(super) fn select_class(node: &mut Node) -> Result<Tensor, NodeError> {
-    let scores = node.load_input(0)?;
-    let shape = reduce_shape(node, &scores, node.get_integer("axis", 0))?;
-    Ok(scores.compute_logit()?.reshape_to(shape)?.with_link(Link::Step))
+/// Returns the index of the larger of `scores`.
+pub(super) fn select_class(scores: &Tensor, node: &mut Node) -> Result<Tensor, NodeError> {
+    let [first, second] = get_class_scores(scores, node.get_integer("axis", 0))?;
+    let comparison: Comparison =
+        if node.get_integer("select_last_index", 0) == 0 { f64::gt } else { f64::ge };
+    let index = second.compare_with(&first, comparison, scores.data_type)?;
+    Tensor::from_elements(reduce_shape(node, scores), vec![index], DataType::Int64)
 }
 
-/// Returns the class index `greater >= lesser`, where one side may be a probability if the other is
-/// constant.
-pub(super) fn compare_tensors(greater: &Tensor, lesser: &Tensor) -> Result<Tensor, NodeError> {
-    let (greater, lesser) = broadcast_pair(greater, lesser)?;
-    let to_logit = |tensor: &Tensor| match tensor.link {
-        Link::Sigmoid => Ok(tensor.clone().with_link(Link::Identity)),
-        _ => tensor.map_constant(|probability| (probability / (1.0 - probability)).ln()),
-    };
-    let difference = if greater.link == Link::Sigmoid || lesser.link == Link::Sigmoid {
-        to_logit(&greater)?.subtract_tensor(&to_logit(&lesser)?)?
-    } else {
-        greater.subtract_tensor(&lesser)?
-    };
-    Ok(difference.with_link(Link::Step))
-}
-
-/// Selects columns, or maps a class index to the class's name.
+/// Selects columns, or maps a class index to the class's label.
 pub(super) fn extract_features(node: &mut Node) -> Result<Tensor, NodeError> {
-    let positions = node.load_input(1)?;
-    if positions.link == Link::Step {
-        let classes = node.load_labels(0)?;
-        record_classes(node, classes)?;
-        return Ok(positions);
+    let (mut tensor, positions) = (node.load_input(0)?, node.load_input(1)?);
+    if tensor.is_constant() && !positions.is_constant() {
+        record_classes(node, tensor.list_elements())?;
     }
-    gather_elements(
-        &node.load_input(0)?,
-        &positions.reshape_to(vec![positions.get_element_count()])?,
-        -1,
-    )
+    if let [length] = *tensor.get_shape() {
+        tensor = tensor.reshape_to(vec![1, length])?;
+    }
+    gather_elements(&tensor, &positions.reshape_to(vec![positions.get_element_count()])?, -1)
 }
 
 pub(super) fn name_probabilities(node: &mut Node) -> Result<Tensor, NodeError> {
-    record_class_attributes(node, "classlabels_int64s")?;
+    read_classes(node, "classlabels_int64s")?;
     node.load_input(0)
 }
 
-fn record_class_attributes(node: &mut Node, integer_attribute_name: &str) -> Result<(), NodeError> {
-    let integers = node
-        .get_attribute(integer_attribute_name)
-        .into_iter()
-        .flat_map(|attribute| &attribute.integers);
-    let strings = node
-        .get_attribute("classlabels_strings")
-        .into_iter()
-        .flat_map(|attribute| decode_strings(&attribute.strings));
-    record_classes(node, integers.map(i64::to_string).chain(strings).collect())
+fn load_row(node: &mut Node) -> Result<Tensor, NodeError> {
+    let input = node.load_input(0)?.with_type(DataType::Float32);
+    input.reshape_to(vec![1, input.get_shape().last().copied().unwrap_or(1)])
 }
 
-fn record_classes(node: &mut Node, classes: Vec<String>) -> Result<(), NodeError> {
+fn read_matrix(
+    node: &mut Node,
+    name: &'static str,
+    column_count: usize,
+) -> Result<Tensor, NodeError> {
+    let values = node.get_vector(name, 0.0)?;
+    values.reshape_to(vec![values.get_element_count() / column_count.max(1), column_count])
+}
+
+fn look_up_label(classes: &Tensor, class_index: Element) -> Result<Tensor, NodeError> {
+    gather_elements(
+        classes,
+        &Tensor::from_elements(vec![1], vec![class_index], DataType::Int64)?,
+        0,
+    )
+}
+
+fn read_classes(
+    node: &mut Node,
+    integer_attribute_name: &'static str,
+) -> Result<Tensor, NodeError> {
+    let (integers, strings) =
+        (node.get_list(integer_attribute_name), node.get_list("classlabels_strings"));
+    let (classes, data_type) =
+        if strings.is_empty() { (integers, DataType::Int64) } else { (strings, DataType::String) };
+    record_classes(node, classes.clone())?;
+    Tensor::from_elements(vec![2], classes, data_type)
+}
+
+fn record_classes(node: &mut Node, classes: Vec<Element>) -> Result<(), NodeError> {
     let actual = classes.len();
-    let classes: [String; 2] = classes.try_into().map_err(|_| NodeError::ClassCount { actual })?;
+    let classes: [Element; 2] = classes.try_into().map_err(|_| NodeError::ClassCount { actual })?;
     if *node.interpreter.classes.get_or_insert_with(|| classes.clone()) != classes {
         return Err(NodeError::Malformed { item: "list of classes" });
     }
     Ok(())
 }
 
-/// Returns whether `tensor` is `[1 - p, p]`.
-fn is_distribution(tensor: &Tensor) -> bool {
-    tensor.link == Link::Sigmoid
-        && tensor.get_element_count() == 2
-        && tensor.terms.row(0) == -&tensor.terms.row(1)
-}
-
-/// Checks that `scores` has two elements, which lie along `axis`.
-fn resolve_class_axis(scores: &Tensor, axis: i64) -> Result<usize, NodeError> {
-    let axis = resolve_index(axis, scores.shape.len())?;
-    match (scores.shape[axis], scores.get_element_count()) {
-        (2, 2) => Ok(axis),
-        (1, _) => Err(unsupported::SINGLE_SCORE),
-        (_, actual) => Err(NodeError::ClassCount { actual }),
+/// Returns the elements of `scores`, which must be two and lie along `axis`.
+fn get_class_scores(scores: &Tensor, axis: i64) -> Result<[Element; 2], NodeError> {
+    let shape = scores.get_shape();
+    if shape[resolve_index(axis, shape.len())?] == 1 {
+        return Err(unsupported::SINGLE_SCORE);
     }
+    let actual = scores.get_element_count();
+    scores.list_elements().try_into().map_err(|_| NodeError::ClassCount { actual })
 }
 
-fn reduce_shape(node: &Node, scores: &Tensor, axis: i64) -> Result<Vec<usize>, NodeError> {
-    resolve_class_axis(scores, axis)?;
-    Ok(vec![1; scores.shape.len() - usize::from(node.get_integer("keepdims", 1) == 0)])
+fn reduce_shape(node: &mut Node, scores: &Tensor) -> Vec<usize> {
+    vec![1; scores.get_shape().len() - usize::from(node.get_integer("keepdims", 1) == 0)]
 }

@@ -1,44 +1,82 @@
 //! The supported operators, as functions on symbolic tensors.
 
-mod arithmetic;
+mod affine;
 mod classification;
+mod elementwise;
 mod layout;
 
+use super::data_type::DataType;
 use super::error::{NodeError, unsupported};
 use super::interpreter::Node;
-use super::tensor::{Link, Tensor};
+use super::link::Function;
+use super::tensor::Tensor;
 
-const STANDARD_DOMAINS: [&str; 3] = ["", "ai.onnx", "ai.onnx.ml"];
+/// The outputs of a node. One of them may be unsupported while those before it are valid.
+type Outputs = Vec<Result<Tensor, NodeError>>;
 
 /// Returns the outputs of `node`.
-pub(super) fn evaluate_operator(node: &mut Node) -> Result<Vec<Tensor>, NodeError> {
-    let proto = node.proto;
-    if !STANDARD_DOMAINS.contains(&proto.domain.as_str()) {
-        return Err(describe_unsupported(&proto.operator));
-    }
-    let output = match proto.operator.as_str() {
+pub(super) fn evaluate_operator(node: &mut Node) -> Result<Outputs, NodeError> {
+    let output = match (node.proto.domain.as_str(), node.proto.operator.as_str()) {
+        ("" | "ai.onnx", operator) => evaluate_standard_operator(node, operator),
+        ("ai.onnx.ml", "LinearClassifier") => return classification::apply_linear_classifier(node),
+        ("ai.onnx.ml", "SVMClassifier") => return classification::apply_svm_classifier(node),
+        ("ai.onnx.ml", "ArrayFeatureExtractor") => classification::extract_features(node),
+        ("ai.onnx.ml", "Binarizer") => elementwise::binarize_input(node),
+        ("ai.onnx.ml", "FeatureVectorizer") => layout::vectorize_features(node),
+        ("ai.onnx.ml", "Imputer") => affine::apply_imputer(node),
+        ("ai.onnx.ml", "Normalizer") => classification::normalize_probabilities(node),
+        ("ai.onnx.ml", "Scaler") => affine::apply_scaler(node),
+        ("ai.onnx.ml", "ZipMap") => classification::name_probabilities(node),
+        ("com.microsoft", "FusedGemm") => affine::apply_fused_gemm(node),
+        (_, operator) => Err(describe_unsupported(operator)),
+    };
+    Ok(vec![Ok(output?)])
+}
+
+fn evaluate_standard_operator(node: &mut Node, operator: &str) -> Result<Tensor, NodeError> {
+    match operator {
         "Identity" => node.load_input(0),
-        "Constant" => arithmetic::create_constant(node),
-        "Cast" | "CastLike" => arithmetic::cast_tensor(node),
-        "Dropout" => arithmetic::skip_dropout(node),
-        "Imputer" => arithmetic::skip_imputer(node),
-        "Add" => node.load_input(0)?.add_tensor(&node.load_input(1)?),
-        "Sub" => arithmetic::subtract_inputs(node),
-        "Mul" => node.load_input(0)?.multiply_tensor(&node.load_input(1)?),
-        "Div" => {
-            node.load_input(0)?.multiply_tensor(&node.load_input(1)?.map_constant(f64::recip)?)
-        }
-        "Neg" => node.load_input(0)?.multiply_tensor(&Tensor::from_scalar(-1.0)),
-        "Sqrt" => node.load_input(0)?.map_constant(f64::sqrt),
-        "Reciprocal" => node.load_input(0)?.map_constant(f64::recip),
-        "Pow" => arithmetic::combine_constants(node, f64::powf),
-        "Equal" => arithmetic::combine_constants(node, |first, second| f64::from(first == second)),
-        "Where" => arithmetic::select_branch(node),
-        "Scaler" => arithmetic::apply_scaler(node),
-        "BatchNormalization" => arithmetic::normalize_batch(node),
+        "Constant" => affine::create_constant(node),
+        "Dropout" => affine::skip_dropout(node),
+        "BatchNormalization" => affine::normalize_batch(node),
         "MatMul" => node.load_input(0)?.multiply_matrix(&node.load_input(1)?),
-        "Gemm" => arithmetic::apply_gemm(node),
-        "Relu" => node.load_input(0)?.apply_relu(),
+        "Gemm" => affine::apply_gemm(node),
+
+        "Cast" | "CastLike" => elementwise::cast_input(node),
+        "Add" | "Sum" => elementwise::fold_inputs(node, Tensor::add_tensor),
+        "Sub" => elementwise::fold_inputs(node, Tensor::subtract_tensor),
+        "Mul" => elementwise::fold_inputs(node, Tensor::multiply_tensor),
+        "Div" => elementwise::fold_inputs(node, elementwise::divide_tensors),
+        "Pow" => elementwise::fold_inputs(node, elementwise::raise_to_power),
+        "Neg" => node.load_input(0)?.scale_by(-1.0),
+        "Abs" => node.load_input(0)?.map_elements(elementwise::take_absolute_value),
+        "Relu" => elementwise::apply_relu(&node.load_input(0)?),
+        "Max" => elementwise::fold_inputs(node, elementwise::take_maximum),
+        "Min" => elementwise::fold_inputs(node, elementwise::take_minimum),
+        "Clip" => elementwise::clip_input(node),
+        "HardSigmoid" => elementwise::apply_hard_sigmoid(node),
+        "Sigmoid" => node.load_input(0)?.apply_function(Function::Sigmoid),
+        "Tanh" => node.load_input(0)?.apply_function(Function::Tanh),
+        "Softplus" => node.load_input(0)?.apply_function(Function::Softplus),
+        "Softsign" => node.load_input(0)?.apply_function(Function::Softsign),
+        "Atan" => node.load_input(0)?.apply_function(Function::Atan),
+        "Exp" => node.load_input(0)?.apply_function(Function::Exp),
+        "Log" => node.load_input(0)?.apply_function(Function::Log),
+        "Sqrt" => node.load_input(0)?.apply_function(Function::Power(0.5)),
+        "Reciprocal" => node.load_input(0)?.apply_function(Function::Power(-1.0)),
+        "Round" => node.load_input(0)?.apply_function(Function::Round),
+        "Floor" => node.load_input(0)?.apply_function(Function::Floor),
+        "Ceil" => node.load_input(0)?.apply_function(Function::Ceil),
+        "Greater" => elementwise::compare_inputs(node, [0, 1], f64::gt),
+        "GreaterOrEqual" => elementwise::compare_inputs(node, [0, 1], f64::ge),
+        "Less" => elementwise::compare_inputs(node, [1, 0], f64::gt),
+        "LessOrEqual" => elementwise::compare_inputs(node, [1, 0], f64::ge),
+        "Equal" => elementwise::fold_inputs(node, elementwise::test_equality),
+        "Not" => elementwise::test_equality(
+            &node.load_input(0)?,
+            &Tensor::from_scalar(0.0, DataType::Boolean),
+        ),
+        "Where" => elementwise::select_branches(node),
 
         "Shape" => layout::get_shape(node),
         "Reshape" => layout::reshape_tensor(node),
@@ -49,48 +87,35 @@ pub(super) fn evaluate_operator(node: &mut Node) -> Result<Vec<Tensor>, NodeErro
         "Concat" => {
             layout::concatenate_tensors(&node.load_all_inputs()?, node.get_integer("axis", 1))
         }
-        "FeatureVectorizer" => layout::vectorize_features(node),
         "Gather" => layout::gather_elements(
             &node.load_input(0)?,
             &node.load_input(1)?,
             node.get_integer("axis", 0),
         ),
         "Slice" => layout::slice_tensor(node),
-        "ArrayFeatureExtractor" => classification::extract_features(node),
 
-        "LinearClassifier" => return classification::apply_linear_classifier(node),
-        "Sigmoid" => classification::apply_sigmoid(node.load_input(0)?),
         "Softmax" => {
             classification::apply_softmax(&node.load_input(0)?, node.get_integer("axis", -1))
         }
         "LogSoftmax" => {
-            classification::apply_softmax(&node.load_input(0)?, node.get_integer("axis", -1))
-                .map(|tensor| tensor.with_link(Link::LogSigmoid))
+            classification::apply_softmax(&node.load_input(0)?, node.get_integer("axis", -1))?
+                .apply_function(Function::Log)
         }
-        "Log" => classification::apply_logarithm(node.load_input(0)?),
-        "Abs" => classification::apply_absolute_value(node.load_input(0)?),
-        "ReduceSum" => classification::sum_probabilities(node),
-        "Normalizer" => classification::normalize_probabilities(node),
-        "ArgMax" => classification::select_class(node),
-        "Greater" | "GreaterOrEqual" => {
-            classification::compare_tensors(&node.load_input(0)?, &node.load_input(1)?)
+        "ReduceSum" => classification::sum_classes(&node.load_input(0)?, node),
+        "ReduceLogSumExp" => {
+            let exponentials = node.load_input(0)?.apply_function(Function::Exp)?;
+            classification::sum_classes(&exponentials, node)?.apply_function(Function::Log)
         }
-        "Less" | "LessOrEqual" => {
-            classification::compare_tensors(&node.load_input(1)?, &node.load_input(0)?)
-        }
-        "Round" => classification::round_probability(node.load_input(0)?),
-        "ZipMap" => classification::name_probabilities(node),
+        "ArgMax" => classification::select_class(&node.load_input(0)?, node),
+        "ArgMin" => classification::select_class(&node.load_input(0)?.scale_by(-1.0)?, node),
         operator => Err(describe_unsupported(operator)),
-    };
-    Ok(vec![output?])
+    }
 }
 
 fn describe_unsupported(operator: &str) -> NodeError {
     match operator {
-        "Tanh" | "LeakyRelu" | "PRelu" | "Elu" | "Selu" | "Celu" | "Gelu" | "Erf" | "Mish"
-        | "Softplus" | "Softsign" | "Swish" | "HardSigmoid" | "HardSwish" | "ThresholdedRelu" => {
-            unsupported::ACTIVATION
-        }
+        "LeakyRelu" | "PRelu" | "Elu" | "Selu" | "Celu" | "Gelu" | "Erf" | "Mish" | "Swish"
+        | "HardSwish" | "ThresholdedRelu" => unsupported::ACTIVATION,
         "LinearRegressor" | "SVMRegressor" => unsupported::REGRESSOR,
         "MatMulInteger" => unsupported::QUANTIZED,
         _ if operator.starts_with("TreeEnsemble") => unsupported::TREES,

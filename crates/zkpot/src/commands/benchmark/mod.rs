@@ -3,7 +3,7 @@
 mod holdout;
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
@@ -12,8 +12,8 @@ use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
-use zkpot_train::csv::{read_dataset, read_quantized_dataset};
-use zkpot_train::generate_secret;
+use zkpot_train::csv::{read_dataset, read_schema_dataset};
+use zkpot_train::{OriginalValues, generate_secret};
 
 use crate::arguments::{CsvArguments, CsvReport};
 
@@ -61,26 +61,29 @@ pub struct CreateArguments {
 impl CreateArguments {
     fn create_benchmark(self) -> anyhow::Result<CreateReport> {
         prepare_output_path(&self.output)?;
-        let options = self.csv_arguments.into_options(MAX_ROW_COUNT);
-        let (schema, rows, summary) = if let Some(path) = &self.schema_from {
+        let options = self.csv_arguments.to_options(MAX_ROW_COUNT);
+        let (schema, dataset, summary) = if let Some(path) = &self.schema_from {
             let schema = Benchmark::read_file(path)?.get_schema().clone();
             let label_name = self.label_column.as_deref().unwrap_or(schema.get_label_name());
-            let (rows, summary) = read_quantized_dataset(&self.csv, &schema, label_name, &options)?;
-            (schema, rows, summary)
+            let (dataset, summary) = read_schema_dataset(&self.csv, &schema, label_name, &options)?;
+            (schema, dataset, summary)
         } else {
             let label_name = self.label_column.expect("clap requires it without --schema-from");
             let (dataset, summary) = read_dataset(&self.csv, &label_name, &options)?;
-            let schema = dataset.fit_schema()?;
-            let rows = dataset.quantize_rows(&schema);
-            (schema, rows, summary)
+            (dataset.fit_schema()?, dataset, summary)
         };
-        let data = CsvReport::new(&rows, summary);
         let (salt, access) = if self.holdout {
             (generate_secret(), Access::OwnerOnly)
         } else {
             (Benchmark::PUBLIC_SALT, Access::Public)
         };
-        let benchmark = rows.into_benchmark(schema, salt)?;
+        let (benchmark, original_values) = dataset.into_benchmark(schema, salt)?;
+        let data = CsvReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
+        // No bank imports against a secret benchmark, so its rows get no second copy.
+        let values_path = (!self.holdout).then(|| OriginalValues::get_path(&self.output));
+        if let Some(path) = &values_path {
+            write_original_values(&original_values, path)?;
+        }
         write_atomically(&self.output, &benchmark.encode_file(), access, IfExists::Fail)?;
 
         let schema = benchmark.get_schema();
@@ -92,8 +95,15 @@ impl CreateArguments {
             digest: hex::encode(benchmark.get_digest()),
             schema_digest: hex::encode(schema.get_digest()),
             output: self.output.display().to_string(),
+            values_output: values_path.map(|path| path.display().to_string()),
         })
     }
+}
+
+/// Replaces the values that a deleted benchmark of the same name left behind, and no other file.
+fn write_original_values(values: &OriginalValues, path: &Path) -> anyhow::Result<()> {
+    let is_stale = OriginalValues::read_file(path).is_ok();
+    Ok(values.write_file(path, if is_stale { IfExists::Replace } else { IfExists::Fail })?)
 }
 
 #[derive(Serialize)]
@@ -105,6 +115,7 @@ struct CreateReport {
     digest: String,
     schema_digest: String,
     output: String,
+    values_output: Option<String>,
 }
 
 impl fmt::Display for CreateReport {
@@ -119,6 +130,12 @@ impl fmt::Display for CreateReport {
         }
         let kind = if self.is_holdout { "holdout" } else { "public" };
         writeln!(formatter, "Wrote the {kind} benchmark {}", self.output)?;
+        if let Some(path) = &self.values_output {
+            writeln!(
+                formatter,
+                "Wrote its unrounded values, which `model import` checks against, to {path}"
+            )?;
+        }
         writeln!(formatter, "Digest:        {}", self.digest)?;
         writeln!(formatter, "Schema digest: {}", self.schema_digest)
     }

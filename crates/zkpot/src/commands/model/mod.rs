@@ -1,7 +1,9 @@
 //! `zkpot model`: creates and scores a bank's model.
 
+mod create;
 mod register;
 mod report;
+mod rows;
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -10,18 +12,17 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use zkpot_client::prepare_output_path;
-use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
-use zkpot_model::{Architecture, Benchmark};
+use zkpot_files::{Access, IfExists, write_atomically};
+use zkpot_model::Architecture;
 use zkpot_output::Output;
 use zkpot_train::csv::read_quantized_dataset;
 use zkpot_train::onnx::{ImportOptions, import_model};
-use zkpot_train::{
-    ClassWeight, FloatModel, ModelFile, Threshold, TrainingOptions, parse_hidden_widths,
-    train_model,
-};
+use zkpot_train::{ClassWeight, SourceModel, TrainingOptions, parse_hidden_widths, train_model};
 
+use self::create::{CreateArguments, Origin};
 use self::report::ModelReport;
-use crate::arguments::{CsvArguments, CsvReport};
+use self::rows::ScoringRows;
+use crate::arguments::CsvReport;
 use crate::bank::model::read_model_file;
 
 /// With 128 features, this many rows take 4 GiB.
@@ -51,42 +52,10 @@ impl Arguments {
     }
 }
 
-/// The options of the commands that create a model file.
-#[derive(Args)]
-pub struct CreateArguments {
-    /// A benchmark with the consortium's feature schema.
-    #[arg(long, value_name = "FILE")]
-    benchmark: PathBuf,
-    /// The model file to create. It is secret, and has mode 0600.
-    #[arg(long, value_name = "FILE")]
-    output: PathBuf,
-    /// Predict the positive class from this probability up [default: 0.5, or an imported model's own rule].
-    #[arg(long, value_name = "PROBABILITY")]
-    threshold: Option<Threshold>,
-}
-
-impl CreateArguments {
-    /// Refuses an existing output before any long work.
-    fn read_benchmark(&self) -> anyhow::Result<Benchmark> {
-        prepare_output_path(&self.output)?;
-        Ok(Benchmark::read_file(&self.benchmark)?)
-    }
-
-    fn save_model(&self, model: FloatModel, benchmark: &Benchmark) -> anyhow::Result<ModelReport> {
-        let model_file = ModelFile::create(model, benchmark.get_schema());
-        let evaluation = model_file.evaluate_on(benchmark)?;
-        model_file.write_file(&self.output, IfExists::Fail)?;
-        let output = Some(self.output.display().to_string());
-        Ok(ModelReport { output, ..ModelReport::new(&model_file, &evaluation) })
-    }
-}
-
 #[derive(Args)]
 pub struct TrainArguments {
     /// The bank's labelled rows, as CSV or gzipped CSV. Columns are matched by name.
     csv: PathBuf,
-    #[command(flatten)]
-    create: CreateArguments,
     /// The units in each hidden layer, such as 32,16. An empty list is logistic regression.
     #[arg(long, value_name = "WIDTHS", default_value = "", value_parser = parse_hidden_widths)]
     hidden: Box<[usize]>,
@@ -99,20 +68,17 @@ pub struct TrainArguments {
     /// Determines the initial weights and the order of the rows.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The column that holds the labels [default: the benchmark's].
-    #[arg(long, value_name = "NAME")]
-    label_column: Option<String>,
     #[command(flatten)]
-    csv_arguments: CsvArguments,
+    create: CreateArguments,
 }
 
 impl TrainArguments {
     fn train_model(self) -> anyhow::Result<ModelReport> {
-        let benchmark = self.create.read_benchmark()?;
-        Architecture::new(benchmark.get_feature_count(), &self.hidden)?;
-        let schema = benchmark.get_schema();
-        let label_name = self.label_column.as_deref().unwrap_or(schema.get_label_name());
-        let csv_options = self.csv_arguments.into_options(MAX_TRAINING_ROW_COUNT);
+        let inputs = self.create.read_inputs()?;
+        let schema = inputs.get_schema();
+        Architecture::new(schema.get_feature_count(), &self.hidden)?;
+        let label_name = self.create.get_label_name(schema);
+        let csv_options = self.create.csv_arguments.to_options(MAX_TRAINING_ROW_COUNT);
         let (rows, summary) = read_quantized_dataset(&self.csv, schema, label_name, &csv_options)?;
         let options = TrainingOptions {
             hidden_widths: self.hidden.into(),
@@ -120,10 +86,10 @@ impl TrainArguments {
             epoch_count: self.epochs,
             seed: self.seed,
         };
-        let model =
-            train_model(&rows, &options)?.with_threshold(self.create.threshold.unwrap_or_default());
-        let report = self.create.save_model(model, &benchmark)?;
-        Ok(ModelReport { training_data: Some(CsvReport::new(&rows, summary)), ..report })
+        let model = SourceModel::from_trained(train_model(&rows, &options)?)
+            .with_min_logit(self.create.threshold.unwrap_or_default().to_logit());
+        let training_data = Some(CsvReport::new(rows.features.iter(), &rows.labels, summary));
+        Ok(ModelReport { training_data, ..self.create.save_model(model, Origin::Trained, inputs)? })
     }
 }
 
@@ -131,28 +97,25 @@ impl TrainArguments {
 pub struct ImportArguments {
     /// The model, with its preprocessing. It takes the benchmark's columns in their original units.
     onnx: PathBuf,
-    #[command(flatten)]
-    create: CreateArguments,
     /// The columns that the model takes, in its order [default: all, in the benchmark's order, or by
     /// name if the model has one input per column].
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     input_columns: Vec<String>,
-    /// The model's positive class, if its classes are not 1 and 0, true and false, or yes and no.
-    #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
-    positive_label: Option<String>,
+    #[command(flatten)]
+    create: CreateArguments,
 }
 
 impl ImportArguments {
     fn import_model(self) -> anyhow::Result<ModelReport> {
-        let benchmark = self.create.read_benchmark()?;
+        let inputs = self.create.read_inputs()?;
         let options = ImportOptions {
             input_columns: self.input_columns,
-            positive_label: self.positive_label,
+            positive_label: self.create.csv_arguments.positive_label.clone(),
             threshold: self.create.threshold,
         };
-        let model = import_model(&self.onnx, benchmark.get_schema(), &options)
+        let model = import_model(&self.onnx, inputs.get_schema(), &options)
             .with_context(|| self.onnx.display().to_string())?;
-        self.create.save_model(model, &benchmark)
+        self.create.save_model(model, Origin::Imported, inputs)
     }
 }
 
@@ -171,7 +134,8 @@ pub struct EvaluateArguments {
 impl EvaluateArguments {
     fn evaluate_model(self) -> anyhow::Result<ModelReport> {
         let model_file = read_model_file(&self.model)?;
-        let evaluation = model_file.evaluate_on(&Benchmark::read_file(&self.benchmark)?)?;
+        let rows = ScoringRows::read_benchmark(&self.benchmark)?;
+        let evaluation = rows.evaluate_model(&model_file)?;
         if let Some(path) = &self.predictions {
             let mut text = String::from("prediction\n");
             text.extend(
@@ -180,6 +144,6 @@ impl EvaluateArguments {
             prepare_output_path(path)?;
             write_atomically(path, text.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
         }
-        Ok(ModelReport::new(&model_file, &evaluation))
+        Ok(ModelReport::new(&model_file, &evaluation, rows.is_estimated()))
     }
 }

@@ -15,6 +15,11 @@ pub struct ModelReport {
     pub integer: Score,
     pub float: Score,
     pub changed_row_count: usize,
+    pub flagged_row_count: usize,
+    /// Whether `float` and the two row counts rest on an estimate of the original values.
+    pub is_estimated: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub validation: Option<ValidationReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub training_data: Option<CsvReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -22,12 +27,15 @@ pub struct ModelReport {
 }
 
 impl ModelReport {
-    pub fn new(model_file: &ModelFile, evaluation: &Evaluation) -> Self {
+    pub fn new(model_file: &ModelFile, evaluation: &Evaluation, is_estimated: bool) -> Self {
         Self {
             architecture: model_file.get_private_model().model.get_architecture().clone(),
             integer: Score::new(evaluation.integer_score),
-            float: Score::new(evaluation.float_score),
-            changed_row_count: evaluation.changed_row_count,
+            float: Score::new(evaluation.source_score),
+            changed_row_count: evaluation.changed_row_indexes.len(),
+            flagged_row_count: evaluation.flagged_row_count,
+            is_estimated,
+            validation: None,
             training_data: None,
             output: None,
         }
@@ -38,6 +46,9 @@ impl fmt::Display for ModelReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(training_data) = &self.training_data {
             write!(formatter, "{training_data}")?;
+        }
+        if let Some(validation) = &self.validation {
+            write!(formatter, "{validation}")?;
         }
         if let Some(output) = &self.output {
             writeln!(formatter, "Wrote the model {output}\n")?;
@@ -51,12 +62,49 @@ impl fmt::Display for ModelReport {
         let counts = &self.integer.counts;
         let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
         let majority_count = counts.get_positive_count().max(counts.get_negative_count());
+        let qualifier = if self.is_estimated { "an estimated " } else { "" };
         writeln!(
             formatter,
-            "\nRounding the weights changed {changed_count} of {row_count} predictions."
+            "\nRounding the weights and features changed {qualifier}{changed_count} of {row_count} \
+             predictions; either model flags {} rows.",
+            self.flagged_row_count
         )?;
+        if self.is_estimated {
+            writeln!(
+                formatter,
+                "The float score is an estimate, because the benchmark has no readable .values file."
+            )?;
+        }
         let baseline = format_percentage(divide_counts(majority_count, row_count));
         writeln!(formatter, "The best constant classifier has an accuracy of {baseline}.")
+    }
+}
+
+/// The comparison of both forms of a model on the bank's own rows.
+#[derive(Serialize)]
+pub struct ValidationReport {
+    #[serde(flatten)]
+    data: CsvReport,
+    changed_row_count: usize,
+    flagged_row_count: usize,
+}
+
+impl ValidationReport {
+    pub fn new(data: CsvReport, evaluation: &Evaluation) -> Self {
+        let changed_row_count = evaluation.changed_row_indexes.len();
+        Self { data, changed_row_count, flagged_row_count: evaluation.flagged_row_count }
+    }
+}
+
+impl fmt::Display for ValidationReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { data, changed_row_count, flagged_row_count } = self;
+        write!(formatter, "Validation: {data}")?;
+        writeln!(
+            formatter,
+            "On these rows, rounding changed {changed_row_count} of the {flagged_row_count} \
+             predictions that either model flags."
+        )
     }
 }
 

@@ -1,5 +1,7 @@
 //! The `benchmark` and `model` commands, run as processes.
 
+mod import;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::{PermissionsExt, symlink};

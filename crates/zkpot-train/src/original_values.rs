@@ -1,0 +1,162 @@
+//! The values of a benchmark before quantization: stored beside it, or estimated from it.
+
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ndarray::{Array2, ArrayView1};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use zkpot_files::{Access, FileError, FileFormat};
+use zkpot_model::{
+    Benchmark, FeatureColumn, MAX_FEATURE_COUNT, MAX_FEATURE_MAGNITUDE, MAX_ROW_COUNT,
+};
+
+use crate::{SourceModel, view_features};
+
+/// The unrounded features of one benchmark. No digest covers them, and no validator receives them.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct OriginalValues {
+    benchmark_digest: [u8; 32],
+    /// In row-major order. They are bits because a missing value is NaN, which Borsh refuses.
+    value_bits: Vec<u64>,
+}
+
+impl OriginalValues {
+    pub(crate) fn new(benchmark: &Benchmark, values: Array2<f64>) -> Self {
+        let value_bits = values.iter().copied().map(f64::to_bits).collect();
+        Self { benchmark_digest: benchmark.get_digest(), value_bits }
+    }
+
+    /// Returns the path of the file that accompanies the benchmark at `benchmark_path`.
+    pub fn get_path(benchmark_path: &Path) -> PathBuf {
+        benchmark_path.with_added_extension("values")
+    }
+
+    /// Returns `None` if no file accompanies `benchmark_path`, or if it is of another benchmark.
+    pub fn read_beside(
+        benchmark_path: &Path,
+        benchmark: &Benchmark,
+    ) -> Result<Option<Self>, FileError> {
+        let path = Self::get_path(benchmark_path);
+        // The file is owner-only, and other users may read a public benchmark in the same directory.
+        if std::fs::File::open(&path).is_err() {
+            return Ok(None);
+        }
+        let values = Self::read_file(&path)?;
+        let is_of_benchmark = values.benchmark_digest == benchmark.get_digest()
+            && values.value_bits.len() == benchmark.get_features().len();
+        Ok(is_of_benchmark.then_some(values))
+    }
+}
+
+impl FileFormat for OriginalValues {
+    const NAME: &'static str = "original values";
+    const MAGIC: [u8; 8] = *b"ZKPOTORG";
+    const MAX_LENGTH: u64 = (MAX_ROW_COUNT * MAX_FEATURE_COUNT * size_of::<f64>() + 128) as u64;
+    const ACCESS: Access = Access::OwnerOnly;
+}
+
+/// The rows of a benchmark in their original units.
+pub(crate) struct OriginalRows<'a> {
+    benchmark: &'a Benchmark,
+    source: RowSource<'a>,
+}
+
+enum RowSource<'a> {
+    Stored(&'a OriginalValues),
+    Estimated(Vec<ColumnEstimator<'a>>),
+}
+
+impl<'a> OriginalRows<'a> {
+    pub fn new(
+        benchmark: &'a Benchmark,
+        values: Option<&'a OriginalValues>,
+        model: &SourceModel,
+    ) -> Self {
+        let source = values.map(RowSource::Stored).unwrap_or_else(|| {
+            let columns = benchmark.get_schema().get_columns().par_iter().enumerate();
+            let estimators = columns.map(|(index, column)| {
+                let imputed_value = model.get_imputed_value(index);
+                ColumnEstimator::new(column, view_features(benchmark).column(index), imputed_value)
+            });
+            RowSource::Estimated(estimators.collect())
+        });
+        Self { benchmark, source }
+    }
+
+    /// Returns the rows at `row_indexes`. An estimated row depends only on the benchmark and its index.
+    pub fn select_rows(&self, row_indexes: &[usize]) -> Array2<f64> {
+        let feature_count = self.benchmark.get_feature_count();
+        let mut values = Vec::with_capacity(row_indexes.len() * feature_count);
+        for &index in row_indexes {
+            let range = index * feature_count..(index + 1) * feature_count;
+            match &self.source {
+                RowSource::Stored(stored) => {
+                    values.extend(stored.value_bits[range].iter().copied().map(f64::from_bits));
+                }
+                RowSource::Estimated(estimators) => {
+                    let mut rng = ChaCha8Rng::seed_from_u64(index as u64);
+                    let features = self.benchmark.get_features()[range].iter().zip(estimators);
+                    values.extend(
+                        features
+                            .map(|(&feature, estimator)| estimator.draw_value(feature, &mut rng)),
+                    );
+                }
+            }
+        }
+        Array2::from_shape_vec((row_indexes.len(), feature_count), values)
+            .expect("rows are complete")
+    }
+}
+
+/// Draws an original value uniformly from those that quantize to a given feature.
+struct ColumnEstimator<'a> {
+    column: &'a FeatureColumn,
+    /// Whether the step is below 1 and every feature is a quantized integer, which is then exact.
+    is_integer: bool,
+    /// The share of the features 0 that are filled missing values.
+    missing_share: f64,
+}
+
+impl<'a> ColumnEstimator<'a> {
+    fn new(
+        column: &'a FeatureColumn,
+        features: ArrayView1<i16>,
+        imputed_value: Option<f64>,
+    ) -> Self {
+        let mut estimator = Self { column, is_integer: false, missing_share: 0.0 };
+        estimator.is_integer = column.step < 1.0
+            && features.iter().all(|&feature| {
+                [0, MAX_FEATURE_MAGNITUDE].contains(&feature.abs())
+                    || estimator.find_integer(feature).is_some()
+            });
+        // Filled values appear as an excess of 0 over its neighbours. They matter only to an imputer
+        // whose value is not the centre.
+        if imputed_value.is_some_and(|value| column.quantize_value(value) != 0) {
+            let count_features = |magnitude| {
+                features.iter().filter(|feature| feature.abs() == magnitude).count() as f64
+            };
+            estimator.missing_share = (1.0 - count_features(1) / 2.0 / count_features(0)).max(0.0);
+        }
+        estimator
+    }
+
+    fn find_integer(&self, feature: i16) -> Option<f64> {
+        let value = (self.column.centre + self.column.step * f64::from(feature)).round();
+        (self.column.quantize_value(value) == feature).then_some(value)
+    }
+
+    fn draw_value(&self, feature: i16, rng: &mut ChaCha8Rng) -> f64 {
+        if self.is_integer
+            && let Some(value) = self.find_integer(feature)
+        {
+            value
+        } else if feature == 0 && rng.random_bool(self.missing_share) {
+            f64::NAN
+        } else {
+            self.column.centre
+                + self.column.step * (f64::from(feature) + rng.random_range(-0.5..0.5))
+        }
+    }
+}
