@@ -137,10 +137,15 @@ impl From<HeaderError> for ApiError {
             HeaderError::UnknownBank(_) => ErrorCode::UnknownBank,
             HeaderError::UnknownOperator(_) => ErrorCode::UnknownOperator,
             HeaderError::InvalidSignature => ErrorCode::InvalidSignature,
-            HeaderError::ProofHashMismatch => ErrorCode::InvalidProof,
+            HeaderError::ProofHashMismatch | HeaderError::WrongProofVersion { .. } => {
+                ErrorCode::InvalidProof
+            }
             HeaderError::NoBenchmark(_) => ErrorCode::BenchmarkUnavailable,
-            HeaderError::WrongBenchmark { .. } => ErrorCode::WrongBenchmark,
+            HeaderError::WrongBenchmark { .. } | HeaderError::WrongCutoffRecord { .. } => {
+                ErrorCode::WrongBenchmark
+            }
             HeaderError::UnregisteredCommitment { .. } => ErrorCode::UnregisteredCommitment,
+            HeaderError::UnsupportedRules(_) => ErrorCode::Internal,
             HeaderError::InvalidChange(error) => match error {
                 ChangeError::StaleParent { .. } => ErrorCode::StaleConfiguration,
                 ChangeError::TooFewApprovals { .. } | ChangeError::InvalidApproval(_) => {

@@ -9,8 +9,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha256};
 use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
-use zkpot_ledger::{Round, SecretKey, Signer, ValidatorIndex};
-use zkpot_model::{Benchmark, PrivateModel};
+use zkpot_ledger::{ModelLimit, Round, SecretKey, Signer, ValidatorIndex};
+use zkpot_model::{Architecture, Benchmark, ModelShape, PrivateModel};
 use zkpot_proof::ProofContext;
 
 use crate::population::Population;
@@ -80,9 +80,16 @@ impl Scenario {
             Duration::from_millis(workload.get_round_duration_ms()),
             Arc::clone(&public_benchmark),
         );
-        let unit_counts = workload.models.iter().map(|model| model.hidden.iter().sum::<usize>());
-        let limit = &mut consortium.settings.max_hidden_units;
-        *limit = unit_counts.fold(*limit, |limit, count| limit.max(count as u32));
+        for model in &workload.models {
+            let shape = ModelShape::from(Architecture::new(
+                public_benchmark.get_feature_count(),
+                &model.hidden,
+            )?);
+            if consortium.settings.check_model_size(&shape).is_err() {
+                let cost = shape.estimate_verification_cost();
+                consortium.settings.model_limit = ModelLimit::MaxVerificationCost(cost);
+            }
+        }
         let mut holdout_benchmark = None;
         if let Some(holdout) = workload.holdout {
             let salt = create_rng(seed, "salt", 0).random();
@@ -142,7 +149,13 @@ impl Scenario {
 
     pub fn build_proof_context(&self, bank: usize, key: &SecretKey, round: Round) -> ProofContext {
         let chain_id = self.consortium.settings.chain_id.0;
-        ProofContext { chain_id, round, bank_id: bank as u32, bank_key: key.get_public_key().0 }
+        ProofContext {
+            chain_id,
+            round,
+            bank_id: bank as u32,
+            bank_key: key.get_public_key().0,
+            proof_version: self.consortium.settings.get_proof_version(),
+        }
     }
 
     /// Trains one of a bank's models. Variant 0 is that of its honest submissions.

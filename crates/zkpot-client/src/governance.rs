@@ -8,8 +8,8 @@ use rand::RngExt;
 use serde::Deserialize;
 use zkpot_files::{FileError, FileFormat, FormatVersion, read_toml};
 use zkpot_ledger::{
-    Bank, BenchmarkDigest, ChainId, Change, ChangeError, Configuration, ConfigurationError,
-    DEFAULT_MAX_HIDDEN_UNITS, Digest, Edit, Evaluation, Participant, PublicKey, RewardRule, Round,
+    Bank, BenchmarkDigest, ChainId, Change, ChangeError, Configuration, ConfigurationError, Digest,
+    Edit, Evaluation, ModelLimit, NEWEST_RULES_VERSION, Participant, PublicKey, RewardRule, Round,
     ScheduledBenchmark, Settings, Timing, Validator,
 };
 use zkpot_model::Benchmark;
@@ -42,6 +42,8 @@ pub enum GovernanceError {
     InvalidAddress { name: String, field: &'static str, value: String, expected: &'static str },
     #[error("the file has no [[edits]] or [[benchmarks]] entry")]
     NoEdits,
+    #[error("expected either `max_verification_cost` or `max_hidden_units`, found both")]
+    TwoModelLimits,
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -60,6 +62,7 @@ struct GenesisFile {
     round_seconds: u32,
     schema_digest: Option<Digest>,
     max_hidden_units: Option<u32>,
+    max_verification_cost: Option<u32>,
     #[serde(default)]
     reward_rule: RewardRule,
     #[serde(default)]
@@ -192,7 +195,12 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,
         schedule,
         reward_rule: file.reward_rule,
-        max_hidden_units: file.max_hidden_units.unwrap_or(DEFAULT_MAX_HIDDEN_UNITS),
+        rules_version: NEWEST_RULES_VERSION,
+        model_limit: match (file.max_hidden_units, file.max_verification_cost) {
+            (Some(_), Some(_)) => return Err(GovernanceError::TwoModelLimits),
+            (Some(limit), None) => ModelLimit::MaxHiddenUnits(limit),
+            (None, limit) => limit.map(ModelLimit::MaxVerificationCost).unwrap_or_default(),
+        },
     };
     Ok(settings.try_into()?)
 }

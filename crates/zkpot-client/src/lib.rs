@@ -26,6 +26,7 @@ mod reads;
 mod receipt;
 mod record_hashes;
 mod release;
+mod round_benchmark;
 mod session;
 mod submit;
 mod transitions;

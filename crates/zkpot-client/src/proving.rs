@@ -38,6 +38,7 @@ pub fn prove_submission(
         round,
         bank_id: NON_MEMBER_ID,
         bank_key: bank_key.0,
+        proof_version: configuration.get_proof_version(),
     });
     let (statement, proof) = prover.prove(&context, model)?;
     let digest = BenchmarkDigest(prover.get_benchmark().get_digest());

@@ -6,7 +6,7 @@ use zkpot_ledger::{
     BenchmarkDigest, BootId, Certificate, CertificateError, DirectRequest, HeaderError, Progress,
     PublicKey, Round, SignedAttempt, Transaction, TransactionId, Validator,
 };
-use zkpot_proof::Statement;
+use zkpot_model::Statement;
 
 use crate::{Message, Read, ReadResult, RoundMessage, Write};
 

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_client::get_time_ms;
-use zkpot_ledger::testing::{derive_key, describe_validator};
 use zkpot_ledger::{
-    Bank, BenchmarkDigest, ChainId, Configuration, ConfigurationError, DEFAULT_MAX_HIDDEN_UNITS,
-    Digest, Evaluation, Participant, RewardRule, Round, ScheduledBenchmark, SecretKey, Settings,
-    Signer, Timing, Validator,
+    Bank, BenchmarkDigest, ChainId, Configuration, ConfigurationError, Digest, Domain, Evaluation,
+    ModelLimit, NEWEST_RULES_VERSION, Participant, RewardRule, Round, ScheduledBenchmark,
+    SecretKey, Settings, Signer, Timing, Validator, compute_hash,
 };
 use zkpot_model::Benchmark;
 
@@ -26,7 +25,9 @@ impl KeySource {
     pub fn create_key(self, role: &str, index: usize) -> SecretKey {
         match self {
             Self::Random => SecretKey::generate(),
-            Self::Seed(seed) => derive_key(seed, role, index),
+            Self::Seed(seed) => {
+                SecretKey::from_seed(compute_hash(Domain::Configuration, &(seed, role, index)))
+            }
         }
     }
 
@@ -52,8 +53,11 @@ impl ValidatorKeys {
     /// Returns the entry of validator number `index`, with placeholder addresses.
     pub fn describe_validator(&self, index: usize) -> Validator {
         Validator {
+            name: format!("validator-{index}"),
+            public_key: self.validator_key.get_public_key(),
             operator_key: self.operator_key.get_public_key(),
-            ..describe_validator(index, &self.validator_key)
+            peer_address: format!("validator-{index}.invalid:7000"),
+            api_url: format!("https://validator-{index}.invalid:7001"),
         }
     }
 }
@@ -128,7 +132,8 @@ impl Consortium {
             schema_digest,
             schedule: schedule.collect(),
             reward_rule: RewardRule::default(),
-            max_hidden_units: DEFAULT_MAX_HIDDEN_UNITS,
+            rules_version: NEWEST_RULES_VERSION,
+            model_limit: ModelLimit::default(),
         };
         let curator_key = key_source.create_key("curator", 0);
         Self { settings, public_benchmark, validator_keys, bank_keys, auditor_key, curator_key }

@@ -12,6 +12,7 @@ mod layout;
 mod parallel;
 mod ports;
 mod supervisor;
+#[cfg(feature = "test-support")]
 pub mod testing;
 
 pub use consortium::{Consortium, KeySource, ValidatorKeys};

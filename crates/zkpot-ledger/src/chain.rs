@@ -11,7 +11,8 @@ use crate::record::compute_entries_root;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
     Certificate, CertificateError, Committee, Configuration, FinalHeader, FinalRecord, Header,
-    InclusionProof, RecordHeader, Round, Settings, SignatureScheme, Verified, merkle,
+    InclusionProof, RecordError, RecordHeader, Round, Settings, SignatureScheme, UnsupportedRules,
+    Verified, merkle,
 };
 
 /// A quorum's promise that a transaction is in its round's record.
@@ -46,6 +47,10 @@ pub enum ChainError {
     InvalidCertificate(#[from] CertificateError),
     #[error("the {part} of round {round} does not have the certified hash")]
     HashMismatch { part: &'static str, round: Round },
+    #[error(transparent)]
+    InconsistentRecord(#[from] RecordError),
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
 }
 
 /// The configurations from the genesis, or from a trusted checkpoint, to the newest known one.
@@ -113,9 +118,12 @@ impl ConfigurationChain {
         Ok(Verified(header))
     }
 
-    /// Checks that a record is final and complete.
+    /// Checks that a record is final and complete, and that its rewards follow from its scores.
     pub fn verify_record(&self, record: FinalRecord) -> Result<Verified<FinalRecord>, ChainError> {
-        self.get_committee(record.record.header.round)?.verify_record(record)
+        let committee = self.get_committee(record.record.header.round)?;
+        let record = committee.verify_record(record)?;
+        committee.get_configuration().check_record(&record.record)?;
+        Ok(record)
     }
 
     /// Checks that an entry is in a final record.
@@ -160,6 +168,7 @@ impl Committee {
         header: &RecordHeader,
         certificate: &Certificate<Finalize>,
     ) -> Result<(), ChainError> {
+        self.get_configuration().check_rules_supported()?;
         self.verify_certificate(certificate.clone())?;
         check_hash(certificate.claim.record_hash == header.compute_hash(), "record", header.round)?;
         // Otherwise a retired committee could name a later configuration and schedule its successor.

@@ -9,8 +9,8 @@ use zkpot_files::FileFormat;
 
 use crate::{
     Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain, EditList,
-    MAX_HEADER_LENGTH, Participant, PublicKey, RewardRule, Round, ScheduledBenchmark, Settings,
-    Signature, SignatureScheme, Signer, Validator, compute_hash, get_quorum_size,
+    MAX_HEADER_LENGTH, ModelLimit, Participant, PublicKey, RewardRule, Round, ScheduledBenchmark,
+    Settings, Signature, SignatureScheme, Signer, Validator, compute_hash, get_quorum_size,
 };
 
 /// One step of a [`Change`]. Banks, validators and auditors are referred to by name.
@@ -43,8 +43,26 @@ pub enum Edit {
     UnscheduleBenchmark { first_round: u64 },
     /// Replaces the metric, the pool and the rank weights.
     SetRewardRule(RewardRule),
-    /// Replaces the limit on a model's size.
+    /// Replaces the limit on a model's size with one on its hidden units.
     SetMaxHiddenUnits(u32),
+    /// Raises the rules version. A validator that lacks it records the change, and then stops.
+    SetRulesVersion(u32),
+    /// Replaces the limit on a model's size with one on its estimated verification cost.
+    SetMaxVerificationCost(u32),
+}
+
+impl Edit {
+    /// The change that raises the version has none of that version's edits, so a release that
+    /// lacks the version can decode the change and report why it stops.
+    fn check_available(&self, parent: &Settings) -> Result<(), ConfigurationError> {
+        match self {
+            Self::SetRewardRule(rule) => {
+                parent.require_rules("the metric", rule.metric.get_required_rules_version())
+            }
+            Self::SetMaxVerificationCost(_) => parent.require_rules("set_max_verification_cost", 2),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Edits of one specific configuration. Naming the parent makes a replay ineffective.
@@ -94,6 +112,8 @@ pub enum ChangeError {
     UnknownBenchmark(Round),
     #[error("round {round} is before round {activation_round}, when the change takes effect")]
     PastRound { round: Round, activation_round: Round },
+    #[error("set_rules_version is {actual}, expected more than the current version, {current}")]
+    RulesNotRaised { current: u32, actual: u32 },
     #[error(transparent)]
     InvalidResult(#[from] ConfigurationError),
 }
@@ -125,6 +145,7 @@ impl Change {
             ..Settings::clone(parent)
         };
         for edit in self.edits.iter() {
+            edit.check_available(parent)?;
             apply_edit(&mut settings, edit)?;
         }
         Ok(Configuration::validate(settings, Some(parent))?)
@@ -215,7 +236,16 @@ fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
             check_editable(&schedule.remove(index), *activation_round)?;
         }
         Edit::SetRewardRule(rule) => settings.reward_rule = rule,
-        Edit::SetMaxHiddenUnits(limit) => settings.max_hidden_units = limit,
+        Edit::SetMaxHiddenUnits(limit) => settings.model_limit = ModelLimit::MaxHiddenUnits(limit),
+        Edit::SetMaxVerificationCost(limit) => {
+            settings.model_limit = ModelLimit::MaxVerificationCost(limit);
+        }
+        Edit::SetRulesVersion(actual) => {
+            let current = std::mem::replace(&mut settings.rules_version, actual);
+            if actual <= current {
+                return Err(ChangeError::RulesNotRaised { current, actual });
+            }
+        }
     }
     Ok(())
 }

@@ -6,97 +6,22 @@ use std::ops::{Deref, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 use zkpot_files::FileFormat;
+use zkpot_model::Benchmark;
 
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    BenchmarkDigest, ChainId, ConfigurationHash, Digest, Domain, Evaluation, PublicKey, RewardRule,
-    Round, ScheduledBenchmark, Timing, ValidatorIndex, compute_hash,
+    Bank, BankId, BenchmarkDigest, ConfigurationHash, Digest, Domain, Evaluation, Metric,
+    ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, ValidatorIndex, compute_hash,
 };
 
 /// The largest number of validators.
 pub const MAX_VALIDATOR_COUNT: usize = 256;
 /// The largest number of banks, former members included.
 pub const MAX_BANK_COUNT: usize = 65_536;
-/// The default of [`Settings::max_hidden_units`].
-pub const DEFAULT_MAX_HIDDEN_UNITS: u32 = 128;
 
 const MAX_TEXT_LENGTH: usize = 255;
 const ROUND_DURATION_MS: RangeInclusive<u64> = 1_000..=86_400_000;
-
-/// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
-pub type BankId = u32;
-
-/// A validator.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Validator {
-    /// A unique name, which survives the replacement of the keys and addresses.
-    pub name: String,
-    /// The key that the validator process signs with.
-    pub public_key: PublicKey,
-    /// The key that approves configuration changes. It can stay offline.
-    pub operator_key: PublicKey,
-    /// The `host:port` that other validators connect to.
-    pub peer_address: String,
-    /// The base URL of the HTTP API.
-    pub api_url: String,
-}
-
-/// A bank.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Bank {
-    /// A unique name.
-    pub name: String,
-    /// The key that signs its transactions, or `None` once it has left. Its balance remains.
-    pub public_key: Option<PublicKey>,
-    /// The name of the validator whose turn to propose follows this bank's score.
-    pub delegate: Option<String>,
-}
-
-/// An auditor, which may read the ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Participant {
-    /// A unique name.
-    pub name: String,
-    /// The key that authenticates its connections.
-    pub public_key: PublicKey,
-}
-
-/// The content of a [`Configuration`], not yet validated.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Settings {
-    /// The ledger's identity, which every proof is bound to.
-    pub chain_id: ChainId,
-    /// The configuration that this one replaces; `None` in the genesis.
-    pub parent_hash: Option<ConfigurationHash>,
-    /// The first round under this configuration; 1 in the genesis.
-    pub activation_round: Round,
-    /// The deadlines, which no change can move.
-    pub timing: Timing,
-    /// The validators.
-    pub validators: Vec<Validator>,
-    /// All present and former banks, indexed by [`BankId`].
-    pub banks: Vec<Bank>,
-    /// The auditors.
-    pub auditors: Vec<Participant>,
-    /// The digest of the feature schema that all benchmarks share.
-    pub schema_digest: Digest,
-    /// The benchmarks, in ascending order of first round. Earlier rounds admit no submission.
-    pub schedule: Vec<ScheduledBenchmark>,
-    /// How scores become rewards.
-    pub reward_rule: RewardRule,
-    /// The most hidden units of a model, which bounds proof size and verification time.
-    pub max_hidden_units: u32,
-}
 
 /// Why [`Settings`] are not a valid configuration.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,6 +46,24 @@ pub enum ConfigurationError {
     InvalidCutoff { cutoff_round: Round, first_round: Round },
     #[error("benchmark {0} is scheduled twice with different evaluations or cut-off rounds")]
     ConflictingEvaluations(BenchmarkDigest),
+    #[error(
+        "{feature} needs rules version {required}, but the ledger has version {actual}; activate \
+         it first, with a change that has `set_rules_version = {required}`"
+    )]
+    InactiveRules { feature: &'static str, required: u32, actual: u32 },
+}
+
+/// A benchmark has other columns or scales than the models that are scored on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the benchmark has feature schema {actual}, but the consortium's is {expected}; create it with \
+     `zkpot benchmark create --schema-from`"
+)]
+pub struct WrongSchema {
+    /// The schema digest in the configuration.
+    pub expected: Digest,
+    /// The benchmark's schema digest.
+    pub actual: Digest,
 }
 
 /// Valid [`Settings`] with their hash. It is encoded as the settings alone.
@@ -177,12 +120,32 @@ impl Configuration {
         &self.schedule[started_count.saturating_sub(1)..]
     }
 
+    /// Returns the round that must be final before a bank can sign a submission to `round`, or
+    /// `None` if this configuration suffices. It is at most `round - 2`.
+    pub fn find_determining_round(&self, round: Round) -> Option<Round> {
+        self.get_benchmark(round)?.get_cutoff_round().filter(|_| self.has_version_2_rules())
+    }
+
+    /// Checks that `benchmark` has the feature schema that applies to the schedule's entry.
+    pub fn check_schema(
+        &self,
+        _scheduled: &ScheduledBenchmark,
+        benchmark: &Benchmark,
+    ) -> Result<(), WrongSchema> {
+        let (expected, actual) = (self.schema_digest, Digest(benchmark.get_schema().get_digest()));
+        if actual != expected {
+            return Err(WrongSchema { expected, actual });
+        }
+        Ok(())
+    }
+
     /// Validates `settings`. The costly check of a key is skipped if `parent` has passed it.
     pub(crate) fn validate(
         settings: Settings,
         parent: Option<&Self>,
     ) -> Result<Self, ConfigurationError> {
         settings.check_ranges()?;
+        settings.check_features()?;
         settings.check_members()?;
         settings.check_schedule()?;
         let bank_ids: BTreeMap<_, _> = (0..)
@@ -210,6 +173,26 @@ impl Settings {
         validators.chain(auditors).chain(curators)
     }
 
+    /// Checks that `rules_version` is at least the version `required` for `feature`.
+    pub(crate) fn require_rules(
+        &self,
+        feature: &'static str,
+        required: u32,
+    ) -> Result<(), ConfigurationError> {
+        let actual = self.rules_version;
+        if actual < required {
+            return Err(ConfigurationError::InactiveRules { feature, required, actual });
+        }
+        Ok(())
+    }
+
+    fn check_features(&self) -> Result<(), ConfigurationError> {
+        if let ModelLimit::MaxVerificationCost(_) = self.model_limit {
+            self.require_rules("max_verification_cost", 2)?;
+        }
+        self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
+    }
+
     fn check_ranges(&self) -> Result<(), ConfigurationError> {
         let validator_count = self.validators.len() as u64;
         check_range("the validator count", validator_count, 1..=MAX_VALIDATOR_COUNT as u64)?;
@@ -217,6 +200,13 @@ impl Settings {
         check_range("round_duration_ms", self.timing.round_duration_ms, ROUND_DURATION_MS)?;
         let last_activation_round = if self.parent_hash.is_some() { Round::MAX } else { 1 };
         check_range("activation_round", self.activation_round, 1..=last_activation_round)?;
+        let positive = 1..=u64::from(u32::MAX);
+        check_range("rules_version", self.rules_version.into(), positive.clone())?;
+        if let Metric::Cost { false_alarm_price, miss_price } = self.reward_rule.metric {
+            // With a price of 0, a constant classifier costs nothing and no model is ever paid.
+            check_range("false_alarm_price", false_alarm_price.into(), positive.clone())?;
+            check_range("miss_price", miss_price.into(), positive)?;
+        }
         if let Some(weights) = &self.reward_rule.rank_weights {
             check_range("the rank weight count", weights.len() as u64, 1..=MAX_BANK_COUNT as u64)?;
             // A higher rank never earns less, so no bank gains by understating its model.

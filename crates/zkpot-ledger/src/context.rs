@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use zkpot_model::Architecture;
-use zkpot_proof::{MAX_PROOF_LENGTH, ProofContext, Statement};
+use zkpot_model::{MAX_PROOF_LENGTH, ProofContext, ProofVersion, Statement};
 
 use crate::schedule::ACTIVATION_DELAY;
 use crate::state::Registrations;
 use crate::{
     BankId, BenchmarkDigest, Body, ChainId, ChangeError, Commitment, Committee, Configuration,
-    Digest, Header, MAX_HEADER_LENGTH, PublicKey, Round, ScheduledBenchmark, SignedHeader,
-    Submission, Transaction, Verified,
+    Digest, Header, MAX_HEADER_LENGTH, PublicKey, RecordHash, Round, RoundBenchmark,
+    ScheduledBenchmark, SignedHeader, Submission, Transaction, UnsupportedRules, Verified,
 };
 
 /// Why a round does not admit a transaction, whatever its proof.
@@ -35,12 +34,29 @@ pub enum HeaderError {
     NoBenchmark(Round),
     #[error("the proof is on benchmark {actual}, but the round uses {expected}")]
     WrongBenchmark { expected: BenchmarkDigest, actual: BenchmarkDigest },
-    #[error("the model has {actual} hidden units, over the limit of {max}")]
-    ModelTooLarge { actual: usize, max: u32 },
+    #[error("the model has {actual} {unit}, over the limit of {max}")]
+    ModelTooLarge { unit: &'static str, actual: u32, max: u32 },
+    #[error(
+        "the proof has version {actual}, but the round admits version {expected}; prove again with \
+         a release of zkpot that supports the round's rules"
+    )]
+    WrongProofVersion { expected: ProofVersion, actual: ProofVersion },
+    #[error(
+        "cutoff_record_hash is {}, expected {}",
+        format_optional_hash(actual),
+        format_optional_hash(expected)
+    )]
+    WrongCutoffRecord { expected: Option<RecordHash>, actual: Option<RecordHash> },
     #[error("the bank had not registered commitment {commitment} by cut-off round {cutoff_round}")]
     UnregisteredCommitment { commitment: Commitment, cutoff_round: Round },
     #[error(transparent)]
     InvalidChange(#[from] ChangeError),
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
+}
+
+fn format_optional_hash(hash: &Option<RecordHash>) -> String {
+    hash.map_or_else(|| "none".to_owned(), |hash| hash.to_string())
 }
 
 /// Everything that decides admission to round r. It is a function of the records up to r - 2, so
@@ -48,12 +64,17 @@ pub enum HeaderError {
 #[derive(Clone, Debug)]
 pub struct RoundContext {
     committee: Committee,
+    benchmark: Option<RoundBenchmark>,
     cutoff_registrations: Arc<Registrations>,
 }
 
 impl RoundContext {
-    pub(crate) fn new(committee: Committee, cutoff_registrations: Arc<Registrations>) -> Self {
-        Self { committee, cutoff_registrations }
+    pub(crate) fn new(
+        committee: Committee,
+        benchmark: Option<RoundBenchmark>,
+        cutoff_registrations: Arc<Registrations>,
+    ) -> Self {
+        Self { committee, benchmark, cutoff_registrations }
     }
 
     /// Returns the round.
@@ -78,7 +99,12 @@ impl RoundContext {
 
     /// Returns the round's benchmark.
     pub fn get_benchmark(&self) -> Option<ScheduledBenchmark> {
-        self.get_configuration().get_benchmark(self.get_round())
+        self.benchmark.map(|benchmark| benchmark.scheduled)
+    }
+
+    /// Returns the `cutoff_record_hash` that the round's submissions must have.
+    pub fn get_cutoff_record_hash(&self) -> Option<RecordHash> {
+        self.benchmark?.cutoff_record_hash
     }
 
     /// Checks everything about a transaction except that its proof proves its statement.
@@ -106,6 +132,7 @@ impl RoundContext {
     fn check_signed_header(&self, signed_header: &SignedHeader) -> Result<(), HeaderError> {
         let SignedHeader { header, signature } = signed_header;
         let (configuration, scheme) = (self.get_configuration(), self.committee.get_scheme());
+        configuration.check_rules_supported()?;
         let (expected, actual) = (configuration.chain_id, header.chain_id);
         if actual != expected {
             return Err(HeaderError::WrongChain { expected, actual });
@@ -147,12 +174,23 @@ impl RoundContext {
         bank_id: BankId,
         submission: &Submission,
     ) -> Result<(), HeaderError> {
+        let expected = self.get_configuration().get_proof_version();
+        if submission.proof_version != expected {
+            return Err(HeaderError::WrongProofVersion {
+                expected,
+                actual: submission.proof_version,
+            });
+        }
         let benchmark = self.get_benchmark().ok_or(HeaderError::NoBenchmark(self.get_round()))?;
         let (expected, actual) = (benchmark.digest, submission.benchmark_digest);
         if actual != expected {
             return Err(HeaderError::WrongBenchmark { expected, actual });
         }
-        self.get_configuration().check_model_size(&submission.architecture)?;
+        let (expected, actual) = (self.get_cutoff_record_hash(), submission.cutoff_record_hash);
+        if actual != expected {
+            return Err(HeaderError::WrongCutoffRecord { expected, actual });
+        }
+        self.get_configuration().check_model_size(&submission.shape)?;
         let commitment = submission.commitment;
         if let Some(cutoff_round) = benchmark.get_cutoff_round()
             && self.cutoff_registrations.get(&bank_id).map(|(_, entry)| entry.commitment)
@@ -165,15 +203,6 @@ impl RoundContext {
 }
 
 impl Configuration {
-    /// Checks that `architecture` has at most `max_hidden_units`.
-    pub fn check_model_size(&self, architecture: &Architecture) -> Result<(), HeaderError> {
-        let (actual, max) = (architecture.get_hidden_unit_count(), self.max_hidden_units);
-        if actual > max as usize {
-            return Err(HeaderError::ModelTooLarge { actual, max });
-        }
-        Ok(())
-    }
-
     /// Returns the statement that the proof of `header` must prove, or `None` if the header is not
     /// a member's submission.
     pub fn build_statement(&self, header: &Header) -> Option<Statement> {
@@ -183,7 +212,13 @@ impl Configuration {
     /// Returns what a proof by the member `bank_key` in `round` is bound to.
     pub fn build_proof_context(&self, round: Round, bank_key: &PublicKey) -> Option<ProofContext> {
         let bank_id = self.find_bank_id(bank_key)?;
-        Some(ProofContext { chain_id: self.chain_id.0, round, bank_id, bank_key: bank_key.0 })
+        Some(ProofContext {
+            chain_id: self.chain_id.0,
+            round,
+            bank_id,
+            bank_key: bank_key.0,
+            proof_version: self.get_proof_version(),
+        })
     }
 
     pub(crate) fn get_sender_id(&self, header: &Header) -> Result<BankId, HeaderError> {

@@ -11,6 +11,7 @@
 //! Decoded values are untrusted until a check wraps them in [`Verified`].
 
 mod attempt;
+mod body;
 mod byte_array;
 mod certificate;
 mod chain;
@@ -24,15 +25,21 @@ mod edit_list;
 mod hash;
 mod keys;
 mod merkle;
+mod metric;
 mod record;
 mod rewards;
+mod rules;
 mod schedule;
+mod scoring;
+mod settings;
 mod state;
+#[cfg(feature = "test-support")]
 pub mod testing;
 mod transaction;
 mod verified;
 
 pub use attempt::{Attempt, BootId, Nonce, SignedAttempt, Token};
+pub use body::{Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
 pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
@@ -40,8 +47,7 @@ pub use committee::{
     CertificateError, Committee, ValidatorIndex, get_fault_limit, get_quorum_size,
 };
 pub use configuration::{
-    Bank, BankId, Configuration, ConfigurationError, DEFAULT_MAX_HIDDEN_UNITS, MAX_BANK_COUNT,
-    MAX_VALIDATOR_COUNT, Participant, Settings, Validator,
+    Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, WrongSchema,
 };
 pub use context::{HeaderError, RoundContext};
 pub use direct::{Admission, DirectRequest, DirectResponse, Goal, Progress};
@@ -51,14 +57,17 @@ pub use hash::{
     TransactionId, compute_hash,
 };
 pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, Signer};
+pub use metric::{Metric, MetricValue};
 pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, InclusionProof, Outcome, Record,
-    RecordHeader,
+    RecordHeader, UpcomingBenchmarks,
 };
-pub use rewards::{Metric, RewardRule};
-pub use schedule::{ACTIVATION_DELAY, Evaluation, Round, ScheduledBenchmark, Timing};
+pub use rewards::RewardRule;
+pub use rules::{NEWEST_RULES_VERSION, UnsupportedRules};
+pub use schedule::{
+    ACTIVATION_DELAY, Evaluation, Round, RoundBenchmark, ScheduledBenchmark, Timing,
+};
+pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
 pub use state::{LedgerState, RecordError};
-pub use transaction::{
-    Body, Header, MAX_HEADER_LENGTH, Registration, SignedHeader, Submission, Transaction,
-};
+pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};
 pub use verified::Verified;

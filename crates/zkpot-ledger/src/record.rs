@@ -1,14 +1,17 @@
 //! The result of one round. A record contains no validator signature, so every validator stores the
 //! same bytes even if their finality certificates have different signers.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::claims::Finalize;
+use crate::rules::{MarkedOption, decode_value};
 use crate::{
     BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, Metric, RecordHash,
-    Round, ScheduledBenchmark, TransactionId, ValidatorIndex, compute_hash, merkle,
+    Round, RoundBenchmark, ScheduledBenchmark, TransactionId, ValidatorIndex, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -77,9 +80,19 @@ impl Balances {
     }
 }
 
-/// The summary of a record, which commits to all of it and to all earlier records.
+/// What a record determines about later benchmarks, so that a client needs no earlier record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct UpcomingBenchmarks {
+    /// The benchmark of the next round.
+    pub next_round: Option<RoundBenchmark>,
+    /// The benchmark of the round after that. If this record is its cut-off record, the hash is
+    /// absent, because a record cannot contain its own hash.
+    pub round_after_next: Option<RoundBenchmark>,
+}
+
+/// The summary of a record, which commits to all of it and to all earlier records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordHeader {
     /// The ledger.
     pub chain_id: ChainId,
@@ -107,12 +120,70 @@ pub struct RecordHeader {
     pub balances_hash: Digest,
     /// The next round's validators, in the order in which they propose.
     pub proposer_order: Vec<ValidatorIndex>,
+    /// The later benchmarks. Records of rules version 1 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upcoming: Option<Box<UpcomingBenchmarks>>,
 }
 
 impl RecordHeader {
     /// Returns the hash that validators finalize.
     pub fn compute_hash(&self) -> RecordHash {
         compute_hash(Domain::RecordHeader, self)
+    }
+
+    /// Returns what this record states as the benchmark of `round`, or `None` if it states nothing
+    /// about that round. It states no cut-off record for its own round.
+    pub fn find_benchmark(&self, round: Round) -> Option<Option<RoundBenchmark>> {
+        let mut benchmark = match round.checked_sub(self.round)? {
+            0 => self
+                .benchmark
+                .map(|scheduled| RoundBenchmark { scheduled, cutoff_record_hash: None }),
+            1 => self.upcoming.as_ref()?.next_round,
+            2 => self.upcoming.as_ref()?.round_after_next,
+            _ => return None,
+        };
+        if let Some(RoundBenchmark { scheduled, cutoff_record_hash }) = &mut benchmark
+            && scheduled.get_cutoff_round() == Some(self.round)
+        {
+            *cutoff_record_hash = Some(self.compute_hash());
+        }
+        Some(benchmark)
+    }
+}
+
+impl BorshSerialize for RecordHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let position = (self.chain_id, self.round, self.previous_hash, self.configuration_hash);
+        let is_extended = self.upcoming.is_some();
+        let scheduled = MarkedOption { is_extended, value: self.scheduled_configuration_hash };
+        let entries = (self.benchmark, self.metric, self.entry_count, self.entries_root);
+        let results =
+            (self.reward_pool, self.unallocated, self.balances_hash, &self.proposer_order);
+        borsh::to_writer(&mut *writer, &(position, scheduled, entries, results))?;
+        self.upcoming.as_ref().map_or(Ok(()), |upcoming| borsh::to_writer(writer, upcoming))
+    }
+}
+
+impl BorshDeserialize for RecordHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain_id, round, previous_hash, configuration_hash) = decode_value(reader)?;
+        let MarkedOption { is_extended, value } = decode_value(reader)?;
+        Ok(Self {
+            chain_id,
+            round,
+            previous_hash,
+            configuration_hash,
+            scheduled_configuration_hash: value,
+            benchmark: decode_value(reader)?,
+            metric: decode_value(reader)?,
+            entry_count: decode_value(reader)?,
+            entries_root: decode_value(reader)?,
+            reward_pool: decode_value(reader)?,
+            unallocated: decode_value(reader)?,
+            balances_hash: decode_value(reader)?,
+            proposer_order: decode_value(reader)?,
+            upcoming: is_extended.then(|| decode_value(reader)).transpose()?,
+        })
     }
 }
 

@@ -5,48 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_model::ConfusionMatrix;
 
-/// How confusion matrices on one benchmark are ordered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Metric {
-    /// The share of correct predictions.
-    Accuracy,
-    /// The mean of the true-positive rate and the true-negative rate.
-    BalancedAccuracy,
-}
-
-impl Metric {
-    /// Returns the metric multiplied by a factor that depends on the benchmark alone.
-    pub fn compute_value(self, score: &ConfusionMatrix) -> u128 {
-        let (positive_weight, negative_weight) = self.get_class_weights(score);
-        u128::from(score.true_positives) * positive_weight
-            + u128::from(score.true_negatives) * negative_weight
-    }
-
-    /// Returns whether `score` is better than that of both constant classifiers.
-    pub fn beats_constant_classifier(self, score: &ConfusionMatrix) -> bool {
-        let (positive_count, negative_count) = count_classes(score);
-        let (positive_weight, negative_weight) = self.get_class_weights(score);
-        self.compute_value(score)
-            > (positive_count * positive_weight).max(negative_count * negative_weight)
-    }
-
-    fn get_class_weights(self, score: &ConfusionMatrix) -> (u128, u128) {
-        let (positive_count, negative_count) = count_classes(score);
-        match self {
-            Self::Accuracy => (1, 1),
-            Self::BalancedAccuracy => (negative_count, positive_count),
-        }
-    }
-}
-
-fn count_classes(score: &ConfusionMatrix) -> (u128, u128) {
-    (
-        u128::from(score.true_positives) + u128::from(score.false_negatives),
-        u128::from(score.true_negatives) + u128::from(score.false_positives),
-    )
-}
+use crate::Metric;
 
 /// How a round's pool is split.
 #[derive(Clone, Debug, PartialEq, Eq)]

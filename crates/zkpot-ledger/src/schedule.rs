@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{BenchmarkDigest, PublicKey};
+use crate::{BenchmarkDigest, PublicKey, RecordHash};
 
 /// A round number. The first round is 1; 0 stands for the genesis.
 pub type Round = u64;
@@ -75,4 +75,14 @@ impl ScheduledBenchmark {
             Evaluation::Holdout { cutoff_round, .. } => Some(cutoff_round),
         }
     }
+}
+
+/// What a submission to one round must name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct RoundBenchmark {
+    /// The benchmark.
+    pub scheduled: ScheduledBenchmark,
+    /// The record of a holdout's cut-off round, unless that round had rules version 1.
+    pub cutoff_record_hash: Option<RecordHash>,
 }

@@ -1,26 +1,25 @@
 //! The state transition: each record is a pure function of the previous state and a set of headers.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_model::ConfusionMatrix;
 
 use crate::record::compute_entries_root;
-use crate::rewards::Award;
+use crate::rules::decode_value;
 use crate::schedule::ACTIVATION_DELAY;
+use crate::scoring::{Headers, Ranking};
 use crate::{
     Balances, BankId, Body, ChangeResult, Committee, Configuration, Entry, Header, HeaderError,
-    Outcome, Record, RecordHash, RecordHeader, Registration, Round, RoundContext, SignatureScheme,
-    TransactionId, ValidatorIndex,
+    MetricValue, Outcome, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
+    RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
+    ValidatorIndex,
 };
 
 /// Each bank's current registration, with the id of the transaction that made it.
 pub(crate) type Registrations = BTreeMap<BankId, (TransactionId, Registration)>;
-
-type Headers<'a> = BTreeMap<TransactionId, &'a Header>;
-type BestScores = BTreeMap<BankId, (TransactionId, ConfusionMatrix)>;
 
 /// Why a record cannot follow a state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,10 +29,12 @@ pub enum RecordError {
     InadmissibleHeader(#[from] HeaderError),
     #[error("the record of round {round} differs from the one that its transactions determine")]
     Mismatch { round: Round },
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
 }
 
 /// All that later rounds depend on. Its size does not grow with the number of rounds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LedgerState {
     round: Round,
     record_hash: RecordHash,
@@ -46,6 +47,8 @@ pub struct LedgerState {
     registrations: Arc<Registrations>,
     /// The registrations as of each past cut-off round whose benchmark is still to be used.
     cutoff_registrations: BTreeMap<Round, Arc<Registrations>>,
+    /// The record hashes of those cut-off rounds that had rules version 2.
+    cutoff_record_hashes: BTreeMap<Round, RecordHash>,
 }
 
 impl LedgerState {
@@ -60,6 +63,7 @@ impl LedgerState {
             balances: Arc::default(),
             registrations: Arc::default(),
             cutoff_registrations: BTreeMap::new(),
+            cutoff_record_hashes: BTreeMap::new(),
         }
     }
 
@@ -98,22 +102,34 @@ impl LedgerState {
         self.scheduled_configuration.as_ref().unwrap_or(&self.configuration)
     }
 
+    /// Returns the benchmark of `round` if it is one of the next two rounds and has one.
+    pub fn get_benchmark(&self, round: Round) -> Option<RoundBenchmark> {
+        let scheduled = self.find_configuration(round)?.get_benchmark(round)?;
+        let cutoff_round = scheduled.get_cutoff_round();
+        let hash = cutoff_round.and_then(|round| self.cutoff_record_hashes.get(&round));
+        Some(RoundBenchmark { scheduled, cutoff_record_hash: hash.copied() })
+    }
+
     /// Returns the rules of `round` if it is one of the next two rounds.
     pub fn get_round_context(
         &self,
         round: Round,
         scheme: &'static dyn SignatureScheme,
     ) -> Option<Arc<RoundContext>> {
-        let configuration = match round.checked_sub(self.round)? {
-            1 => self.get_configuration(),
-            2 => self.get_newest_configuration(),
-            _ => return None,
-        };
-        let registrations = configuration
-            .get_benchmark(round)
-            .and_then(|benchmark| self.cutoff_registrations.get(&benchmark.get_cutoff_round()?));
-        let committee = Committee::new(round, Arc::clone(configuration), scheme);
-        Some(Arc::new(RoundContext::new(committee, registrations.cloned().unwrap_or_default())))
+        let committee = Committee::new(round, Arc::clone(self.find_configuration(round)?), scheme);
+        let benchmark = self.get_benchmark(round);
+        let cutoff_round = benchmark.and_then(|benchmark| benchmark.scheduled.get_cutoff_round());
+        let registrations = cutoff_round.and_then(|round| self.cutoff_registrations.get(&round));
+        let registrations = registrations.cloned().unwrap_or_default();
+        Some(Arc::new(RoundContext::new(committee, benchmark, registrations)))
+    }
+
+    fn find_configuration(&self, round: Round) -> Option<&Arc<Configuration>> {
+        match round.checked_sub(self.round)? {
+            1 => Some(self.get_configuration()),
+            2 => Some(self.get_newest_configuration()),
+            _ => None,
+        }
     }
 
     /// Returns the next round's record and the state after it.
@@ -125,6 +141,7 @@ impl LedgerState {
         headers: impl IntoIterator<Item = &'a Header>,
     ) -> Result<(Record, Self), RecordError> {
         let (round, configuration) = (self.round + 1, &self.configuration);
+        configuration.check_rules_supported()?;
         let headers: Headers = headers.into_iter().map(|h| (h.compute_id(), h)).collect();
         if let Some(header) = headers.values().find(|header| header.round != round) {
             return Err(HeaderError::WrongRound { expected: round, actual: header.round }.into());
@@ -137,20 +154,18 @@ impl LedgerState {
         let applied_change_id = applied_change.as_ref().map(|(id, _)| *id);
         next.scheduled_configuration = applied_change.map(|(_, child)| Arc::new(child));
         next.apply_registrations(configuration, &headers)?;
-        let best_scores = select_best_scores(configuration, &headers)?;
-        let awards = next.pay_rewards(configuration, &best_scores);
-        let metric = configuration.reward_rule.metric;
-        let values = best_scores.iter().map(|(id, (_, score))| (*id, metric.compute_value(score)));
+        next.retain_cutoffs();
+        let ranking = Ranking::new(configuration, &headers)?;
+        next.pay_rewards(configuration, &ranking);
+        let values = ranking.0.iter().map(|(bank_id, best)| (*bank_id, best.value));
         next.proposer_order = order_proposers(&next.configuration, round, &values.collect());
 
         let mut entries = Vec::with_capacity(headers.len());
         for (id, header) in headers {
             let outcome = match header.body {
-                Body::Submission(_) => Outcome::Scored {
-                    bank: configuration.get_sender_id(header)?,
-                    rank: awards.get(&id).map(|award| award.rank),
-                    reward: awards.get(&id).map_or(0, |award| award.reward),
-                },
+                Body::Submission(_) => {
+                    ranking.get_outcome(configuration.get_sender_id(header)?, id)
+                }
                 Body::Registration(_) => {
                     let bank = configuration.get_sender_id(header)?;
                     Outcome::Registered { bank, is_current: next.registrations[&bank].0 == id }
@@ -173,16 +188,22 @@ impl LedgerState {
                 .scheduled_configuration
                 .as_ref()
                 .map(|c| c.get_hash()),
-            benchmark: configuration.get_benchmark(round),
-            metric,
+            benchmark: self.get_benchmark(round).map(|benchmark| benchmark.scheduled),
+            metric: configuration.reward_rule.metric,
             entry_count: entries.len().try_into().expect("a record fits in memory"),
             entries_root: compute_entries_root(&entries),
             reward_pool,
-            unallocated: reward_pool - awards.values().map(|award| award.reward).sum::<u64>(),
+            unallocated: reward_pool - ranking.sum_rewards(),
             balances_hash: next.balances.compute_hash(),
             proposer_order: next.proposer_order.clone(),
+            upcoming: configuration
+                .has_version_2_rules()
+                .then(|| next.describe_upcoming_benchmarks()),
         };
         next.record_hash = header.compute_hash();
+        if configuration.has_version_2_rules() && next.cutoff_registrations.contains_key(&round) {
+            next.cutoff_record_hashes.insert(round, next.record_hash);
+        }
         Ok((Record { header, entries }, next))
     }
 
@@ -228,60 +249,80 @@ impl LedgerState {
         let get_precedence = |(id, registration): &(TransactionId, Registration)| {
             (registration.sequence_number, Reverse(*id))
         };
+        let mut winners = Registrations::new();
         for (&id, header) in headers {
-            if let Body::Registration(registration) = header.body {
-                let current = Arc::make_mut(&mut self.registrations)
-                    .entry(configuration.get_sender_id(header)?)
-                    .or_insert((id, registration));
-                *current = std::cmp::max_by_key(*current, (id, registration), get_precedence);
-            }
+            let Body::Registration(registration) = header.body else { continue };
+            let bank_id = configuration.get_sender_id(header)?;
+            // Under version 1, a registration also competes with that of an earlier round.
+            let earlier =
+                self.registrations.get(&bank_id).filter(|_| !configuration.has_version_2_rules());
+            let winner = winners.entry(bank_id).or_insert(*earlier.unwrap_or(&(id, registration)));
+            *winner = std::cmp::max_by_key(*winner, (id, registration), get_precedence);
         }
-
-        self.cutoff_registrations.insert(self.round, Arc::clone(&self.registrations));
-        let remaining_benchmarks =
-            self.get_newest_configuration().get_benchmarks_from(self.round + 1);
-        self.cutoff_registrations = remaining_benchmarks
-            .iter()
-            .filter_map(|entry| self.cutoff_registrations.get_key_value(&entry.get_cutoff_round()?))
-            .map(|(cutoff_round, registrations)| (*cutoff_round, Arc::clone(registrations)))
-            .collect();
+        if !winners.is_empty() {
+            Arc::make_mut(&mut self.registrations).extend(winners);
+        }
         Ok(())
     }
 
-    fn pay_rewards(
-        &mut self,
-        configuration: &Configuration,
-        best_scores: &BestScores,
-    ) -> BTreeMap<TransactionId, Award> {
-        let scores: Vec<_> = best_scores.values().map(|(_, score)| *score).collect();
-        let awards =
-            configuration.reward_rule.compute_awards(&scores, configuration.get_member_count());
+    /// Keeps the cut-off rounds up to `self.round` whose benchmarks are still to be used.
+    fn retain_cutoffs(&mut self) {
+        let remaining = self.get_newest_configuration().get_benchmarks_from(self.round + 1);
+        let cutoff_rounds: BTreeSet<_> =
+            remaining.iter().filter_map(|entry| entry.get_cutoff_round()).collect();
+        self.cutoff_registrations.insert(self.round, Arc::clone(&self.registrations));
+        self.cutoff_registrations.retain(|round, _| cutoff_rounds.contains(round));
+        self.cutoff_record_hashes.retain(|round, _| cutoff_rounds.contains(round));
+    }
+
+    fn describe_upcoming_benchmarks(&self) -> Box<UpcomingBenchmarks> {
+        Box::new(UpcomingBenchmarks {
+            next_round: self.get_benchmark(self.round + 1),
+            round_after_next: self.get_benchmark(self.round + 2),
+        })
+    }
+
+    fn pay_rewards(&mut self, configuration: &Configuration, ranking: &Ranking) {
         let Balances(balances) = Arc::make_mut(&mut self.balances);
         balances.resize(configuration.banks.len(), 0);
-        for (&bank_id, award) in best_scores.keys().zip(&awards) {
-            balances[bank_id as usize] += u128::from(award.reward);
+        for (&bank_id, best) in &ranking.0 {
+            balances[bank_id as usize] += u128::from(best.award.reward);
         }
-        best_scores.values().map(|(id, _)| *id).zip(awards).collect()
     }
 }
 
-/// Returns each bank's best submission; among equal ones, that with the lowest id.
-fn select_best_scores(
-    configuration: &Configuration,
-    headers: &Headers,
-) -> Result<BestScores, HeaderError> {
-    let metric = configuration.reward_rule.metric;
-    let mut best_scores = BestScores::new();
-    for (&id, header) in headers {
-        if let Some(submission) = header.get_submission() {
-            let candidate = (id, submission.score);
-            let best = best_scores.entry(configuration.get_sender_id(header)?).or_insert(candidate);
-            if metric.compute_value(&candidate.1) > metric.compute_value(&best.1) {
-                *best = candidate;
-            }
+/// The fields of version 2 follow those of version 1 once the next round has rules version 2.
+impl BorshSerialize for LedgerState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let position = (self.round, self.record_hash);
+        let rules = (&self.configuration, &self.scheduled_configuration, &self.proposer_order);
+        let banks = (&self.balances, &self.registrations, &self.cutoff_registrations);
+        borsh::to_writer(&mut *writer, &(position, rules, banks))?;
+        if self.configuration.has_version_2_rules() {
+            borsh::to_writer(writer, &self.cutoff_record_hashes)?;
         }
+        Ok(())
     }
-    Ok(best_scores)
+}
+
+impl BorshDeserialize for LedgerState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut state = Self {
+            round: decode_value(reader)?,
+            record_hash: decode_value(reader)?,
+            configuration: decode_value(reader)?,
+            scheduled_configuration: decode_value(reader)?,
+            proposer_order: decode_value(reader)?,
+            balances: decode_value(reader)?,
+            registrations: decode_value(reader)?,
+            cutoff_registrations: decode_value(reader)?,
+            cutoff_record_hashes: BTreeMap::new(),
+        };
+        if state.configuration.has_version_2_rules() {
+            state.cutoff_record_hashes = decode_value(reader)?;
+        }
+        Ok(state)
+    }
 }
 
 /// Orders the validators of `configuration` by the best metric value among their banks. Ties rotate
@@ -289,7 +330,7 @@ fn select_best_scores(
 fn order_proposers(
     configuration: &Configuration,
     round: Round,
-    bank_values: &BTreeMap<BankId, u128>,
+    bank_values: &BTreeMap<BankId, MetricValue>,
 ) -> Vec<ValidatorIndex> {
     let mut best_values = BTreeMap::new();
     for (&bank_id, &value) in bank_values {

@@ -10,8 +10,8 @@ use zkpot_model::{Architecture, ConfusionMatrix};
 use crate::claims::Finalize;
 use crate::{
     Bank, BenchmarkDigest, Body, Certificate, ChainId, Claim, Commitment, Committee, Configuration,
-    DEFAULT_MAX_HIDDEN_UNITS, Digest, Domain, Evaluation, FinalRecord, QuorumCollector, Record,
-    RewardRule, Round, ScheduledBenchmark, SecretKey, Settings, Signer, Submission, Timing,
+    Digest, Domain, Evaluation, FinalRecord, ModelLimit, NEWEST_RULES_VERSION, QuorumCollector,
+    Record, RewardRule, Round, ScheduledBenchmark, SecretKey, Settings, Signer, Submission, Timing,
     Transaction, Validator, compute_hash,
 };
 
@@ -70,7 +70,8 @@ impl TestConsortium {
                 evaluation: Evaluation::Public,
             }],
             reward_rule: RewardRule::default(),
-            max_hidden_units: DEFAULT_MAX_HIDDEN_UNITS,
+            rules_version: NEWEST_RULES_VERSION,
+            model_limit: ModelLimit::default(),
         };
         Self { validator_keys, bank_keys, settings }
     }
@@ -92,7 +93,7 @@ impl TestConsortium {
         let benchmark = self.settings.schedule.iter().rfind(|entry| entry.first_round <= round);
         let body = Body::Submission(Submission {
             benchmark_digest: benchmark.map_or(BenchmarkDigest([0; 32]), |entry| entry.digest),
-            architecture: Architecture::new(30, &[16]).expect("30-16-1 is within the limits"),
+            shape: Architecture::new(30, &[16]).expect("30-16-1 is within the limits").into(),
             commitment: Commitment(self.bank_keys[bank_index].get_public_key().0),
             score: ConfusionMatrix {
                 true_positives,
@@ -101,6 +102,8 @@ impl TestConsortium {
                 false_negatives: 100 - true_positives,
             },
             proof_hash: compute_hash(Domain::Proof, &proof[..]),
+            proof_version: self.settings.get_proof_version(),
+            cutoff_record_hash: None,
         });
         Transaction::sign(&self.bank_keys[bank_index], self.settings.chain_id, round, body, proof)
     }

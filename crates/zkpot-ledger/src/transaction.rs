@@ -5,55 +5,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_files::FileFormat;
-use zkpot_model::{Architecture, ConfusionMatrix};
-use zkpot_proof::{MAX_PROOF_LENGTH, ProofContext, Statement};
+use zkpot_model::{MAX_PROOF_LENGTH, ProofContext, Statement};
 
 use crate::{
-    BankId, BenchmarkDigest, ChainId, Commitment, Digest, Domain, PublicKey, Round, Signature,
-    SignatureScheme, SignedChange, Signer, TransactionId, compute_hash,
+    BankId, BenchmarkDigest, Body, ChainId, Commitment, Digest, Domain, PublicKey, RecordHash,
+    Round, Signature, SignatureScheme, Signer, Submission, TransactionId, compute_hash,
 };
 
 /// The longest encoded [`Header`], in bytes. Only a configuration change comes near it.
 pub const MAX_HEADER_LENGTH: usize = 128 << 10;
-
-/// The claim that a committed model has this score on the round's benchmark.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-pub struct Submission {
-    /// The benchmark.
-    pub benchmark_digest: BenchmarkDigest,
-    /// The model's layer widths.
-    pub architecture: Architecture,
-    /// The model.
-    pub commitment: Commitment,
-    /// The model's predictions against the labels.
-    pub score: ConfusionMatrix,
-    /// The hash of the proof, in [`Domain::Proof`].
-    pub proof_hash: Digest,
-}
-
-/// The model that a bank will use on holdout benchmarks, until it registers another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-pub struct Registration {
-    /// Of a bank's registrations, the highest sequence number counts, then the lowest id.
-    pub sequence_number: u64,
-    /// The model.
-    pub commitment: Commitment,
-}
-
-/// What a transaction asks for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Body {
-    /// A bank's score, with a proof.
-    Submission(Submission),
-    /// A bank's holdout model.
-    Registration(Registration),
-    /// A configuration change, sent by any one operator.
-    Change(Box<SignedChange>),
-}
 
 /// The part of a transaction that a record contains.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,7 +39,7 @@ impl Header {
     pub fn get_submission(&self) -> Option<&Submission> {
         match &self.body {
             Body::Submission(submission) => Some(submission),
-            Body::Registration(_) | Body::Change(_) => None,
+            _ => None,
         }
     }
 
@@ -89,8 +49,14 @@ impl Header {
         let submission = self.get_submission()?;
         let (chain_id, bank_key) = (self.chain_id.0, self.sender.0);
         Some(Statement {
-            context: ProofContext { chain_id, round: self.round, bank_id, bank_key },
-            architecture: submission.architecture.clone(),
+            context: ProofContext {
+                chain_id,
+                round: self.round,
+                bank_id,
+                bank_key,
+                proof_version: submission.proof_version,
+            },
+            shape: submission.shape.clone(),
             commitment: submission.commitment.0,
             score: submission.score,
         })
@@ -150,12 +116,31 @@ impl Transaction {
     ) -> Self {
         let body = Body::Submission(Submission {
             benchmark_digest,
-            architecture: statement.architecture.clone(),
+            shape: statement.shape.clone(),
             commitment: Commitment(statement.commitment),
             score: statement.score,
             proof_hash: compute_hash(Domain::Proof, &proof[..]),
+            proof_version: statement.context.proof_version,
+            cutoff_record_hash: None,
         });
         Self::sign(bank, ChainId(statement.context.chain_id), statement.context.round, body, proof)
+    }
+
+    /// Returns this submission with the `cutoff_record_hash` of its round, signed by `bank`. The
+    /// proof does not depend on that hash. Any other transaction is returned unchanged.
+    pub fn bind_to_cutoff(
+        mut self,
+        bank: &dyn Signer,
+        cutoff_record_hash: Option<RecordHash>,
+    ) -> Self {
+        let SignedHeader { header, signature } = &mut self.signed_header;
+        if let Body::Submission(submission) = &mut header.body
+            && submission.cutoff_record_hash != cutoff_record_hash
+        {
+            submission.cutoff_record_hash = cutoff_record_hash;
+            *signature = bank.sign_digest(&Digest(header.compute_id().0));
+        }
+        self
     }
 
     /// Returns the header.

@@ -8,12 +8,14 @@ mod benchmark;
 mod model;
 mod schema;
 mod score;
+mod statement;
 
 pub use architecture::{Architecture, ArchitectureError, LayerShape};
 pub use benchmark::{Benchmark, BenchmarkError};
 pub use model::{IntegerLayer, IntegerModel, ModelError, PrivateModel};
 pub use schema::{FeatureColumn, FeatureSchema, SchemaError};
 pub use score::ConfusionMatrix;
+pub use statement::{MAX_PROOF_LENGTH, ModelShape, ProofContext, ProofVersion, Statement};
 
 /// The largest number of rows in a benchmark.
 pub const MAX_ROW_COUNT: usize = 1 << 20;

@@ -57,4 +57,17 @@ impl ConfusionMatrix {
     pub fn compute_accuracy(&self) -> f64 {
         self.get_correct_count() as f64 / self.get_row_count() as f64
     }
+
+    /// Returns the fraction of positive predictions that are correct, or `None` if there are none.
+    pub fn compute_precision(&self) -> Option<f64> {
+        let predicted_count = f64::from(self.true_positives) + f64::from(self.false_positives);
+        (predicted_count > 0.0).then(|| f64::from(self.true_positives) / predicted_count)
+    }
+
+    /// Returns the fraction of positive rows that are predicted positive, or `None` if there are
+    /// none.
+    pub fn compute_recall(&self) -> Option<f64> {
+        let positive_count = self.get_positive_count();
+        (positive_count > 0).then(|| f64::from(self.true_positives) / positive_count as f64)
+    }
 }

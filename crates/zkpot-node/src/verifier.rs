@@ -120,7 +120,7 @@ impl VerifierPool {
     /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
     pub fn start_verification(&self, job: VerificationJob) {
         let priority = job.priority;
-        let hidden_unit_count = job.statement.architecture.get_hidden_unit_count();
+        let hidden_unit_count = job.statement.get_architecture().get_hidden_unit_count();
         let (worker, queue_time) = (Arc::clone(&self.worker), Instant::now());
         let rank = Rank::from_job(job.transaction_id, priority, queue_time);
         let job = QueuedJob { worker, job, queue_time, has_verdict: AtomicBool::new(false) };

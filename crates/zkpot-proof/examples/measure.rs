@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
-use zkpot_proof::{ProofContext, Prover, Verifier};
+use zkpot_proof::{ProofContext, ProofVersion, Prover, Verifier};
 
 const FEATURE_COUNT: usize = 30;
 const PROOF_COUNT: usize = 3;
@@ -22,7 +22,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let distribution = ValueDistribution::Uniform;
     let benchmark = Arc::new(generate_benchmark(row_count, FEATURE_COUNT, distribution, 0));
     let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::new(benchmark.clone()));
-    let context = ProofContext { chain_id: [0; 32], round: 1, bank_id: 0, bank_key: [0; 32] };
+    let context = ProofContext {
+        chain_id: [0; 32],
+        round: 1,
+        bank_id: 0,
+        bank_key: [0; 32],
+        proof_version: ProofVersion::V1,
+    };
 
     let (mut prove_times, mut verify_times, mut proof_length) = (Vec::new(), Vec::new(), 0);
     let mut batch_times = Vec::new();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use zkpot_files::FileFormat;
 use zkpot_model::{Architecture, Benchmark};
 use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
-use zkpot_proof::{ProofContext, Prover, Statement, Verifier};
+use zkpot_proof::{ProofContext, ProofVersion, Prover, Statement, Verifier};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -46,7 +46,7 @@ const MUTATIONS: [(&str, Mutation); 16] = [
     ("bank-key", |vector| vector.statement.context.bank_key[0] ^= 1),
     ("commitment", |vector| vector.statement.commitment[0] ^= 1),
     ("architecture", |vector| {
-        vector.statement.architecture = Architecture::new(5, &[13]).expect("a valid shape");
+        vector.statement.shape = Architecture::new(5, &[13]).expect("a valid shape").into();
     }),
     ("inflated-score", |vector| {
         vector.statement.score.true_positives += 1;
@@ -78,7 +78,13 @@ fn get_element_from_end(vector: &mut Vector, position: usize) -> &mut [u8] {
 fn main() -> Result<()> {
     let output_directory = std::env::args_os().nth(1).map(PathBuf::from);
     let output_directory = output_directory.ok_or("usage: write_test_vectors OUTPUT_DIRECTORY")?;
-    let context = ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+    let context = ProofContext {
+        chain_id: [1; 32],
+        round: 2,
+        bank_id: 3,
+        bank_key: [4; 32],
+        proof_version: ProofVersion::V1,
+    };
     for (name, row_count, feature_count, hidden_widths, distribution) in SHAPES {
         let benchmark = Arc::new(generate_benchmark(row_count, feature_count, distribution, 1));
         let model = generate_model(benchmark.get_schema(), hidden_widths, distribution, 2);

@@ -34,9 +34,6 @@ pub(crate) const MAX_COLUMN_BITS: usize = 18;
 const ROW_LIMITS: [(usize, usize); 6] =
     [(12, 16), (13, 32), (14, 64), (15, 128), (16, 1536), (17, 3072)];
 
-/// An upper bound on the length in bytes of a proof, for any architecture and benchmark.
-pub const MAX_PROOF_LENGTH: usize = 1 << 20;
-
 /// Returns the length in bytes of every proof for `architecture` on `row_count` benchmark rows.
 pub fn get_proof_length(architecture: &Architecture, row_count: usize) -> usize {
     Layout::new(architecture, row_count).get_proof_length()
@@ -214,7 +211,7 @@ fn count_index_bits(length: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use zkpot_model::{MAX_FEATURE_COUNT, MAX_LAYER_WIDTH, MAX_ROW_COUNT};
+    use zkpot_model::{MAX_FEATURE_COUNT, MAX_LAYER_WIDTH, MAX_PROOF_LENGTH, MAX_ROW_COUNT};
 
     use super::*;
 

@@ -1,42 +1,12 @@
-//! The public inputs of a proof.
+//! The hashes of a proof's public inputs.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use zkpot_model::{Architecture, Benchmark, ConfusionMatrix};
+use zkpot_model::{Architecture, Benchmark};
+pub use zkpot_model::{MAX_PROOF_LENGTH, ProofContext, ProofVersion, Statement};
 
 use crate::layout::Layout;
-
-/// The ledger, round and bank for which a proof is valid.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct ProofContext {
-    /// The chain id in the ledger's configuration.
-    #[serde(with = "hex")]
-    pub chain_id: [u8; 32],
-    /// The round of the submission.
-    pub round: u64,
-    /// The bank's identifier, which survives key rotation.
-    pub bank_id: u32,
-    /// The bank's current public key.
-    #[serde(with = "hex")]
-    pub bank_key: [u8; 32],
-}
-
-/// The claim "I know a model of `architecture` that opens `commitment` and has `score` on the
-/// verifier's benchmark".
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Statement {
-    /// The values that bind the proof to one submission.
-    pub context: ProofContext,
-    /// The shape of the model.
-    pub architecture: Architecture,
-    /// The hiding commitment to the model's parameters.
-    #[serde(with = "hex")]
-    pub commitment: [u8; 32],
-    /// The model's confusion matrix on the benchmark.
-    pub score: ConfusionMatrix,
-}
 
 /// Everything that the prover and the verifier both know before the first message.
 pub(crate) struct Instance<'a> {

@@ -7,14 +7,19 @@ use zkpot_model::{
     MAX_FEATURE_MAGNITUDE, PrivateModel,
 };
 
-use crate::ProofContext;
 use crate::field::encode_field;
 use crate::layout::Layout;
 use crate::prover::derive_model_blindings;
+use crate::{ProofContext, ProofVersion};
 
 /// A context whose fields all differ.
-pub const CONTEXT: ProofContext =
-    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32] };
+pub const CONTEXT: ProofContext = ProofContext {
+    chain_id: [1; 32],
+    round: 2,
+    bank_id: 3,
+    bank_key: [4; 32],
+    proof_version: ProofVersion::V1,
+};
 
 /// How a value is chosen from its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

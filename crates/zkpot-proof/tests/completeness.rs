@@ -13,7 +13,10 @@ fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
     let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, model).unwrap();
     assert_eq!(statement.score, model.model.compute_score(&benchmark).unwrap());
     assert_eq!(statement.commitment, compute_commitment(model, CONTEXT.bank_id));
-    assert_eq!(proof.len(), get_proof_length(&statement.architecture, benchmark.get_row_count()));
+    assert_eq!(
+        proof.len(),
+        get_proof_length(statement.get_architecture(), benchmark.get_row_count())
+    );
     assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), Ok(()));
 }
 

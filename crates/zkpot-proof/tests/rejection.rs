@@ -38,7 +38,7 @@ fn rejects_other_bank_commitment_or_architecture() {
     assert_eq!(verify_changed(|statement, _| statement.context.bank_id += 1), expected);
     assert_eq!(verify_changed(|statement, _| statement.commitment[0] ^= 1), expected);
     let architecture = Architecture::new(5, &[13]).unwrap();
-    assert_eq!(verify_changed(|statement, _| statement.architecture = architecture), expected);
+    assert_eq!(verify_changed(|statement, _| statement.shape = architecture.into()), expected);
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn rejects_wrong_class_totals() {
 #[test]
 fn rejects_wrong_feature_count() {
     let architecture = Architecture::new(6, &[12]).unwrap();
-    let result = verify_changed(|statement, _| statement.architecture = architecture);
+    let result = verify_changed(|statement, _| statement.shape = architecture.into());
     assert_eq!(result, Err(VerifyError::FeatureCount { expected: 5, actual: 6 }));
 }
 

@@ -7,11 +7,10 @@ use bytes::Bytes;
 use zkpot_ledger::testing::{TestConsortium, describe_validator};
 use zkpot_ledger::{
     ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, Evaluation,
-    PublicKey, Registration, Round, ScheduledBenchmark, SignedChange, Signer, Timing, Transaction,
-    Validator, get_quorum_size,
+    PublicKey, Registration, Round, RoundContext, ScheduledBenchmark, SignedChange, Signer, Timing,
+    Transaction, Validator, get_quorum_size,
 };
-use zkpot_model::{Architecture, ConfusionMatrix};
-use zkpot_proof::{ProofContext, Statement};
+use zkpot_model::{Architecture, ConfusionMatrix, ProofContext, Statement};
 
 use crate::crypto::{PlainSigner, compute_proof};
 use crate::{HostIndex, Request, Setup, TransactionKind};
@@ -83,8 +82,9 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     Arc::new(settings.try_into().expect("the simulated settings are valid"))
 }
 
-/// Signs the transaction of `request`, for a sender that believes `configuration` to be in force.
-pub(crate) fn build_transaction(request: &Request, configuration: &Configuration) -> Transaction {
+/// Signs the transaction of `request`, for a sender that believes `context` to be in force.
+pub(crate) fn build_transaction(request: &Request, context: &RoundContext) -> Transaction {
+    let configuration = context.get_configuration();
     let Request { bank, round, .. } = *request;
     let quorum_size = get_quorum_size(configuration.validators.len());
     let bank_key = configuration.banks[bank].public_key.expect("no simulated bank leaves");
@@ -129,7 +129,10 @@ pub(crate) fn build_transaction(request: &Request, configuration: &Configuration
     let signer = PlainSigner(PublicKey(statement.context.bank_key));
     let proof = compute_proof(proven_statement.as_ref().unwrap_or(&statement));
     let mut transaction =
-        Transaction::sign_submission(&signer, benchmark.digest, &statement, proof);
+        Transaction::sign_submission(&signer, benchmark.digest, &statement, proof).bind_to_cutoff(
+            &signer,
+            context.get_cutoff_record_hash().filter(|_| context.get_benchmark() == Some(benchmark)),
+        );
     if request.kind == TransactionKind::InvalidSignature {
         transaction.signed_header.signature.0[0] ^= 1;
     }
@@ -144,8 +147,14 @@ fn build_statement(
 ) -> Statement {
     let (chain_id, bank_key) = (configuration.chain_id.0, bank_key.0);
     Statement {
-        context: ProofContext { chain_id, round, bank_id: bank as u32, bank_key },
-        architecture: Architecture::new(30, &[16]).expect("30-16-1 is within the limits"),
+        context: ProofContext {
+            chain_id,
+            round,
+            bank_id: bank as u32,
+            bank_key,
+            proof_version: configuration.get_proof_version(),
+        },
+        shape: Architecture::new(30, &[16]).expect("30-16-1 is within the limits").into(),
         commitment: [bank as u8; 32],
         score: build_score(99),
     }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use zkpot_ledger::{Digest, Domain, PublicKey, Signature, SignatureScheme, Signer, compute_hash};
-use zkpot_proof::Statement;
+use zkpot_model::Statement;
 
 /// A signer whose signature is the digest followed by the public key.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +36,6 @@ impl SignatureScheme for PlainScheme {
 
 /// Returns the only valid proof of `statement`: a hash of every public input.
 pub(crate) fn compute_proof(statement: &Statement) -> Bytes {
-    let Statement { context, architecture, commitment, score } = statement;
-    let binding = (context.chain_id, context.round, context.bank_id, context.bank_key);
-    let hash: [u8; 32] = compute_hash(Domain::Proof, &(binding, architecture, commitment, score));
+    let hash: [u8; 32] = compute_hash(Domain::Proof, statement);
     Bytes::copy_from_slice(&hash)
 }

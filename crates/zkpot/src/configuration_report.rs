@@ -50,7 +50,8 @@ impl fmt::Display for ConfigurationReport<'_> {
             format_time(timing.start_time_ms)
         )?;
         writeln!(formatter, "Rewards:    {}", format_reward_rule(&configuration.reward_rule))?;
-        writeln!(formatter, "Models:     at most {} hidden units", configuration.max_hidden_units)?;
+        writeln!(formatter, "Models:     {}", configuration.model_limit)?;
+        writeln!(formatter, "Rules:      version {}", configuration.rules_version)?;
         writeln!(
             formatter,
             "Quorum:     {} of {validator_count}",

@@ -5,8 +5,8 @@ use std::fmt;
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
-    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Metric,
-    Outcome, RecordHash, RecordHeader, TransactionId,
+    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Outcome,
+    RecordHash, RecordHeader, TransactionId,
 };
 use zkpot_model::ConfusionMatrix;
 
@@ -73,7 +73,7 @@ impl RecordReport {
                         commitment: body.commitment,
                         score: body.score,
                         accuracy: body.score.compute_accuracy(),
-                        ranking_score: compute_ranking_score(record.header.metric, &body.score),
+                        ranking_score: record.header.metric.compute_display_value(&body.score),
                         rank,
                         reward,
                     });
@@ -107,24 +107,6 @@ impl RecordReport {
     }
 }
 
-/// Returns the value of `metric`, from 0 to 1. Ranks compare its exact numerator.
-fn compute_ranking_score(metric: Metric, score: &ConfusionMatrix) -> f64 {
-    let denominator = match metric {
-        Metric::Accuracy => score.get_row_count() as f64,
-        Metric::BalancedAccuracy => {
-            2.0 * score.get_positive_count() as f64 * score.get_negative_count() as f64
-        }
-    };
-    metric.compute_value(score) as f64 / denominator.max(1.0)
-}
-
-fn get_metric_name(metric: Metric) -> &'static str {
-    match metric {
-        Metric::Accuracy => "Accuracy",
-        Metric::BalancedAccuracy => "Balanced accuracy",
-    }
-}
-
 impl fmt::Display for RecordReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let RecordHeader { round, benchmark, reward_pool, unallocated, .. } = &self.header;
@@ -145,7 +127,7 @@ impl fmt::Display for RecordReport {
             [
                 row.rank.map_or("-".to_owned(), |rank| rank.to_string()),
                 row.bank.clone(),
-                format!("{:.3}%", 100.0 * row.ranking_score),
+                self.header.metric.format_score(&row.score),
                 row.score.true_positives.to_string(),
                 row.score.true_negatives.to_string(),
                 row.reward.to_string(),
@@ -156,7 +138,7 @@ impl fmt::Display for RecordReport {
             let header = [
                 "Rank",
                 "Bank",
-                get_metric_name(self.header.metric),
+                self.header.metric.get_label(),
                 "True positives",
                 "True negatives",
                 "Reward",

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
-use zkpot_proof::{ProofContext, Prover, Verifier};
+use zkpot_proof::{ProofContext, ProofVersion, Prover, Verifier};
 use zkpot_train::{SyntheticPopulation, parse_hidden_widths};
 
 use crate::statistics::{Percentiles, format_value};
@@ -72,7 +72,13 @@ impl Arguments {
         let mut proof_bytes = 0;
         for bank_id in 0..=self.repeats.get() {
             let model = population.train_bank_model(bank_id, &widths, 0)?.into_private_model();
-            let context = ProofContext { chain_id: [1; 32], round: 1, bank_id, bank_key: [2; 32] };
+            let context = ProofContext {
+                chain_id: [1; 32],
+                round: 1,
+                bank_id,
+                bank_key: [2; 32],
+                proof_version: ProofVersion::V2,
+            };
             let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
             let (statement, proof) = prover.prove(&context, &model)?;
             wall_seconds.push(start_time.elapsed().as_secs_f64());

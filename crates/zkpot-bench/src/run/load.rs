@@ -86,12 +86,14 @@ async fn send_request(
         is_refused: false,
         submission_index: None,
     };
-    let Some(transaction) = &request.transaction else {
+    let Some(transaction) = request.transaction.clone() else {
         if let Err(error) = send_read(&session, &client, &scheduled).await {
             measurement.outcome = error.get_code().map_or("unreachable", Into::into).to_owned();
         }
         return Ok(Measurement { end_us: get_time_us(), ..measurement });
     };
+    let cutoff_record_hash = session.fetch_cutoff_record_hash(scheduled.round).await;
+    let transaction = &transaction.bind_to_cutoff(&request.key, cutoff_record_hash);
     let mut options =
         SubmitOptions { preferred_gateway: Some(scheduled.validator), ..SubmitOptions::default() };
     if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {

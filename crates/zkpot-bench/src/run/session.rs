@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use zkpot_client::{
     Answer, Client, RequestError, RoundSelector, SubmitOptions, SubmitOutcome, TcpConnector,
 };
@@ -11,7 +11,7 @@ use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
     SubmissionOutcome, TimeRange,
 };
-use zkpot_ledger::{Configuration, Round, SecretKey, Transaction, Validator};
+use zkpot_ledger::{Configuration, RecordHash, Round, SecretKey, Transaction, Validator};
 
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
 use crate::network::BankLink;
@@ -46,6 +46,7 @@ pub struct Session {
     /// The highest round that each validator has shown.
     pub shown_rounds: watch::Sender<Vec<Round>>,
     history: Mutex<History>,
+    cutoff_record_hash: OnceCell<Option<RecordHash>>,
 }
 
 impl Session {
@@ -65,11 +66,24 @@ impl Session {
             auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),
             shown_rounds: watch::Sender::new(vec![0; validators.len()]),
             history: Mutex::new(history),
+            cutoff_record_hash: OnceCell::new(),
             scenario,
             genesis,
             validators,
             is_remote,
         }
+    }
+
+    /// Returns the record hash that submissions to `round` sign. It is read once for all banks,
+    /// because a bank reads it before it proves, outside the measured wait.
+    pub async fn fetch_cutoff_record_hash(&self, round: Round) -> Option<RecordHash> {
+        let holdout =
+            self.scenario.workload.holdout.filter(|holdout| holdout.first_round <= round)?;
+        let fetch_hash = || async {
+            let result = self.auditor.fetch_round_benchmark(holdout.first_round).await;
+            result.map(|benchmark| benchmark?.cutoff_record_hash)
+        };
+        *self.cutoff_record_hash.get_or_try_init(fetch_hash).await.ok()?
     }
 
     pub fn lock_history(&self) -> MutexGuard<'_, History> {

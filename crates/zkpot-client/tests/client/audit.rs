@@ -95,7 +95,8 @@ async fn finds_a_wrong_link_or_amount_that_a_quorum_finalized() {
         cluster.lock_ledger().append_altered_round(&transactions, alter);
         let error = audit_network(&cluster).await.unwrap_err();
         assert!(
-            matches!(error.kind, AuditErrorKind::Record(RecordError::Mismatch { round: 2 })),
+            error.round == 2
+                && error.to_string().ends_with(&RecordError::Mismatch { round: 2 }.to_string()),
             "{error}"
         );
     }

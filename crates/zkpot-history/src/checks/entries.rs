@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use zkpot_ledger::{BankId, Body, Commitment, Entry, Outcome, Record, Round};
+use zkpot_ledger::{BankId, Body, Commitment, Entry, Outcome, Record, RecordHash, Round};
 
 use super::{Ledger, Transactions, Violations};
 use crate::{History, Promise};
@@ -55,8 +55,8 @@ fn check_provenance(
     }
 }
 
-/// Returns the commitment of each bank's registration with the highest sequence number, then the
-/// lowest id.
+/// Returns the commitment of each bank's registration with the latest round of rules version 2,
+/// then the highest sequence number, then the lowest id.
 pub(super) fn collect_registrations(
     ledger: &Ledger,
     cutoff_round: Round,
@@ -64,7 +64,10 @@ pub(super) fn collect_registrations(
     let entries = ledger.records.range(..=cutoff_round).flat_map(|(_, record)| &record.entries);
     let registrations = entries.filter_map(|entry| match (&entry.header.body, entry.outcome) {
         (Body::Registration(registration), Outcome::Registered { bank, .. }) => {
-            let precedence = (registration.sequence_number, Reverse(entry.header.compute_id()));
+            let round =
+                Some(entry.header.round).filter(|round| has_version_2_rules(ledger, *round));
+            let precedence =
+                (round, registration.sequence_number, Reverse(entry.header.compute_id()));
             Some((precedence, (bank, registration.commitment)))
         }
         _ => None,
@@ -72,12 +75,31 @@ pub(super) fn collect_registrations(
     BTreeMap::from_iter(registrations).into_values().collect()
 }
 
+fn has_version_2_rules(ledger: &Ledger, round: Round) -> bool {
+    ledger.get_committee(round).get_configuration().rules_version >= 2
+}
+
+/// Returns the record hash that the submissions of `round` must sign.
+pub(super) fn find_cutoff_record_hash(ledger: &Ledger, round: Round) -> Option<RecordHash> {
+    let benchmark = ledger.get_committee(round).get_configuration().get_benchmark(round)?;
+    let cutoff_round =
+        benchmark.get_cutoff_round().filter(|round| has_version_2_rules(ledger, *round))?;
+    ledger.records.get(&cutoff_round).map(|record| record.header.compute_hash())
+}
+
 fn check_registrations(ledger: &Ledger, record: &Record, violations: &mut Violations) {
     let round = record.header.round;
     let benchmark = ledger.get_committee(round).get_configuration().get_benchmark(round);
     let Some(cutoff_round) = benchmark.and_then(|entry| entry.get_cutoff_round()) else { return };
     let registrations = collect_registrations(ledger, cutoff_round);
+    let cutoff_record_hash = find_cutoff_record_hash(ledger, round);
     for Entry { header, outcome } in &record.entries {
+        if header.get_submission().is_some_and(|s| s.cutoff_record_hash != cutoff_record_hash) {
+            let message = format!(
+                "round {round} scores a submission that does not sign record {cutoff_round}"
+            );
+            violations.add(Promise::HoldoutCutoff, message);
+        }
         if let (Body::Submission(submission), Outcome::Scored { bank, .. }) =
             (&header.body, outcome)
             && registrations.get(bank) != Some(&submission.commitment)

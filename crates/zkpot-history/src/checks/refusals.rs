@@ -4,7 +4,7 @@ use zkpot_api::ErrorCode;
 use zkpot_ledger::{Header, Submission};
 
 use super::admission::has_too_many_faulty_clocks;
-use super::entries::collect_registrations;
+use super::entries::{collect_registrations, find_cutoff_record_hash};
 use super::{TransactionFacts, Violations};
 use crate::{AttemptAnswer, AttemptEvent, FaultEffect, Promise, TimeRange};
 
@@ -61,11 +61,12 @@ impl TransactionFacts<'_> {
             ErrorCode::WrongBenchmark => {
                 let scheduled = configuration.get_benchmark(header.round);
                 scheduled.map(|entry| entry.digest) == submission.map(|s| s.benchmark_digest)
+                    && find_cutoff_record_hash(self.ledger, header.round)
+                        == submission.and_then(|s| s.cutoff_record_hash)
             }
-            ErrorCode::TooLarge => submission.is_some_and(|submission| {
-                submission.architecture.get_hidden_unit_count()
-                    <= configuration.max_hidden_units as usize
-            }),
+            ErrorCode::TooLarge => {
+                submission.is_some_and(|s| configuration.check_model_size(&s.shape).is_ok())
+            }
             ErrorCode::UnregisteredCommitment => submission.is_none_or(|s| self.is_eligible(s)),
             ErrorCode::SubmissionLimit => self.transaction_count <= MAX_TRANSACTION_COUNT,
             ErrorCode::Late => {

@@ -10,6 +10,9 @@ use zkpot_ledger::{
 use super::{Ledger, Violations};
 use crate::{History, Promise};
 
+/// A score under one metric. Greater is better.
+type Merit = num_rational::BigRational;
+
 pub(super) fn check_rewards(history: &History, ledger: &Ledger, violations: &mut Violations) {
     for (&round, record) in &ledger.records {
         let mut findings = audit_record(record, ledger.get_committee(round).get_configuration());
@@ -40,33 +43,59 @@ pub(super) fn check_rewards(history: &History, ledger: &Ledger, violations: &mut
 }
 
 /// Returns the value of the score under `metric`, and that of the best constant classifier.
-fn compute_merit(metric: Metric, submission: &Submission) -> (u128, u128) {
+fn compute_merit(metric: Metric, submission: &Submission) -> (Merit, Merit) {
     let score = submission.score;
-    let [true_positives, true_negatives, positive_count, negative_count] = [
-        u128::from(score.true_positives),
-        u128::from(score.true_negatives),
-        u128::from(score.get_positive_count()),
-        u128::from(score.get_negative_count()),
-    ];
+    let (positive_count, negative_count) = (score.get_positive_count(), score.get_negative_count());
+    let evaluate = |true_positives, false_positives| {
+        evaluate_metric(metric, [true_positives, false_positives, positive_count, negative_count])
+    };
+    let constant_merit = evaluate(0, 0).max(evaluate(positive_count, negative_count));
+    (evaluate(score.true_positives.into(), score.false_positives.into()), constant_merit)
+}
+
+/// Evaluates the definitions in terms of rates, where the validators expand them into counts.
+fn evaluate_metric(metric: Metric, counts: [u64; 4]) -> Merit {
+    let [true_positives, false_positives, positive_count, negative_count] = counts;
+    let (false_negatives, true_negatives) =
+        (positive_count - true_positives, negative_count - false_positives);
+    let divide =
+        |numerator: u64, denominator: u64| Merit::new(numerator.into(), denominator.max(1).into());
+    let precision = divide(true_positives, true_positives + false_positives);
+    let recall = divide(true_positives, positive_count);
+    let specificity = divide(true_negatives, negative_count);
+    let has_both_classes = positive_count > 0 && negative_count > 0;
     match metric {
-        Metric::Accuracy => (true_positives + true_negatives, positive_count.max(negative_count)),
-        Metric::BalancedAccuracy => (
-            true_positives * negative_count + true_negatives * positive_count,
-            positive_count * negative_count,
-        ),
+        Metric::Accuracy => {
+            divide(true_positives + true_negatives, positive_count + negative_count)
+        }
+        Metric::BalancedAccuracy if has_both_classes => (recall + specificity) * divide(1, 2),
+        Metric::F1 if true_positives > 0 => divide(2, 1) / (precision.recip() + recall.recip()),
+        // The square of the correlation is informedness times markedness, which share its sign.
+        Metric::Mcc if has_both_classes => {
+            let informedness = recall + specificity - divide(1, 1);
+            let markedness =
+                precision + divide(true_negatives, true_negatives + false_negatives) - divide(1, 1);
+            informedness * (-markedness.clone()).max(markedness)
+        }
+        Metric::BalancedAccuracy | Metric::F1 | Metric::Mcc => divide(0, 1),
+        Metric::Cost { false_alarm_price, miss_price } => {
+            -divide(false_positives, 1) * divide(false_alarm_price.into(), 1)
+                - divide(false_negatives, 1) * divide(miss_price.into(), 1)
+        }
     }
 }
 
-/// Returns the rank and the reward that `merit` earns among the banks' best `merits`.
-fn compute_award(configuration: &Configuration, merits: &[u128], merit: u128) -> (usize, u128) {
+/// Returns the rank and the reward that `merit` earns among the banks' best `merits`, which are in
+/// descending order.
+fn compute_award(configuration: &Configuration, merits: &[Merit], merit: &Merit) -> (usize, u128) {
     let RewardRule { reward_pool, rank_weights, .. } = &configuration.reward_rule;
     let default_count = configuration.get_member_count().div_ceil(10).max(3) as u32;
     let weights = rank_weights.clone().unwrap_or_else(|| (1..=default_count).rev().collect());
     let sum_weights = |skip_count, take_count| -> u128 {
         weights.iter().skip(skip_count).take(take_count).copied().map(u128::from).sum()
     };
-    let better_count = merits.iter().filter(|other| **other > merit).count();
-    let tie_count = merits.iter().filter(|other| **other == merit).count();
+    let better_count = merits.partition_point(|other| other > merit);
+    let tie_count = merits.partition_point(|other| other >= merit) - better_count;
     let reward = u128::from(*reward_pool) * sum_weights(better_count, tie_count)
         / (sum_weights(0, usize::MAX) * tie_count as u128);
     (better_count + 1, reward)
@@ -84,7 +113,7 @@ fn is_proposer_order_correct(record: &Record, next_configuration: &Configuration
             && let Some(index) = validators.iter().position(|validator| validator.name == *name)
         {
             let (merit, _) = compute_merit(record.header.metric, submission);
-            best_merits[index] = best_merits[index].max(Some(merit));
+            best_merits[index] = best_merits[index].take().max(Some(merit));
         }
     }
     let mut indexes = Vec::from_iter(record.header.proposer_order.iter().map(|&i| usize::from(i)));
@@ -102,28 +131,32 @@ fn audit_record(record: &Record, configuration: &Configuration) -> Vec<String> {
     if actual != expected {
         findings.push(format!("the terms are {actual:?}, expected {expected:?}"));
     }
-    let mut best_merits = BTreeMap::<BankId, u128>::new();
+    let mut best_merits = BTreeMap::<BankId, Merit>::new();
     let mut scores = Vec::new();
     for Entry { header, outcome } in &record.entries {
         if let (Body::Submission(submission), &Outcome::Scored { bank, rank, reward }) =
             (&header.body, outcome)
         {
             let (merit, constant_merit) = compute_merit(rule.metric, submission);
-            best_merits.entry(bank).and_modify(|best| *best = merit.max(*best)).or_insert(merit);
-            scores.push((bank, merit, merit > constant_merit, rank, u128::from(reward)));
+            if best_merits.get(&bank).is_none_or(|best| merit > *best) {
+                best_merits.insert(bank, merit.clone());
+            }
+            let is_eligible = merit > constant_merit;
+            scores.push((bank, merit, is_eligible, rank, u128::from(reward)));
         }
     }
-    let merits: Vec<_> = best_merits.values().copied().collect();
+    let mut merits: Vec<_> = best_merits.values().cloned().collect();
+    merits.sort_by(|left, right| right.cmp(left));
     let mut total = u128::from(header.unallocated);
     for (bank, merit, is_eligible, rank, reward) in scores {
         total += reward;
         let mut expected_reward = 0;
         if let Some(rank) = rank {
-            if best_merits.remove(&bank) != Some(merit) {
+            if best_merits.remove(&bank).as_ref() != Some(&merit) {
                 findings.push(format!("bank {bank} is ranked twice, or not by its best score"));
                 continue;
             }
-            let (expected_rank, award) = compute_award(configuration, &merits, merit);
+            let (expected_rank, award) = compute_award(configuration, &merits, &merit);
             if rank as usize != expected_rank {
                 findings.push(format!("bank {bank} has rank {rank}, expected {expected_rank}"));
             }

@@ -11,8 +11,8 @@ use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
     Balances, BenchmarkDigest, Body, Change, Commitment, Committee, Digest, Ed25519, Edit,
-    Evaluation, Header, LedgerState, Outcome, Receipt, Record, Registration, Round,
-    ScheduledBenchmark, SignedChange, Signer, Transaction,
+    Evaluation, Header, LedgerState, ModelLimit, Outcome, Receipt, Record, Registration, Round,
+    ScheduledBenchmark, Settings, SignedChange, Signer, Transaction,
 };
 
 const SECOND_US: u64 = 1_000_000;
@@ -29,9 +29,17 @@ fn create_time(start_second: u64, end_second: u64) -> TimeRange {
 }
 
 impl Fixture {
-    /// Banks 0 and 1 are saved in round 1, and bank 0 registers its model.
+    /// Banks 0 and 1 are saved in round 1, and bank 0 registers its model. Under rules version 1 a
+    /// test can add to round 1 without invalidating the holdout submission of round 3.
     fn new() -> Self {
+        Self::with_settings(|settings| {
+            (settings.rules_version, settings.model_limit) = (1, ModelLimit::MaxHiddenUnits(128));
+        })
+    }
+
+    fn with_settings(edit_settings: impl FnOnce(&mut Settings)) -> Self {
         let mut consortium = TestConsortium::new(1, 4, 4);
+        edit_settings(&mut consortium.settings);
         let curator = consortium.bank_keys[3].get_public_key();
         consortium.settings.schedule.push(ScheduledBenchmark {
             first_round: 3,
@@ -64,6 +72,12 @@ impl Fixture {
     ) -> &mut SubmissionEvent {
         let transaction =
             self.consortium.sign_submission(bank, round, 50 + bank as u32, "proof".into());
+        let cutoff_record_hash =
+            (round >= 3).then(|| self.build_records()[0].header.compute_hash());
+        let transaction = transaction.bind_to_cutoff(
+            &self.consortium.bank_keys[bank],
+            cutoff_record_hash.filter(|_| self.history.genesis.has_version_2_rules()),
+        );
         self.add_call(transaction.get_header().clone(), second, answer)
     }
 
@@ -366,6 +380,14 @@ fn detects_a_model_whose_registration_was_replaced_before_the_cutoff() {
     let (key, chain_id) = (&fixture.consortium.bank_keys[0], fixture.history.genesis.chain_id);
     let registration = Transaction::sign(key, chain_id, 1, body, Bytes::new());
     fixture.add_call(registration.get_header().clone(), 25, AttemptAnswer::Saved);
+    fixture.finalize_rounds().assert_broken(&[Promise::HoldoutCutoff]);
+}
+
+#[test]
+fn detects_a_cutoff_record_that_changed_after_a_submission_signed_it() {
+    Fixture::with_settings(|_| {}).finalize_rounds().assert_broken(&[]);
+    let mut fixture = Fixture::with_settings(|_| {});
+    fixture.submit(2, 1, 25, AttemptAnswer::Saved);
     fixture.finalize_rounds().assert_broken(&[Promise::HoldoutCutoff]);
 }
 

@@ -5,8 +5,7 @@ use zkpot_ledger::{
     Attempt, Body, BootId, Commitment, Ed25519, Edit, Header, HeaderError, Nonce, Registration,
     Signer, Submission, Timing, Transaction, TransactionId,
 };
-use zkpot_model::Architecture;
-use zkpot_proof::MAX_PROOF_LENGTH;
+use zkpot_model::{Architecture, MAX_PROOF_LENGTH};
 
 use crate::support::{PROOF, TestLedger};
 
@@ -47,12 +46,19 @@ fn rejects_another_benchmark() {
 }
 
 #[test]
-fn limits_the_hidden_units() {
+fn limits_the_verification_cost() {
     let check_widths = |widths: &[usize]| {
-        check_edited_submission(|s| s.architecture = Architecture::new(30, widths).unwrap())
+        check_edited_submission(|s| s.shape = Architecture::new(30, widths).unwrap().into())
     };
     assert_eq!(check_widths(&[64, 64]), Ok(()));
-    assert_eq!(check_widths(&[64, 65]), Err(HeaderError::ModelTooLarge { actual: 129, max: 128 }));
+    assert_eq!(
+        check_widths(&[128, 128]),
+        Err(HeaderError::ModelTooLarge {
+            unit: "units of verification cost",
+            actual: 282,
+            max: 256
+        })
+    );
 }
 
 #[test]

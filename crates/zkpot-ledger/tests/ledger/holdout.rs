@@ -90,15 +90,15 @@ fn the_state_drops_a_cutoff_with_the_last_round_of_its_benchmark() {
 }
 
 #[test]
-fn the_highest_sequence_number_counts_then_the_lowest_id() {
+fn within_a_round_the_highest_sequence_number_counts_then_the_lowest_id() {
     let mut ledger = create_ledger();
     let mut tied = [1, 2].map(|model| sign_registration(&ledger, 5, model));
     tied.sort_by_key(|transaction| transaction.get_header().compute_id());
     let record = ledger.settle_round(&tied).record;
     assert_eq!(get_outcome(&record, &tied[0]), Outcome::Registered { bank: 0, is_current: true });
     assert_eq!(get_outcome(&record, &tied[1]), Outcome::Registered { bank: 0, is_current: false });
-    ledger.settle_round(&[sign_registration(&ledger, 4, 3)]);
-    assert_eq!(ledger.state.get_registration(0).unwrap().0, tied[0].get_header().compute_id());
+    ledger.settle_round(&[sign_registration(&ledger, 3, 3), sign_registration(&ledger, 4, 4)]);
+    assert_eq!(ledger.state.get_registration(0).unwrap().1.commitment, Commitment([4; 32]));
 }
 
 #[test]

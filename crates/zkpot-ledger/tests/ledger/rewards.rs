@@ -88,8 +88,8 @@ fn the_metrics_weigh_the_classes_differently() {
         false_positives: 90 - true_negatives,
         false_negatives: 10 - true_positives,
     };
-    assert_eq!(Metric::Accuracy.compute_value(&create_score(7, 80)), 87);
-    assert_eq!(Metric::BalancedAccuracy.compute_value(&create_score(7, 80)), 7 * 90 + 80 * 10);
+    assert_eq!(Metric::Accuracy.format_score(&create_score(7, 80)), "87.000%");
+    assert_eq!(Metric::BalancedAccuracy.format_score(&create_score(7, 80)), "79.444%");
     for (metric, tied, better) in [
         (Metric::Accuracy, create_score(5, 85), create_score(5, 86)),
         (Metric::BalancedAccuracy, create_score(5, 45), create_score(5, 46)),

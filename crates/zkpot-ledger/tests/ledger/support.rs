@@ -50,7 +50,9 @@ impl TestLedger {
     }
 
     pub fn sign_submission(&self, bank_index: usize, true_positives: u32) -> Transaction {
-        self.consortium.sign_submission(bank_index, self.get_open_round(), true_positives, PROOF)
+        let (round, key) = (self.get_open_round(), &self.consortium.bank_keys[bank_index]);
+        let submission = self.consortium.sign_submission(bank_index, round, true_positives, PROOF);
+        submission.bind_to_cutoff(key, self.get_context(round).get_cutoff_record_hash())
     }
 
     /// Returns a change of the open round's configuration that the first `count` operators approve.

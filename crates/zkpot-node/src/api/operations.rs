@@ -109,7 +109,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         gateway,
         stall_reason: explain_stall(&status, time_ms),
         peers,
-        newest_rules_version: 1,
+        newest_rules_version: zkpot_ledger::NEWEST_RULES_VERSION,
     })
 }
 

@@ -65,9 +65,10 @@ fn admits_a_registered_model_once_one_validator_got_the_rows() {
     let body = Body::Registration(Registration { sequence_number: 1, commitment });
     let (key, chain_id) = (&cluster.consortium.bank_keys[0], cluster.consortium.settings.chain_id);
     cluster.submit_to(0, &Transaction::sign(key, chain_id, 1, body, Default::default())).unwrap();
-    cluster.finalize_round(2);
+    let cutoff_record_hash = cluster.finalize_round(2).record.header.previous_hash;
 
-    let submission = cluster.prove_on(&fixture.holdout, 0, 3);
+    let submission =
+        cluster.prove_on(&fixture.holdout, 0, 3).bind_to_cutoff(key, Some(cutoff_record_hash));
     let code = cluster.submit_to(0, &submission).unwrap_err().get_code();
     assert_eq!(code, Some(ErrorCode::BenchmarkUnavailable));
     cluster.wait_for_availability(0, Availability::NoBenchmark);

@@ -149,8 +149,9 @@ mod tests {
                         round: 2,
                         bank_id: 3,
                         bank_key: [4; 32],
+                        proof_version: crate::ProofVersion::V1,
                     },
-                    architecture,
+                    shape: architecture.into(),
                     commitment: compute_commitment(&model, 3),
                     score: witness.count_score(&layout, &benchmark),
                 };
@@ -165,7 +166,7 @@ mod tests {
                 assert!(
                     create_proof(&witness) == create_proof(&FieldTable::from(witness)),
                     "{} on {row_count} rows with {distribution:?} values",
-                    statement.architecture
+                    statement.get_architecture()
                 );
             }
         }

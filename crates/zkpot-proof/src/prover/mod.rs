@@ -98,7 +98,7 @@ impl Prover {
             rayon::join(commit_to_model, || Witness::new(&layout, &model.model, &self.benchmark));
         let statement = Statement {
             context: context.clone(),
-            architecture: architecture.clone(),
+            shape: architecture.clone().into(),
             commitment,
             score: witness.count_score(&layout, &self.benchmark),
         };

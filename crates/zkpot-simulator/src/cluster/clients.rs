@@ -50,9 +50,8 @@ impl Cluster {
 
     pub(super) fn submit_request(&mut self, request: &Request) -> Result<(), Violation> {
         let round_log = self.monitor.get_round(request.round);
-        let configuration =
-            round_log.unwrap_or(self.monitor.get_newest_round()).context.get_configuration();
-        let transaction = build_transaction(request, configuration);
+        let context = &round_log.unwrap_or(self.monitor.get_newest_round()).context;
+        let transaction = build_transaction(request, context);
         let is_forgery = request.kind.is_forgery();
         self.send_attempt(transaction, request.gateway, is_forgery, request.retry_count)
     }

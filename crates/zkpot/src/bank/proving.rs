@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use zkpot_client::{Session, SessionError, TransactionKind, prove_submission};
-use zkpot_ledger::{BenchmarkDigest, Configuration, Round, Signer, Transaction};
+use zkpot_ledger::{Round, RoundBenchmark, Signer, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_proof::Prover;
 
@@ -38,8 +38,10 @@ pub async fn prove_model(
     round: Round,
     model: &PrivateModel,
 ) -> anyhow::Result<Transaction> {
+    let RoundBenchmark { scheduled, cutoff_record_hash } =
+        require_benchmark(session, round).await?;
     let (key, configuration) = (session.get_key()?, session.get_client().get_configuration(round));
-    let benchmark = session.load_benchmark(get_benchmark_digest(&configuration, round)?).await;
+    let benchmark = session.load_benchmark(scheduled.digest).await;
     let benchmark = benchmark.map_err(|error| match error {
         SessionError::Read(_) => anyhow!(
             "{error}; list the file under `benchmarks` in the configuration, or have it uploaded \
@@ -52,13 +54,10 @@ pub async fn prove_model(
     let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
     let transaction = prove_submission(&prover, key, &configuration, round, model)?;
     eprintln!("Proved in {:.2} s", start_time.elapsed().as_secs_f64());
-    Ok(transaction)
+    Ok(transaction.bind_to_cutoff(key, cutoff_record_hash))
 }
 
-pub fn get_benchmark_digest(
-    configuration: &Configuration,
-    round: Round,
-) -> anyhow::Result<BenchmarkDigest> {
-    let scheduled = configuration.get_benchmark(round);
-    Ok(scheduled.with_context(|| format!("no benchmark is scheduled for round {round}"))?.digest)
+pub async fn require_benchmark(session: &Session, round: Round) -> anyhow::Result<RoundBenchmark> {
+    let benchmark = session.get_client().fetch_round_benchmark(round).await?;
+    benchmark.with_context(|| format!("no benchmark is scheduled for round {round}"))
 }

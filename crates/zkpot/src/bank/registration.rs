@@ -26,9 +26,7 @@ pub async fn register_model(
         hex::encode(model.schema_digest),
         configuration.schema_digest
     );
-    let (actual, max) =
-        (model.model.get_architecture().get_hidden_unit_count(), configuration.max_hidden_units);
-    ensure!(actual <= max as usize, "the model has {actual} hidden units, over the limit of {max}");
+    configuration.check_model_size(&model.model.get_architecture().clone().into())?;
     let commitment = find_commitment(session, round, model)?.with_context(|| {
         format!("unknown_bank: the key is not a member bank's in round {round}")
     })?;

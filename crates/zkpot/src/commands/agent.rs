@@ -183,7 +183,9 @@ impl Agent {
             Some(commitment) => read_model(&get_model_path(&self.session, commitment))?,
             None => self.model_file.get_private_model().clone(),
         };
-        client.get_configuration(round).check_model_size(model.model.get_architecture())?;
+        client
+            .get_configuration(round)
+            .check_model_size(&model.model.get_architecture().clone().into())?;
         let transaction = load_submission(&self.session, round, &model).await?;
         self.unchecked_rounds.insert(round);
         let send = SendArguments::retry_until_deadline();

@@ -290,5 +290,9 @@ fn describe_edit(edit: &Edit) -> String {
         }
         Edit::SetRewardRule(rule) => format!("Set the rewards to {}", format_reward_rule(rule)),
         Edit::SetMaxHiddenUnits(limit) => format!("Limit models to {limit} hidden units"),
+        Edit::SetMaxVerificationCost(limit) => {
+            format!("Limit models to a verification cost of {limit}")
+        }
+        Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }
 }

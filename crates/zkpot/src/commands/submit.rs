@@ -60,7 +60,9 @@ impl Arguments {
         let (model, session) = (read_model(path)?, self.config.connect_session().await?);
         let round = session.get_next_round();
         let configuration = session.get_client().get_configuration(round);
-        if let Err(error) = configuration.check_model_size(model.model.get_architecture()) {
+        if let Err(error) =
+            configuration.check_model_size(&model.model.get_architecture().clone().into())
+        {
             output.print_report(&ModelRefusal::new(round, error.into()))?;
             return Ok(ExitCode::FAILURE);
         }

@@ -10,13 +10,12 @@ use clap::Args;
 use serde::Serialize;
 use zkpot_client::verify_submission;
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, Transaction};
+use zkpot_ledger::{BenchmarkDigest, HeaderError, Transaction};
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
 use zkpot_proof::Verifier;
 
 use crate::arguments::ConfigArgument;
-use crate::bank::proving::get_benchmark_digest;
 use crate::bank::submission_report::SubmissionReport;
 
 #[derive(Args)]
@@ -37,7 +36,8 @@ impl Arguments {
         let submission = SubmissionReport::new(&session, &transaction)?;
         let round = transaction.get_header().round;
         let committee = session.get_client().get_chain().get_committee(round)?;
-        let expected = get_benchmark_digest(committee.get_configuration(), round)?;
+        let scheduled = committee.get_configuration().get_benchmark(round);
+        let expected = scheduled.ok_or(HeaderError::NoBenchmark(round))?.digest;
         let benchmark = match &self.benchmark {
             Some(path) => Benchmark::read_file(path)?,
             None => session.find_benchmark(expected)?.with_context(|| {
@@ -49,7 +49,7 @@ impl Arguments {
         let verifier = Verifier::new(Arc::new(benchmark));
         // The warm-up uses all cores, but builds more of the table than a linear model needs.
         let body = transaction.get_header().get_submission();
-        if body.is_some_and(|body| body.architecture.get_hidden_unit_count() > 0) {
+        if body.is_some_and(|body| body.shape.estimate_verification_cost() > 1) {
             verifier.warm_up();
         }
         verify_submission(&verifier, committee.get_configuration(), &transaction)?;

@@ -80,7 +80,10 @@ fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
     benchmark.write_file(&workspace.get_path("public"), IfExists::Fail).unwrap();
     let model = population.train_bank_model(0, &[128, 16], 0).unwrap();
     model.write_file(&workspace.get_path("model"), IfExists::Fail).unwrap();
-    let (cluster, bank) = (Cluster::start_with(workspace, 1, |_| {}), select_bank(0));
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.settings.model_limit = zkpot_ledger::ModelLimit::MaxHiddenUnits(128);
+    });
+    let bank = select_bank(0);
 
     let refused = cluster.run_command(format!("submit {bank} --model model")).unwrap_err();
     assert_eq!(

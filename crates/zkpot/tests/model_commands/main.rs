@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde_json::Value;
 use zkpot_files::FileFormat;
 use zkpot_model::Benchmark;
-use zkpot_proof::{ProofContext, Prover, Verifier};
+use zkpot_proof::{ProofContext, ProofVersion, Prover, Verifier};
 use zkpot_train::{ModelFile, SyntheticPopulation};
 
 /// A temporary working directory for commands.
@@ -78,7 +78,13 @@ impl Workspace {
             self.run_command(&format!("model evaluate {model_name} --benchmark public")).unwrap();
         let benchmark = Arc::new(Benchmark::read_file(&self.get_path("public")).unwrap());
         let model = ModelFile::read_file(&self.get_path(model_name)).unwrap().into_private_model();
-        let context = ProofContext { chain_id: [1; 32], round: 1, bank_id: 0, bank_key: [2; 32] };
+        let context = ProofContext {
+            chain_id: [1; 32],
+            round: 1,
+            bank_id: 0,
+            bank_key: [2; 32],
+            proof_version: ProofVersion::V2,
+        };
         let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model).unwrap();
         Verifier::new(benchmark).verify(&statement, &proof).unwrap();
         assert_eq!(statement.score, serde_json::from_value(report).unwrap(), "{model_name}");

@@ -73,7 +73,8 @@ impl<'a> CheatingProver<'a> {
             &benchmark.get_schema().get_digest(),
             &rows[..layout.model_plane_count],
         );
-        let mut statement = Statement { context: CONTEXT, architecture, commitment, score: *score };
+        let mut statement =
+            Statement { context: CONTEXT, shape: architecture.into(), commitment, score: *score };
         edit_statement(&mut statement);
         let instance = Instance { benchmark, statement: &statement, layout };
         let mut writer = ProofWriter::new(&instance, StdRng::seed_from_u64(1));

@@ -107,7 +107,7 @@ fn rejects_all_zero_proof_under_its_own_commitment() {
     let rows = [CompressedRistretto::default()];
     let commitment =
         crate::statement::hash_model_rows(3, &architecture, &model.schema_digest, &rows);
-    let statement = Statement { context: CONTEXT, architecture, commitment, score };
+    let statement = Statement { context: CONTEXT, shape: architecture.into(), commitment, score };
     let proof = vec![0; layout.get_proof_length()];
     assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), REJECTED);
 }
@@ -143,7 +143,7 @@ fn rejects_largest_length_prefix_in_a_statement() {
     let honest = Forgery::generate(ONE_LAYER);
     let mut bytes = encode_value(&CheatingProver::commit_table(&honest).0.statement);
     assert!(borsh::from_slice::<Statement>(&bytes).is_ok());
-    let offset = encode_value(&CONTEXT).len() + size_of::<u16>();
+    let offset = encode_value(&CONTEXT).len() + size_of::<u8>() + size_of::<u16>();
     assert_eq!(bytes[offset..offset + 4], 1u32.to_le_bytes());
     bytes[offset..offset + 4].fill(0xff);
     assert!(borsh::from_slice::<Statement>(&bytes).is_err());

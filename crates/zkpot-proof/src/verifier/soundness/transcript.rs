@@ -73,7 +73,7 @@ fn load_vector() -> (Benchmark, Statement, Layout) {
         Benchmark::decode_file(include_bytes!("../../../tests/vector/benchmark.bin")).unwrap();
     let statement: Statement =
         serde_json::from_str(include_str!("../../../tests/vector/statement.json")).unwrap();
-    let layout = Layout::new(&statement.architecture, benchmark.get_row_count());
+    let layout = Layout::new(statement.get_architecture(), benchmark.get_row_count());
     (benchmark, statement, layout)
 }
 
@@ -112,7 +112,7 @@ fn each_element_changes_every_later_challenge() {
 }
 
 fn draw_first_challenge(benchmark: &Benchmark, statement: &Statement) -> Field {
-    let layout = &Layout::new(&statement.architecture, benchmark.get_row_count());
+    let layout = &Layout::new(statement.get_architecture(), benchmark.get_row_count());
     ProofReader::new(&Instance { benchmark, statement, layout }, &[]).draw_challenge()
 }
 
@@ -125,10 +125,10 @@ fn each_field_of_the_statement_changes_the_first_challenge() {
         |statement| statement.context.round ^= 1 << 63,
         |statement| statement.context.bank_id ^= 1 << 31,
         |statement| statement.context.bank_key[31] ^= 1,
-        |statement| statement.architecture = Architecture::new(1, &[]).unwrap(),
-        |statement| statement.architecture = Architecture::new(2, &[]).unwrap(),
-        |statement| statement.architecture = Architecture::new(1, &[4, 17]).unwrap(),
-        |statement| statement.architecture = Architecture::new(1, &[17, 4]).unwrap(),
+        |statement| statement.shape = Architecture::new(1, &[]).unwrap().into(),
+        |statement| statement.shape = Architecture::new(2, &[]).unwrap().into(),
+        |statement| statement.shape = Architecture::new(1, &[4, 17]).unwrap().into(),
+        |statement| statement.shape = Architecture::new(1, &[17, 4]).unwrap().into(),
         |statement| statement.commitment[31] ^= 1,
         |statement| statement.score.true_positives += 1,
         |statement| statement.score.true_negatives += 1,

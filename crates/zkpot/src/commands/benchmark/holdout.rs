@@ -8,12 +8,11 @@ use clap::{Args, value_parser};
 use serde::Serialize;
 use zkpot_client::{ReleaseReport, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_ledger::{BenchmarkDigest, Round};
+use zkpot_ledger::{BenchmarkDigest, HeaderError, Round};
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
 
 use crate::arguments::ConfigArgument;
-use crate::bank::proving::get_benchmark_digest;
 use crate::runtime::block_on;
 
 #[derive(Args)]
@@ -84,8 +83,8 @@ impl FetchArguments {
         let report = block_on(async {
             let session = self.config.connect_session().await?;
             let round = self.round.unwrap_or_else(|| session.get_next_round());
-            let configuration = session.get_client().get_configuration(round);
-            let digest = get_benchmark_digest(&configuration, round)?;
+            let scheduled = session.get_client().get_configuration(round).get_benchmark(round);
+            let digest = scheduled.ok_or(HeaderError::NoBenchmark(round))?.digest;
             let benchmark = session.load_benchmark(digest).await?;
             benchmark.write_file(&self.output, IfExists::Fail)?;
             Ok(Fetched { round, digest, row_count: benchmark.get_row_count(), output: self.output })

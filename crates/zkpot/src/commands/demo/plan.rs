@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use zkpot_ledger::{ACTIVATION_DELAY, Round, get_fault_limit};
-use zkpot_proof::{ProofContext, Prover, Verifier};
+use zkpot_proof::{ProofContext, ProofVersion, Prover, Verifier};
 
 use super::Arguments;
 use super::banks::Dataset;
@@ -99,7 +99,13 @@ struct Costs {
 impl Costs {
     fn measure(dataset: &Dataset) -> anyhow::Result<Self> {
         let model = dataset.train_model(0)?;
-        let context = ProofContext { chain_id: [0; 32], round: 0, bank_id: 0, bank_key: [0; 32] };
+        let context = ProofContext {
+            chain_id: [0; 32],
+            round: 0,
+            bank_id: 0,
+            bank_key: [0; 32],
+            proof_version: ProofVersion::V2,
+        };
         let prover = Prover::new(dataset.benchmark.clone());
         let verifier = Verifier::new(dataset.benchmark.clone());
         rayon::ThreadPoolBuilder::new().num_threads(1).build()?.install(|| {

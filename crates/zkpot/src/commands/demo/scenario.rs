@@ -123,9 +123,15 @@ impl Sender {
     async fn settle_round(
         &self,
         round: Round,
-        requests: Vec<Request>,
+        mut requests: Vec<Request>,
         is_holdout: bool,
     ) -> anyhow::Result<RoundReport> {
+        let benchmark = self.client.fetch_round_benchmark(round).await?;
+        let cutoff_record_hash = benchmark.and_then(|benchmark| benchmark.cutoff_record_hash);
+        for Request { bank_id, transaction, .. } in &mut requests {
+            let key = &self.banks.keys[*bank_id as usize];
+            *transaction = transaction.clone().bind_to_cutoff(key, cutoff_record_hash);
+        }
         let progress_bar = create_progress_bar(requests.len() as u64, "answer");
         let responses = try_join_all(requests.into_iter().map(|request| {
             let task = tokio::spawn(self.clone().send_request(round, request));

@@ -1,0 +1,144 @@
+//! What a transaction asks for, and its encoding under each rules version.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_model::{Architecture, ConfusionMatrix, ModelShape, ProofVersion};
+
+use crate::rules::{decode_value, reject_encoding};
+use crate::{BenchmarkDigest, Commitment, Digest, RecordHash, SignedChange};
+
+/// A network's submission with proof version 1 and no cut-off record.
+const VERSION_1_SUBMISSION_TAG: u8 = 0;
+const REGISTRATION_TAG: u8 = 1;
+const CHANGE_TAG: u8 = 2;
+/// Any other submission.
+const SUBMISSION_TAG: u8 = 3;
+
+/// The claim that a committed model has this score on the round's benchmark.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Submission {
+    /// The benchmark.
+    pub benchmark_digest: BenchmarkDigest,
+    /// The model's family and dimensions.
+    #[serde(flatten)]
+    pub shape: ModelShape,
+    /// The model.
+    pub commitment: Commitment,
+    /// The model's predictions against the labels.
+    pub score: ConfusionMatrix,
+    /// The hash of the proof, in [`Domain::Proof`](crate::Domain::Proof).
+    pub proof_hash: Digest,
+    /// The protocol of the proof; 1 if absent.
+    #[serde(default = "ProofVersion::get_implicit")]
+    #[serde(skip_serializing_if = "ProofVersion::is_implicit")]
+    #[schema(value_type = u8)]
+    pub proof_version: ProofVersion,
+    /// The record of a holdout's cut-off round. Validators cannot insert a registration into the
+    /// history that it commits to and still keep this submission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cutoff_record_hash: Option<RecordHash>,
+}
+
+impl Submission {
+    /// Returns the architecture if the encoding of version 1 can express this submission.
+    fn get_version_1_architecture(&self) -> Option<&Architecture> {
+        match (&self.shape, self.proof_version, self.cutoff_record_hash) {
+            (ModelShape::Network(architecture), ProofVersion::V1, None) => Some(architecture),
+            _ => None,
+        }
+    }
+}
+
+/// The model that a bank will use on holdout benchmarks, until it registers another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Registration {
+    /// Of a bank's registrations the latest round counts, then the highest sequence number, then
+    /// the lowest id. Rules version 1 ignores the round.
+    pub sequence_number: u64,
+    /// The model.
+    pub commitment: Commitment,
+}
+
+/// What a transaction asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Body {
+    /// A bank's score, with a proof.
+    Submission(Submission),
+    /// A bank's holdout model.
+    Registration(Registration),
+    /// A configuration change, sent by any one operator.
+    Change(Box<SignedChange>),
+}
+
+/// The classes of transactions. A sender has a separate limit per round for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum BodyKind {
+    /// A bank's score.
+    Submission,
+    /// A bank's holdout model.
+    Registration,
+    /// A transaction that no bank sends.
+    Governance,
+}
+
+impl Body {
+    /// Returns the class of this body.
+    pub fn get_kind(&self) -> BodyKind {
+        match self {
+            Self::Submission(_) => BodyKind::Submission,
+            Self::Registration(_) => BodyKind::Registration,
+            Self::Change(_) => BodyKind::Governance,
+        }
+    }
+}
+
+impl BorshSerialize for Body {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Submission(submission) => match submission.get_version_1_architecture() {
+                Some(architecture) => {
+                    let Submission { benchmark_digest, commitment, score, proof_hash, .. } =
+                        submission;
+                    let fields = (benchmark_digest, architecture, commitment, score, proof_hash);
+                    borsh::to_writer(writer, &(VERSION_1_SUBMISSION_TAG, fields))
+                }
+                None => borsh::to_writer(writer, &(SUBMISSION_TAG, submission)),
+            },
+            Self::Registration(body) => borsh::to_writer(writer, &(REGISTRATION_TAG, body)),
+            Self::Change(body) => borsh::to_writer(writer, &(CHANGE_TAG, body)),
+        }
+    }
+}
+
+impl BorshDeserialize for Body {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match decode_value(reader)? {
+            VERSION_1_SUBMISSION_TAG => Ok(Self::Submission(Submission {
+                benchmark_digest: decode_value(reader)?,
+                shape: ModelShape::Network(decode_value(reader)?),
+                commitment: decode_value(reader)?,
+                score: decode_value(reader)?,
+                proof_hash: decode_value(reader)?,
+                proof_version: ProofVersion::V1,
+                cutoff_record_hash: None,
+            })),
+            REGISTRATION_TAG => decode_value(reader).map(Self::Registration),
+            CHANGE_TAG => decode_value(reader).map(Self::Change),
+            SUBMISSION_TAG => {
+                let submission: Submission = decode_value(reader)?;
+                // Each value has one encoding.
+                if submission.get_version_1_architecture().is_some() {
+                    return reject_encoding("a submission of version 1 must have body tag 0");
+                }
+                Ok(Self::Submission(submission))
+            }
+            tag => reject_encoding(format!("the body tag {tag} is unknown to this release")),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The versions of the ledger's rules, and how later versions extend the encodings of version 1.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_model::ProofVersion;
+
+use crate::{Round, Settings};
+
+/// The newest rules that this release implements. A new genesis starts with them.
+pub const NEWEST_RULES_VERSION: u32 = 2;
+
+/// Marks a structure with the fields of version 2. It precedes the structure's first optional
+/// field, whose tag is 0 or 1, so a decoder of version 1 rejects it.
+const EXTENSION_MARKER: u8 = 2;
+
+/// The ledger has activated rules that this release does not implement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the configuration of round {activation_round} has rules version {rules_version}, but this \
+     release supports versions up to {NEWEST_RULES_VERSION}; install a newer release of zkpot"
+)]
+pub struct UnsupportedRules {
+    /// The version in the configuration.
+    pub rules_version: u32,
+    /// The first round of that configuration.
+    pub activation_round: Round,
+}
+
+impl Settings {
+    /// Checks that this release implements `rules_version`.
+    pub fn check_rules_supported(&self) -> Result<(), UnsupportedRules> {
+        let Self { rules_version, activation_round, .. } = *self;
+        if rules_version > NEWEST_RULES_VERSION {
+            return Err(UnsupportedRules { rules_version, activation_round });
+        }
+        Ok(())
+    }
+
+    /// Returns whether `rules_version` is 2 or later.
+    pub fn has_version_2_rules(&self) -> bool {
+        self.rules_version >= 2
+    }
+
+    /// Returns the only proof version that these rules admit.
+    pub fn get_proof_version(&self) -> ProofVersion {
+        if self.has_version_2_rules() { ProofVersion::V2 } else { ProofVersion::V1 }
+    }
+}
+
+/// A structure's first optional field, whose encoding also says if the structure is extended.
+pub(crate) struct MarkedOption<T> {
+    pub is_extended: bool,
+    pub value: Option<T>,
+}
+
+impl<T: BorshSerialize> BorshSerialize for MarkedOption<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.is_extended {
+            EXTENSION_MARKER.serialize(writer)?;
+        }
+        self.value.serialize(writer)
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for MarkedOption<T> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_byte = u8::deserialize_reader(reader)?;
+        let is_extended = first_byte == EXTENSION_MARKER;
+        let consumed_tag: &[u8] = if is_extended { &[] } else { &[first_byte] };
+        Ok(Self { is_extended, value: decode_value(&mut consumed_tag.chain(reader))? })
+    }
+}
+
+/// Reads one Borsh value, and leaves the bytes after it in `reader`.
+pub(crate) fn decode_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
+/// Returns the decoding error with `message`.
+pub(crate) fn reject_encoding<T>(message: impl Into<String>) -> io::Result<T> {
+    Err(io::Error::new(io::ErrorKind::InvalidData, message.into()))
+}

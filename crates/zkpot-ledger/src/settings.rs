@@ -1,0 +1,193 @@
+//! The content of a configuration, and its encoding under each rules version.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zkpot_model::ModelShape;
+
+use crate::rules::{MarkedOption, decode_value, reject_encoding};
+use crate::{
+    ChainId, ConfigurationHash, Digest, HeaderError, PublicKey, RewardRule, Round,
+    ScheduledBenchmark, Timing,
+};
+
+/// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
+pub type BankId = u32;
+
+/// A validator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// A unique name, which survives the replacement of the keys and addresses.
+    pub name: String,
+    /// The key that the validator process signs with.
+    pub public_key: PublicKey,
+    /// The key that approves configuration changes. It can stay offline.
+    pub operator_key: PublicKey,
+    /// The `host:port` that other validators connect to.
+    pub peer_address: String,
+    /// The base URL of the HTTP API.
+    pub api_url: String,
+}
+
+/// A bank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Bank {
+    /// A unique name.
+    pub name: String,
+    /// The key that signs its transactions, or `None` once it has left. Its balance remains.
+    pub public_key: Option<PublicKey>,
+    /// The name of the validator whose turn to propose follows this bank's score.
+    pub delegate: Option<String>,
+}
+
+/// An auditor, which may read the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Participant {
+    /// A unique name.
+    pub name: String,
+    /// The key that authenticates its connections.
+    pub public_key: PublicKey,
+}
+
+/// The limit on a model's size, which bounds proof length and verification time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ModelLimit {
+    /// Admits only networks, with at most this many hidden units.
+    MaxHiddenUnits(u32),
+    /// Admits models of every family up to this estimated cost. It needs rules version 2.
+    MaxVerificationCost(u32),
+}
+
+/// Admits every network of up to 128 hidden units.
+impl Default for ModelLimit {
+    fn default() -> Self {
+        Self::MaxVerificationCost(256)
+    }
+}
+
+impl fmt::Display for ModelLimit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::MaxHiddenUnits(max) => write!(formatter, "at most {max} hidden units"),
+            Self::MaxVerificationCost(max) => {
+                write!(formatter, "a verification cost of at most {max}")
+            }
+        }
+    }
+}
+
+/// The content of a [`Configuration`](crate::Configuration), not yet validated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Settings {
+    /// The ledger's identity, which every proof is bound to.
+    pub chain_id: ChainId,
+    /// The configuration that this one replaces; `None` in the genesis.
+    pub parent_hash: Option<ConfigurationHash>,
+    /// The first round under this configuration; 1 in the genesis.
+    pub activation_round: Round,
+    /// The deadlines, which no change can move.
+    pub timing: Timing,
+    /// The validators.
+    pub validators: Vec<Validator>,
+    /// All present and former banks, indexed by [`BankId`].
+    pub banks: Vec<Bank>,
+    /// The auditors.
+    pub auditors: Vec<Participant>,
+    /// The digest of the feature schema that all benchmarks share.
+    pub schema_digest: Digest,
+    /// The benchmarks, in ascending order of first round. Earlier rounds admit no submission.
+    pub schedule: Vec<ScheduledBenchmark>,
+    /// How scores become rewards.
+    pub reward_rule: RewardRule,
+    /// The version of the rules of admission and of the state transition; 1 if absent.
+    #[serde(default = "get_implicit_rules_version")]
+    #[serde(skip_serializing_if = "is_implicit_rules_version")]
+    pub rules_version: u32,
+    /// The limit on a model's size.
+    #[serde(flatten)]
+    pub model_limit: ModelLimit,
+}
+
+fn get_implicit_rules_version() -> u32 {
+    1
+}
+
+fn is_implicit_rules_version(rules_version: &u32) -> bool {
+    *rules_version == get_implicit_rules_version()
+}
+
+impl Settings {
+    /// Checks that `shape` is within `model_limit`.
+    pub fn check_model_size(&self, shape: &ModelShape) -> Result<(), HeaderError> {
+        let (unit, actual, max) = match (self.model_limit, shape) {
+            (ModelLimit::MaxHiddenUnits(max), ModelShape::Network(architecture)) => {
+                ("hidden units", architecture.get_hidden_unit_count() as u32, max)
+            }
+            (ModelLimit::MaxVerificationCost(max), _) => {
+                ("units of verification cost", shape.estimate_verification_cost(), max)
+            }
+        };
+        if actual > max {
+            return Err(HeaderError::ModelTooLarge { unit, actual, max });
+        }
+        Ok(())
+    }
+}
+
+impl BorshSerialize for Settings {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let version_1_limit = match (self.rules_version, self.model_limit) {
+            (1, ModelLimit::MaxHiddenUnits(limit)) => Some(limit),
+            _ => None,
+        };
+        let parent_hash =
+            MarkedOption { is_extended: version_1_limit.is_none(), value: self.parent_hash };
+        let identity = (self.chain_id, parent_hash, self.activation_round, self.timing);
+        let members = (&self.validators, &self.banks, &self.auditors);
+        let rules = (self.schema_digest, &self.schedule, &self.reward_rule);
+        borsh::to_writer(&mut *writer, &(identity, members, rules))?;
+        match version_1_limit {
+            Some(max_hidden_units) => borsh::to_writer(writer, &max_hidden_units),
+            None => borsh::to_writer(writer, &(self.rules_version, self.model_limit)),
+        }
+    }
+}
+
+impl BorshDeserialize for Settings {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain_id, MarkedOption { is_extended, value: parent_hash }) = decode_value(reader)?;
+        let mut settings = Self {
+            chain_id,
+            parent_hash,
+            activation_round: decode_value(reader)?,
+            timing: decode_value(reader)?,
+            validators: decode_value(reader)?,
+            banks: decode_value(reader)?,
+            auditors: decode_value(reader)?,
+            schema_digest: decode_value(reader)?,
+            schedule: decode_value(reader)?,
+            reward_rule: decode_value(reader)?,
+            rules_version: get_implicit_rules_version(),
+            model_limit: ModelLimit::default(),
+        };
+        if !is_extended {
+            settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
+            return Ok(settings);
+        }
+        (settings.rules_version, settings.model_limit) = decode_value(reader)?;
+        if !settings.has_version_2_rules() {
+            return reject_encoding("extended settings must have rules_version 2 or later");
+        }
+        Ok(settings)
+    }
+}

@@ -1,0 +1,140 @@
+//! The public inputs of a proof. They are here so that the ledger needs no prover or verifier.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Architecture, ConfusionMatrix};
+
+/// An upper bound on the length in bytes of a proof, for any model and benchmark.
+pub const MAX_PROOF_LENGTH: usize = 1 << 20;
+
+/// The number of digits that one unit of verification cost stands for.
+const DIGITS_PER_COST_UNIT: u32 = 16;
+
+/// The protocol that a proof follows. Model commitments are the same in all versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[borsh(use_discriminant = true)]
+#[serde(try_from = "u8", into = "u8")]
+pub enum ProofVersion {
+    /// The proof of rules version 1.
+    V1 = 1,
+    /// The proof of rules version 2.
+    V2 = 2,
+}
+
+impl ProofVersion {
+    /// Returns the version of an encoding that names none.
+    pub const fn get_implicit() -> Self {
+        Self::V1
+    }
+
+    /// Returns whether encodings omit this version.
+    pub fn is_implicit(&self) -> bool {
+        *self == Self::get_implicit()
+    }
+}
+
+impl From<ProofVersion> for u8 {
+    fn from(version: ProofVersion) -> Self {
+        version as Self
+    }
+}
+
+impl TryFrom<u8> for ProofVersion {
+    type Error = String;
+
+    fn try_from(number: u8) -> Result<Self, String> {
+        borsh::from_slice(&[number]).map_err(|_| format!("proof version {number} is not supported"))
+    }
+}
+
+impl fmt::Display for ProofVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        u8::from(*self).fmt(formatter)
+    }
+}
+
+/// A model's family with its public dimensions.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
+pub enum ModelShape {
+    /// A linear model or a ReLU network.
+    #[serde(rename = "architecture")]
+    Network(Architecture),
+}
+
+impl ModelShape {
+    /// Returns the committed digits per benchmark row, in units of 16. Proof length and
+    /// verification time grow with the product of this cost and the row count.
+    pub fn estimate_verification_cost(&self) -> u32 {
+        let Self::Network(architecture) = self;
+        let layers = architecture.get_layer_shapes();
+        let (output_layer, hidden_layers) = layers.split_last().expect("there is an output layer");
+        let count_digits = |sum_bits: u32| sum_bits.div_ceil(2) + 1;
+        let hidden_costs = hidden_layers.iter().map(|layer| {
+            (layer.output_count as u32).div_ceil(DIGITS_PER_COST_UNIT)
+                * count_digits(layer.sum_bits)
+        });
+        hidden_costs.sum::<u32>()
+            + count_digits(output_layer.sum_bits).div_ceil(DIGITS_PER_COST_UNIT)
+    }
+}
+
+impl From<Architecture> for ModelShape {
+    fn from(architecture: Architecture) -> Self {
+        Self::Network(architecture)
+    }
+}
+
+impl fmt::Display for ModelShape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self::Network(architecture) = self;
+        architecture.fmt(formatter)
+    }
+}
+
+/// The ledger, round and bank for which a proof is valid.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ProofContext {
+    /// The chain id in the ledger's configuration.
+    #[serde(with = "hex")]
+    pub chain_id: [u8; 32],
+    /// The round of the submission.
+    pub round: u64,
+    /// The bank's identifier, which survives key rotation.
+    pub bank_id: u32,
+    /// The bank's current public key.
+    #[serde(with = "hex")]
+    pub bank_key: [u8; 32],
+    /// The proof version that the round admits.
+    #[serde(default = "ProofVersion::get_implicit")]
+    #[serde(skip_serializing_if = "ProofVersion::is_implicit")]
+    pub proof_version: ProofVersion,
+}
+
+/// The claim "I know a model of `shape` that opens `commitment` and has `score` on the verifier's
+/// benchmark".
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Statement {
+    /// The values that bind the proof to one submission.
+    pub context: ProofContext,
+    /// The family and dimensions of the model.
+    #[serde(flatten)]
+    pub shape: ModelShape,
+    /// The hiding commitment to the model's parameters.
+    #[serde(with = "hex")]
+    pub commitment: [u8; 32],
+    /// The model's confusion matrix on the benchmark.
+    pub score: ConfusionMatrix,
+}
+
+impl Statement {
+    /// Returns the layer widths of the model.
+    pub fn get_architecture(&self) -> &Architecture {
+        let ModelShape::Network(architecture) = &self.shape;
+        architecture
+    }
+}
