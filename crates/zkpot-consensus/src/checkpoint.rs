@@ -1,14 +1,15 @@
 //! What follows finalization: reporting a round (rules P1 to P3) and retiring validators (rule V3).
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use zkpot_ledger::{Committee, LedgerState, Round, TransactionId, Validator};
 
 use crate::backfill::Backfill;
 use crate::context::Context;
-use crate::outbox::LocalEvent;
+use crate::outbox::{LocalEvent, Outbox};
 use crate::peers::Peer;
-use crate::{Checkpoint, Effect, Write};
+use crate::{Checkpoint, Effect, JournalEntry, Write};
 
 #[derive(Debug)]
 pub(crate) struct Checkpointer {
@@ -16,7 +17,10 @@ pub(crate) struct Checkpointer {
     pub stored_round: Round,
     /// The last checkpoint that is durable.
     pub stored: Checkpoint,
-    pub invalid_admission: Option<(Round, TransactionId)>,
+    /// For each round that is not backfilled, one admitted transaction whose proof was invalid.
+    invalid_admissions: BTreeMap<Round, TransactionId>,
+    /// The round whose journal holds those.
+    first_open_round: Round,
     /// The last checkpoint that was handed to the outbox.
     written: Checkpoint,
     current: Checkpoint,
@@ -27,11 +31,20 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn new(checkpoint: Checkpoint, stored_round: Round) -> Self {
+    pub fn new(
+        checkpoint: Checkpoint,
+        stored_round: Round,
+        journal: &[(Round, JournalEntry)],
+    ) -> Self {
+        let invalid_admissions = journal.iter().filter_map(|(_, entry)| match entry {
+            JournalEntry::InvalidAdmission(round, id) => Some((*round, *id)),
+            _ => None,
+        });
         Self {
             stored_round,
             stored: checkpoint.clone(),
-            invalid_admission: None,
+            invalid_admissions: invalid_admissions.collect(),
+            first_open_round: stored_round + 1,
             written: checkpoint.clone(),
             current: checkpoint,
             last_committee: None,
@@ -52,7 +65,11 @@ impl Checkpointer {
     }
 
     /// Notes that the round of `committee` has become final, and that `next` follows it.
-    pub fn handle_record(&mut self, committee: Committee, next: &Committee) {
+    pub fn handle_record(&mut self, committee: Committee, next: &Committee, outbox: &mut Outbox) {
+        self.first_open_round = next.get_round();
+        for (round, id) in mem::take(&mut self.invalid_admissions) {
+            self.stop_reporting(round, id, outbox);
+        }
         if committee.get_configuration_hash() != next.get_configuration_hash() {
             let validators = committee.get_configuration().validators.iter();
             let leaving = validators.filter(|entry| next.find_index(&entry.public_key).is_none());
@@ -60,6 +77,20 @@ impl Checkpointer {
             self.current.retired_validators.extend(retired);
         }
         self.last_committee = Some(committee);
+    }
+
+    /// Stops reporting at `round`, because the proof of its transaction `id` is invalid (rule P2).
+    /// The stop is stored, and ends only if a later run verifies every proof up to that round.
+    pub fn stop_reporting(&mut self, round: Round, id: TransactionId, outbox: &mut Outbox) {
+        self.invalid_admissions.entry(round).or_insert_with(|| {
+            let entry = JournalEntry::InvalidAdmission(round, id);
+            outbox.queue_write(Write::Journal(self.first_open_round, entry));
+            id
+        });
+    }
+
+    pub fn get_invalid_admission(&self) -> Option<(Round, TransactionId)> {
+        self.invalid_admissions.first_key_value().map(|(round, id)| (*round, *id))
     }
 
     pub fn handle_recovery_ended(&mut self, final_round: Round) {
@@ -89,6 +120,7 @@ impl Checkpointer {
         context: &mut Context,
     ) -> bool {
         self.current.backfilled_round = backfill.get_backfilled_round();
+        self.invalid_admissions.retain(|round, _| *round > self.current.backfilled_round);
         if !context.is_recovering && self.current.reported_round < self.stored_round {
             let round = self.find_reportable_round(next, backfill, context);
             self.current.reported_round = self.current.reported_round.max(round);
@@ -129,7 +161,8 @@ impl Checkpointer {
         // Rule P2: it has verified the proofs itself, unless it missed the round.
         let is_missed = Some(round) <= self.recovered_round || round + 1 < next.get_round();
         let round = if is_missed || backfill.is_verified(round) { round } else { round - 1 };
-        self.invalid_admission.map_or(round, |(invalid_round, _)| round.min(invalid_round - 1))
+        self.get_invalid_admission()
+            .map_or(round, |(invalid_round, _)| round.min(invalid_round - 1))
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Parameters;
+
 /// One reading of the host's two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timestamp {
@@ -11,29 +13,80 @@ pub struct Timestamp {
     pub wall_ms: u64,
 }
 
+impl Timestamp {
+    /// Returns the reading at `monotonic` of a wall clock that does not jump.
+    fn project_to(self, monotonic: Duration) -> Self {
+        let sum_ms = self.wall_ms.saturating_add(convert_to_ms(monotonic));
+        Self { monotonic, wall_ms: sum_ms.saturating_sub(convert_to_ms(self.monotonic)) }
+    }
+}
+
 /// The current time, and the earliest moment at which any condition can change.
 ///
 /// There are no timers to set or cancel. After each input the replica evaluates its conditions
 /// again, and each one that finds its moment in the future thereby requests a wake-up.
 #[derive(Debug)]
 pub(crate) struct Clock {
+    /// The latest reading, without any jump that has not been adopted.
     now: Timestamp,
+    /// The wall clock of the latest reading as the host gave it.
+    host_wall_ms: u64,
+    /// The latest reading that was adopted.
+    baseline: Timestamp,
+    /// The first reading of a jump that has not lasted `jump_delay` yet.
+    jump: Option<Timestamp>,
+    /// A change of the wall clock by more than this is a jump.
+    max_step_ms: u64,
+    jump_delay: Duration,
+    started_at: Duration,
     next_wakeup: Duration,
 }
 
 impl Clock {
-    pub fn new(now: Timestamp) -> Self {
-        Self { now, next_wakeup: now.monotonic }
+    pub fn new(now: Timestamp, parameters: &Parameters) -> Self {
+        Self {
+            now,
+            host_wall_ms: now.wall_ms,
+            baseline: now,
+            jump: None,
+            max_step_ms: convert_to_ms(parameters.max_clock_skew),
+            jump_delay: parameters.clock_jump_delay,
+            started_at: now.monotonic,
+            next_wakeup: now.monotonic,
+        }
     }
 
-    /// Moves to `now`, unless that is in the past, and returns the monotonic time that passed.
-    pub fn advance_to(&mut self, now: Timestamp) -> Duration {
+    /// Moves to `reading`, unless that is in the past, and returns the monotonic time that passed.
+    pub fn advance_to(&mut self, reading: Timestamp) -> Duration {
         self.next_wakeup = Duration::MAX;
-        let Some(elapsed) = now.monotonic.checked_sub(self.now.monotonic) else {
+        let Some(elapsed) = reading.monotonic.checked_sub(self.now.monotonic) else {
             return Duration::ZERO;
         };
-        self.now = now;
+        // Rule W1: a jump is adopted only once it has lasted.
+        let jump = self.jump.filter(|jump| self.is_continuous(*jump, reading)).unwrap_or(reading);
+        if self.is_continuous(self.baseline, reading)
+            || reading.monotonic >= jump.monotonic + self.jump_delay
+        {
+            (self.baseline, self.jump) = (reading, None);
+        } else {
+            self.jump = Some(jump);
+        }
+        (self.now, self.host_wall_ms) = (self.remove_jump(reading), reading.wall_ms);
         elapsed
+    }
+
+    /// Returns `reading` without any jump that has not been adopted.
+    pub fn remove_jump(&self, reading: Timestamp) -> Timestamp {
+        if self.is_continuous(self.baseline, reading) {
+            return reading;
+        }
+        self.baseline.project_to(reading.monotonic)
+    }
+
+    /// Returns whether the process has run for too long to have started during a short jump that
+    /// still continues, and otherwise wakes up then.
+    pub fn is_settled(&mut self) -> bool {
+        self.has_reached(self.started_at + self.jump_delay)
     }
 
     pub fn get_time(&self) -> Duration {
@@ -42,6 +95,11 @@ impl Clock {
 
     pub fn get_wall_ms(&self) -> u64 {
         self.now.wall_ms
+    }
+
+    /// Returns what the wall clock, as it is set now, showed at the monotonic time `moment`.
+    pub fn get_wall_ms_at(&self, moment: Duration) -> u64 {
+        self.now.project_to(moment).wall_ms
     }
 
     pub fn get_next_wakeup(&self) -> Duration {
@@ -62,10 +120,15 @@ impl Clock {
         is_reached
     }
 
-    /// Returns whether the wall clock has reached `wall_ms`, and otherwise wakes up then.
+    /// Returns whether the wall clock has reached `wall_ms` both with and without a jump that has
+    /// not been adopted, and otherwise wakes up then.
     pub fn has_reached_wall_time(&mut self, wall_ms: u64) -> bool {
-        let remaining = Duration::from_millis(wall_ms.saturating_sub(self.now.wall_ms));
-        self.has_reached(self.now.monotonic.saturating_add(remaining))
+        let remaining_ms = wall_ms.saturating_sub(self.now.wall_ms.min(self.host_wall_ms));
+        self.has_reached(self.now.monotonic.saturating_add(Duration::from_millis(remaining_ms)))
+    }
+
+    fn is_continuous(&self, first: Timestamp, second: Timestamp) -> bool {
+        first.project_to(second.monotonic).wall_ms.abs_diff(second.wall_ms) <= self.max_step_ms
     }
 }
 

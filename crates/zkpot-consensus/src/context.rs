@@ -72,7 +72,7 @@ impl Context {
         let own_key = identity.signer.get_public_key();
         Self {
             own_key,
-            clock: Clock::new(now),
+            clock: Clock::new(now, &parameters),
             outbox: Outbox::new(own_key),
             peers: Peers::new(own_key, identity.boot_id, &parameters),
             verifications: Verifications::default(),

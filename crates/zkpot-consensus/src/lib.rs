@@ -27,6 +27,7 @@ mod outbox;
 mod parameters;
 mod peers;
 mod recovery;
+mod refusals;
 mod replica;
 mod round;
 mod status;

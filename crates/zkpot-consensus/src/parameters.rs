@@ -8,6 +8,8 @@ use std::time::Duration;
 pub struct Parameters {
     /// How long after its own deadline a validator still votes for a newly seen attempt.
     pub max_clock_skew: Duration,
+    /// How long a jump of the wall clock by more than `max_clock_skew` must last to be adopted.
+    pub clock_jump_delay: Duration,
     /// The time between heartbeats. It grows in proportion to the number of peers above 50, so
     /// that an idle validator's work stays constant.
     pub heartbeat_interval: Duration,
@@ -46,6 +48,7 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             max_clock_skew: Duration::from_secs(2),
+            clock_jump_delay: Duration::from_secs(5),
             heartbeat_interval: Duration::from_millis(250),
             missed_heartbeat_limit: 3,
             quorum_grace_period: Duration::from_secs(2),

@@ -1,12 +1,10 @@
 //! The state machine of one validator: it routes each input, and then advances every part.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::{
-    AttemptId, FinalRecord, LedgerState, PublicKey, Round, SignedAttempt, Transaction,
-    TransactionId,
+    FinalRecord, LedgerState, PublicKey, Round, SignedAttempt, Transaction, TransactionId,
 };
 
 use crate::backfill::{Backfill, MAX_TRANSACTIONS_PER_REQUEST, list_missing_ids};
@@ -16,16 +14,13 @@ use crate::context::{Context, InvalidMessage};
 use crate::outbox::LocalEvent;
 use crate::peers::Announcement;
 use crate::recovery::{self, Recovery};
+use crate::refusals::RefusedAttempts;
 use crate::round::{OpenRounds, Request};
 use crate::storage::{Query, QueryResult};
 use crate::{
     CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity, Message, Parameters, Read,
     ReadResult, Refusal, RequestId, Response, Status, Timestamp, Verdict, Write,
 };
-
-/// How many attempts that were refused on arrival are remembered. No validator but the gateway has
-/// seen those; the attempts that it forwarded are remembered for their whole round.
-const MAX_REFUSED_ATTEMPTS: usize = 1 << 14;
 
 /// One validator's part in the protocol.
 ///
@@ -43,8 +38,7 @@ pub struct Replica {
     catch_up: CatchUp,
     backfill: Backfill,
     checkpointer: Checkpointer,
-    refused_attempts: BTreeSet<AttemptId>,
-    refusal_order: VecDeque<AttemptId>,
+    refused_attempts: RefusedAttempts,
 }
 
 impl Replica {
@@ -65,9 +59,8 @@ impl Replica {
 
             catch_up: CatchUp::default(),
             backfill: Backfill::new(checkpoint.backfilled_round, final_round),
-            checkpointer: Checkpointer::new(checkpoint, final_round),
-            refused_attempts: BTreeSet::new(),
-            refusal_order: VecDeque::new(),
+            checkpointer: Checkpointer::new(checkpoint, final_round, &journal),
+            refused_attempts: RefusedAttempts::new(context.identity.boot_id),
             context,
             ledger,
         };
@@ -85,7 +78,7 @@ impl Replica {
     /// The replica takes that for the current time. If the host passes events in their order of
     /// arrival, a backlog therefore makes no attempt late and no peer suspected.
     pub fn handle_event(&mut self, arrival: Timestamp, event: Event) {
-        self.set_time(arrival);
+        let arrival = self.set_time(arrival);
         let (now, context) = (self.context.clock.get_time(), &mut self.context);
         match event {
             Event::Submit { request_id, attempt, transaction } => {
@@ -137,7 +130,7 @@ impl Replica {
 
     /// Handles the passing of time. The host first passes the events that arrived before `now`.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.set_time(now);
+        let now = self.set_time(now);
         self.run_enabled_steps(now);
     }
 
@@ -162,7 +155,7 @@ impl Replica {
         let is_current = |deadline_ms| context.clock.get_wall_ms() < deadline_ms;
         let current_round = self.rounds.iter().find(|round| is_current(round.get_deadline_ms()));
         Status {
-            boot_id: context.identity.boot_id,
+            boot_id: self.refused_attempts.get_boot_id(),
             is_recovering: !checkpointer.is_serving(),
             is_disk_stalled: context.is_disk_stalled(),
             has_quorum: checkpointer.is_serving()
@@ -176,7 +169,7 @@ impl Replica {
             backfilled_round: checkpointer.stored.backfilled_round,
             pending_verification_count: context.verifications.get_count(),
             missing_transaction_count: self.backfill.count_missing_transactions(),
-            invalid_admission: checkpointer.invalid_admission,
+            invalid_admission: checkpointer.get_invalid_admission(),
             open_rounds: self.rounds.iter().map(|round| round.get_status(&self.ledger)).collect(),
             peers: context.peers.get_statuses(),
         }
@@ -187,12 +180,14 @@ impl Replica {
         self.rounds.iter().map(|round| round.count_buffered_items()).sum::<usize>()
             + self.context.verifications.get_count()
             + self.backfill.count_missing_transactions()
-            + self.refused_attempts.len()
+            + self.refused_attempts.get_count()
     }
 
-    fn set_time(&mut self, now: Timestamp) {
+    /// Returns `now` without any jump of the wall clock that has not been adopted (rule W1).
+    fn set_time(&mut self, now: Timestamp) -> Timestamp {
         let elapsed = self.context.clock.advance_to(now);
         self.context.peers.discount_own_stall(elapsed);
+        self.context.clock.remove_jump(now)
     }
 
     fn handle_submit(
@@ -208,14 +203,7 @@ impl Replica {
             Ok(None) => return,
             Ok(Some(response)) => response,
             Err(refusal) => {
-                if self.refused_attempts.insert(attempt_id) {
-                    self.refusal_order.push_back(attempt_id);
-                }
-                if self.refusal_order.len() > MAX_REFUSED_ATTEMPTS
-                    && let Some(oldest_id) = self.refusal_order.pop_front()
-                {
-                    self.refused_attempts.remove(&oldest_id);
-                }
+                self.refused_attempts.insert(attempt_id);
                 Response::Refused(refusal)
             }
         };
@@ -229,7 +217,7 @@ impl Replica {
         transaction: Transaction,
     ) -> Result<Option<Response>, Refusal> {
         let (attempt, round) = (request.attempt.attempt, transaction.get_header().round);
-        let (own_key, current) = (self.context.own_key, self.context.identity.boot_id);
+        let (own_key, current) = (self.context.own_key, self.refused_attempts.get_boot_id());
         if !self.checkpointer.is_serving() {
             return Err(Refusal::Recovering);
         }
@@ -358,8 +346,7 @@ impl Replica {
             }
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
                 tracing::error!(round, %id, "a quorum admitted an invalid proof");
-                let earliest = self.checkpointer.invalid_admission.get_or_insert((round, id));
-                *earliest = (round, id).min(*earliest);
+                self.checkpointer.stop_reporting(round, id, outbox);
             }
             _ => {}
         }
@@ -398,7 +385,11 @@ impl Replica {
             discarded_transactions,
         });
         context.outbox.notify_when_durable(LocalEvent::RecordStored(round));
-        self.checkpointer.handle_record(committee, self.rounds.get_next().get_committee());
+        self.checkpointer.handle_record(
+            committee,
+            self.rounds.get_next().get_committee(),
+            &mut context.outbox,
+        );
         if is_reconfigured {
             self.update_peers();
         }

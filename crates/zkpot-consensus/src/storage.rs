@@ -55,6 +55,9 @@ pub enum JournalEntry {
     Ballot(SignedBallot),
     /// A certificate of the agreement.
     BallotCertificate(BallotCertificate),
+    /// An admitted transaction, of any round, whose proof this validator found invalid (rule P2).
+    /// It is written again whenever a record deletes the journal that holds it.
+    InvalidAdmission(Round, TransactionId),
 }
 
 /// How far the work that follows finalization has come.

@@ -18,6 +18,8 @@ pub(super) struct Sealing {
     deadline_passed_at: Option<Duration>,
     /// When it learned that f + 1 validators, so at least one correct one, have closed the round.
     closed_by_peers_at: Option<Duration>,
+    /// When each member's `Closed` first arrived, in ascending order.
+    closed_times: Vec<Duration>,
     has_sent_drained: bool,
     own_closed: Option<Signed<Closed>>,
     /// The members that have sent `Drained` or `Closed`.
@@ -112,9 +114,7 @@ impl OpenRound {
             let closed = self.verify_signed_by(peer, closed)?;
             let committee = self.rules.get_committee();
             let certificate = self.sealing.closed_claims.add_claim(committee, closed);
-            if self.sealing.closed_claims.get_signer_count() > committee.get_fault_limit() {
-                self.sealing.closed_by_peers_at.get_or_insert(context.clock.get_time());
-            }
+            self.sealing.closed_times.push(context.clock.get_time());
             if let Some(certificate) = certificate {
                 self.store_closed_certificate(certificate, context);
             }
@@ -174,12 +174,22 @@ impl OpenRound {
 
     pub(super) fn advance_sealing(&mut self, context: &mut Context) {
         let (now, deadline_ms) = (context.clock.get_time(), self.get_deadline_ms());
-        // Rule S1.
-        if self.sealing.deadline_passed_at.is_none()
-            && (self.sealing.is_closed_at(now) || context.clock.has_reached_wall_time(deadline_ms))
-        {
-            self.sealing.deadline_passed_at = Some(now);
-        }
+        // Rule S1: a `Closed` from before the skew shows only that one of the two clocks is wrong.
+        let earliest_ms =
+            deadline_ms.saturating_sub(convert_to_ms(context.parameters.max_clock_skew));
+        let is_timely = |time: &Duration| context.clock.get_wall_ms_at(*time) >= earliest_ms;
+        let mut timely_times = self.sealing.closed_times.iter().copied().filter(is_timely);
+        let certified_at = self.sealing.certificate.as_ref().map(|(_, time)| *time);
+        self.sealing.closed_by_peers_at =
+            timely_times.nth(self.get_committee().get_fault_limit()).or(certified_at);
+        // A process that may have started during a jump closes only the latest round.
+        let next_deadline_ms =
+            self.rules.get_configuration().timing.get_deadline_ms(self.get_round() + 1);
+        let has_passed = self.sealing.is_closed_at(now)
+            || context.clock.has_reached_wall_time(deadline_ms)
+                && (context.clock.get_wall_ms() < next_deadline_ms || context.clock.is_settled());
+        self.sealing.deadline_passed_at =
+            has_passed.then(|| self.sealing.deadline_passed_at.unwrap_or(now));
         let Some(passed_at) = self.sealing.deadline_passed_at else { return };
         if self.sealing.own_closed.is_some() && self.sealing.own_manifest.is_some() {
             return;

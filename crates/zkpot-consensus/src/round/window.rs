@@ -65,6 +65,7 @@ impl OpenRounds {
                 JournalEntry::Candidate(record_hash, content_hash) => {
                     round.proposals.insert_candidate(record_hash, content_hash);
                 }
+                JournalEntry::InvalidAdmission(..) => {}
                 JournalEntry::Ballot(ballot) => round.voting.insert_own_ballot(ballot),
                 JournalEntry::BallotCertificate(certificate) => {
                     round.voting.insert_certificate(certificate);

@@ -376,3 +376,24 @@ fn a_validator_whose_write_hangs_is_not_ready_and_is_suspected_until_it_complete
     cluster.run_for(seconds(1));
     assert!(cluster.get_status(3).has_quorum && !is_suspected(&cluster));
 }
+
+#[test]
+fn a_refused_attempt_stays_refused_after_any_number_of_other_refusals() {
+    let mut cluster = Cluster::start(1);
+    let transaction = cluster.sign_submission(0, 2);
+    let attempt = cluster.sign_attempt(0, &transaction);
+    let request_id = cluster.send_attempt(0, attempt, &transaction);
+    let not_open = Response::Refused(Refusal::RoundNotOpen { round: 2 });
+    assert_eq!(cluster.wait_for_response(request_id), not_open);
+    let other_transaction = cluster.sign_submission(1, 9);
+    let mut other_attempt = cluster.sign_attempt(0, &other_transaction);
+    for index in 0..20_000u128 {
+        other_attempt.attempt.nonce.0 = index.to_be_bytes();
+        cluster.send_attempt(0, other_attempt, &other_transaction);
+    }
+    cluster.wait_for_report(1, ROUND_DURATION);
+    let request_id = cluster.send_attempt(0, attempt, &transaction);
+    assert!(matches!(cluster.wait_for_response(request_id), Response::Refused(_)));
+    let id = cluster.save(0, &cluster.sign_submission(1, 2));
+    assert_eq!(cluster.wait_for_report(2, 2 * ROUND_DURATION), [id]);
+}
