@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::byte_array::define_byte_array;
 use crate::{
-    AttemptId, Digest, Domain, HeaderError, PublicKey, Signature, SignatureScheme, Signer,
-    TransactionId, Verified, compute_hash,
+    AttemptId, Digest, Domain, HeaderError, PublicKey, Signature, SignatureScheme, SignedDigest,
+    Signer, TransactionId, Verified, compute_hash,
 };
 
 define_byte_array! {
@@ -77,6 +77,15 @@ impl Attempt {
 }
 
 impl SignedAttempt {
+    /// Returns the signature, as that of `sender`.
+    pub fn extract_signature(&self, sender: PublicKey) -> SignedDigest {
+        SignedDigest {
+            digest: Digest(self.attempt.compute_id().0),
+            key: sender,
+            signature: self.signature,
+        }
+    }
+
     /// Checks that `sender` signed this attempt for the transaction `transaction_id`.
     pub fn verify(
         self,
@@ -84,8 +93,9 @@ impl SignedAttempt {
         sender: &PublicKey,
         scheme: &dyn SignatureScheme,
     ) -> Result<Verified<Self>, HeaderError> {
+        let SignedDigest { digest, key, signature } = self.extract_signature(*sender);
         if self.attempt.transaction_id != transaction_id
-            || !scheme.is_valid(&Digest(self.attempt.compute_id().0), sender, &self.signature)
+            || !scheme.is_valid(&digest, &key, &signature)
         {
             return Err(HeaderError::InvalidSignature);
         }

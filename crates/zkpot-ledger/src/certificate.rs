@@ -6,7 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Committee, ConfigurationHash, Domain, Round, Signature, ValidatorIndex, Verified};
+use crate::{
+    CertificateError, Committee, ConfigurationHash, Domain, Round, Signature, SignatureScheme,
+    ValidatorIndex, Verified,
+};
 
 /// Something that a validator signs about one round.
 pub trait Claim: BorshSerialize + Clone + Ord {
@@ -50,6 +53,31 @@ pub struct Certificate<C> {
     pub claim: C,
     /// The signatures, in strictly ascending order of signer.
     pub signatures: Vec<ValidatorSignature>,
+}
+
+impl<C: Claim> Signed<C> {
+    /// Checks with `scheme` that a validator of `committee` signed the claim.
+    pub fn verify(
+        self,
+        committee: &Committee,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<Verified<Self>, CertificateError> {
+        let entry = committee.extract_signature(&self)?;
+        let is_valid = scheme.is_valid(&entry.digest, &entry.key, &entry.signature);
+        is_valid.then_some(Verified(self)).ok_or(CertificateError::InvalidSignature)
+    }
+}
+
+impl<C: Claim> Certificate<C> {
+    /// Checks with `scheme` that a quorum of distinct validators of `committee` signed the claim.
+    pub fn verify(
+        self,
+        committee: &Committee,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<Verified<Self>, CertificateError> {
+        let is_valid = scheme.are_all_valid(&committee.extract_signatures(&self)?);
+        is_valid.then_some(Verified(self)).ok_or(CertificateError::InvalidSignature)
+    }
 }
 
 impl<C: Claim> Verified<Certificate<C>> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Certificate, Claim, Configuration, ConfigurationHash, Digest, PublicKey, Round,
-    SignatureScheme, Signed, Signer, Verified, compute_hash,
+    SignatureScheme, Signed, SignedDigest, Signer, ValidatorSignature, Verified, compute_hash,
 };
 
 /// A validator's index in one configuration.
@@ -124,12 +124,7 @@ impl Committee {
         &self,
         signed: Signed<C>,
     ) -> Result<Verified<Signed<C>>, CertificateError> {
-        self.check_round(signed.round)?;
-        let key = self.get_key(signed.signer)?;
-        if !self.scheme.is_valid(&self.compute_digest(&signed.claim), &key, &signed.signature) {
-            return Err(CertificateError::InvalidSignature);
-        }
-        Ok(Verified(signed))
+        signed.verify(self, self.scheme)
     }
 
     /// Checks that a quorum of distinct members signed the certificate's claim.
@@ -137,6 +132,24 @@ impl Committee {
         &self,
         certificate: Certificate<C>,
     ) -> Result<Verified<Certificate<C>>, CertificateError> {
+        certificate.verify(self, self.scheme)
+    }
+
+    /// Checks all of `signed` except its signature, which it returns.
+    pub fn extract_signature<C: Claim>(
+        &self,
+        signed: &Signed<C>,
+    ) -> Result<SignedDigest, CertificateError> {
+        self.check_round(signed.round)?;
+        let (digest, key) = (self.compute_digest(&signed.claim), self.get_key(signed.signer)?);
+        Ok(SignedDigest { digest, key, signature: signed.signature })
+    }
+
+    /// Checks all of `certificate` except its signatures, which it returns.
+    pub fn extract_signatures<C: Claim>(
+        &self,
+        certificate: &Certificate<C>,
+    ) -> Result<Vec<SignedDigest>, CertificateError> {
         self.check_round(certificate.round)?;
         let (expected, actual) = (self.get_configuration_hash(), certificate.configuration_hash);
         if actual != expected {
@@ -149,15 +162,11 @@ impl Committee {
         if !certificate.signatures.is_sorted_by(|left, right| left.signer < right.signer) {
             return Err(CertificateError::UnorderedSigners);
         }
-        let signatures = certificate
-            .signatures
-            .iter()
-            .map(|entry| Ok((self.get_key(entry.signer)?, entry.signature)))
-            .collect::<Result<Vec<_>, _>>()?;
-        if !self.scheme.are_all_valid(&self.compute_digest(&certificate.claim), &signatures) {
-            return Err(CertificateError::InvalidSignature);
-        }
-        Ok(Verified(certificate))
+        let digest = self.compute_digest(&certificate.claim);
+        let extract = |&ValidatorSignature { signer, signature }| {
+            Ok(SignedDigest { digest, key: self.get_key(signer)?, signature })
+        };
+        certificate.signatures.iter().map(extract).collect()
     }
 
     fn check_round(&self, actual: Round) -> Result<(), CertificateError> {

@@ -39,10 +39,21 @@ pub trait SignatureScheme: fmt::Debug + Send + Sync {
     /// Returns whether `signature` is the signature of `key` on `digest`.
     fn is_valid(&self, digest: &Digest, key: &PublicKey, signature: &Signature) -> bool;
 
-    /// Returns whether all `signatures` on `digest` are valid.
-    fn are_all_valid(&self, digest: &Digest, signatures: &[(PublicKey, Signature)]) -> bool {
-        signatures.iter().all(|(key, signature)| self.is_valid(digest, key, signature))
+    /// Returns whether all `signatures` are valid. A large batch costs less per signature.
+    fn are_all_valid(&self, signatures: &[SignedDigest]) -> bool {
+        signatures.iter().all(|entry| self.is_valid(&entry.digest, &entry.key, &entry.signature))
     }
+}
+
+/// One signature, with all that is needed to verify it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SignedDigest {
+    /// What was signed.
+    pub digest: Digest,
+    /// The signer.
+    pub key: PublicKey,
+    /// The signature.
+    pub signature: Signature,
 }
 
 /// The signature scheme of [`SecretKey`].
@@ -56,9 +67,9 @@ impl SignatureScheme for Ed25519 {
             .is_ok()
     }
 
-    fn are_all_valid(&self, digest: &Digest, signatures: &[(PublicKey, Signature)]) -> bool {
+    fn are_all_valid(&self, signatures: &[SignedDigest]) -> bool {
         let mut verifier = batch::Verifier::new();
-        for (key, signature) in signatures {
+        for SignedDigest { digest, key, signature } in signatures {
             verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &digest.0));
         }
         verifier.verify(rand::rng()).is_ok()

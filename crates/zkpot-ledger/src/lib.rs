@@ -56,7 +56,7 @@ pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
     TransactionId, compute_hash,
 };
-pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, Signer};
+pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, SignedDigest, Signer};
 pub use metric::{Metric, MetricValue};
 pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, InclusionProof, Outcome, Record,

@@ -4,7 +4,7 @@ use zkpot_ledger::claims::{Ack, Finalize, Notarize};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     Certificate, CertificateError, Committee, Digest, Ed25519, PublicKey, QuorumCollector,
-    RecordHash, Signature, SignatureScheme, Signed, TransactionId, get_fault_limit,
+    RecordHash, Signature, SignatureScheme, Signed, SignedDigest, TransactionId, get_fault_limit,
     get_quorum_size,
 };
 
@@ -128,7 +128,8 @@ fn single_and_batch_verification_agree_on_small_order_points() {
         for (response, expected) in [([0; 32], true), ([0xff; 32], false)] {
             let signature = Signature([nonce, response].concat().try_into().unwrap());
             assert_eq!(Ed25519.is_valid(&Digest([7; 32]), &key, &signature), expected);
-            assert_eq!(Ed25519.are_all_valid(&Digest([7; 32]), &[(key, signature); 3]), expected);
+            let entry = SignedDigest { digest: Digest([7; 32]), key, signature };
+            assert_eq!(Ed25519.are_all_valid(&[entry; 3]), expected);
         }
     }
 }
