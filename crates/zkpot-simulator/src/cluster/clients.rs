@@ -132,7 +132,7 @@ impl Cluster {
             ) {
                 log.boot_count = None;
             }
-        } else if host.read_wall_clock(now_ms) >= self.genesis.timing.get_deadline_ms(round)
+        } else if host.read_slowest_clock(now_ms) >= self.genesis.timing.get_deadline_ms(round)
             && host.process.as_ref().is_some_and(|process| process.backlog.is_none())
         {
             self.monitor.observe_refusal(vote.attempt_id)?;

@@ -55,6 +55,8 @@ impl Cluster {
                     self.monitor.coverage.increment_if(Counter::ClockJump, jump_ms > 1_000);
                     self.monitor.observe_clock_offset(index, offset_ms);
                     self.hosts[index].clock_offset_ms = offset_ms;
+                    let (min_ms, max_ms) = &mut self.hosts[index].clock_offset_range_ms;
+                    (*min_ms, *max_ms) = (offset_ms.min(*min_ms), offset_ms.max(*max_ms));
                 }
             }
             Action::AssignTwinPeers(hosts) => {
@@ -62,7 +64,11 @@ impl Cluster {
                 self.update_links();
             }
             Action::DeclareHealthy(hosts) => {
-                self.healthy = Some((hosts & all_hosts, self.latest_input_ms.max(now_ms)));
+                let mut since_ms = self.latest_input_ms.max(now_ms);
+                if list_hosts(hosts).any(|index| self.hosts[index].has_clock_jumped()) {
+                    since_ms += self.setup.parameters.clock_jump_delay.as_millis() as u64;
+                }
+                self.healthy = Some((hosts & all_hosts, since_ms));
             }
         }
         Ok(())

@@ -18,6 +18,9 @@ use crate::{Counter, Crash, CrashTrigger, HostIndex, HostSet, Violation, get_val
 /// simulator are small, so only a leak reaches it.
 const MAX_BUFFERED_ITEMS_PER_LINK: usize = 200;
 
+/// A smaller change of a wall clock takes effect at once.
+const MIN_CLOCK_JUMP_MS: i64 = 2_000;
+
 pub(super) struct Host {
     /// The validator whose key it holds. That is its own index, unless it is a twin.
     pub validator: HostIndex,
@@ -38,6 +41,8 @@ pub(super) struct Host {
     /// When the last job that occupied the verifier ends.
     pub verifier_busy_until_ms: u64,
     pub clock_offset_ms: i64,
+    /// The lowest and the highest `clock_offset_ms` so far.
+    pub clock_offset_range_ms: (i64, i64),
     /// A crash that waits for its trigger.
     pub armed_crash: Option<Crash>,
 }
@@ -73,8 +78,20 @@ impl Host {
             verification_cost_ms: 0,
             verifier_busy_until_ms: 0,
             clock_offset_ms: 0,
+            clock_offset_range_ms: (0, 0),
             armed_crash: None,
         }
+    }
+
+    /// Returns whether the replica can have ignored a jump of the wall clock (rule W1).
+    pub fn has_clock_jumped(&self) -> bool {
+        self.clock_offset_range_ms.1 - self.clock_offset_range_ms.0 > MIN_CLOCK_JUMP_MS
+    }
+
+    /// Returns the earliest wall time that the replica can believe in.
+    pub fn read_slowest_clock(&self, now_ms: u64) -> u64 {
+        let lag_ms = self.clock_offset_ms.abs_diff(self.clock_offset_range_ms.0);
+        self.read_wall_clock(now_ms) - if self.has_clock_jumped() { lag_ms } else { 0 }
     }
 
     pub fn read_wall_clock(&self, now_ms: u64) -> u64 {

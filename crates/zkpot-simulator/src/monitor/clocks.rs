@@ -74,6 +74,12 @@ impl Monitor {
             return reject("at most f clocks were ahead");
         }
         let is_closed = log.is_quorum(signers);
+        if is_closed
+            && early_ms > timing.round_duration_ms + self.clocks.max_skew_ms
+            && !log.is_quorum(self.clocks.list_lastingly_fast(self.now_ms) | self.byzantine)
+        {
+            return reject("no quorum's clocks stayed ahead");
+        }
         self.coverage.increment_if(Counter::RoundClosedEarly, is_closed);
         Ok(())
     }

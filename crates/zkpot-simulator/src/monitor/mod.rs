@@ -21,6 +21,7 @@ use crate::consortium::{START_TIME_MS, find_validator};
 use crate::crypto::PlainScheme;
 use crate::{Coverage, HostIndex, HostSet, Violation};
 use clocks::ClockLog;
+pub(crate) use clocks::MAX_TRANSIENT_JUMP_MS;
 use signatures::SignatureLog;
 use transactions::TransactionLog;
 

@@ -6,6 +6,7 @@ use rand::seq::IteratorRandom;
 use zkpot_ledger::Round;
 
 use super::{Generator, draw_one};
+use crate::monitor::MAX_TRANSIENT_JUMP_MS;
 use crate::{
     Action, Behavior, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet, LinkFault, LinkRule,
     MessageKind, Request, TransactionKind,
@@ -26,6 +27,7 @@ enum FaultKind {
     Pause,
     SlowDisk,
     ClockJump,
+    TransientClockJump,
 }
 
 impl Generator {
@@ -187,6 +189,15 @@ impl Generator {
                 }
                 FaultKind::Pause => Action::Pause(hosts, duration_ms),
                 FaultKind::SlowDisk => Action::SlowDisks(hosts, magnitude_ms / 8),
+                FaultKind::TransientClockJump => {
+                    // Adjacent jumps would add up to a lasting one.
+                    let time_ms = time_ms - time_ms % MAX_TRANSIENT_JUMP_MS;
+                    let end_ms = time_ms + magnitude_ms % (MAX_TRANSIENT_JUMP_MS - 1_000);
+                    let offset_ms = draw_one(&mut self.random, &[30_000, HOUR_MS]);
+                    self.add_action(time_ms, Action::SetClocks(hosts, offset_ms));
+                    self.add_action(end_ms, Action::SetClocks(hosts, 0));
+                    continue;
+                }
                 FaultKind::ClockJump if self.random.random_bool(0.3) => Action::SetClocks(
                     hosts & minority,
                     draw_one(&mut self.random, &[-HOUR_MS, HOUR_MS]),

@@ -4,6 +4,7 @@ mod admission;
 mod agreement;
 mod campaign;
 mod catch_up;
+mod clocks;
 mod membership;
 mod model;
 mod outages;
