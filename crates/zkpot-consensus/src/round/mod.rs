@@ -293,11 +293,11 @@ impl OpenRound {
     }
 
     /// Takes the steps that do not depend on the previous round's record.
-    fn advance_admission(&mut self, context: &mut Context) {
+    fn advance_admission(&mut self, final_round: Round, context: &mut Context) {
         self.contents.update_progress(&self.admissions);
         if self.can_sign(context) {
             self.check_flights(context);
-            self.advance_sealing(context);
+            self.advance_sealing(final_round, context);
         }
         let retry_interval = context.get_retry_interval();
         // Rule C8 [M]: repeat everything until the round is final.

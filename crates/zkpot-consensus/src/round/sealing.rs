@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zkpot_ledger::claims::{Closed, Manifest};
-use zkpot_ledger::{Certificate, PublicKey, QuorumCollector, Signed, ValidatorIndex, Verified};
+use zkpot_ledger::{
+    Certificate, PublicKey, QuorumCollector, Round, Signed, ValidatorIndex, Verified,
+};
 
 use super::OpenRound;
 use super::contents::Purpose;
@@ -172,7 +174,7 @@ impl OpenRound {
         self.sealing.own_manifest = Some((manifest, ids));
     }
 
-    pub(super) fn advance_sealing(&mut self, context: &mut Context) {
+    pub(super) fn advance_sealing(&mut self, final_round: Round, context: &mut Context) {
         let (now, deadline_ms) = (context.clock.get_time(), self.get_deadline_ms());
         // Rule S1: a `Closed` from before the skew shows only that one of the two clocks is wrong.
         let earliest_ms =
@@ -182,9 +184,9 @@ impl OpenRound {
         let certified_at = self.sealing.certificate.as_ref().map(|(_, time)| *time);
         self.sealing.closed_by_peers_at =
             timely_times.nth(self.get_committee().get_fault_limit()).or(certified_at);
-        // A process that may have started during a jump closes only the latest round.
+        // A process that may have started during a jump closes only the first open round.
         let next_deadline_ms =
-            self.rules.get_configuration().timing.get_deadline_ms(self.get_round() + 1);
+            self.rules.get_configuration().timing.get_deadline_ms(final_round + 2);
         let has_passed = self.sealing.is_closed_at(now)
             || context.clock.has_reached_wall_time(deadline_ms)
                 && (context.clock.get_wall_ms() < next_deadline_ms || context.clock.is_settled());

@@ -85,7 +85,7 @@ impl OpenRounds {
         backfill: &mut Backfill,
         context: &mut Context,
     ) {
-        self.iter_mut().for_each(|round| round.advance_admission(context));
+        self.iter_mut().for_each(|round| round.advance_admission(ledger.get_round(), context));
         self.0[0].advance_agreement(ledger, context);
         // The proof usually trails its certificate by no more than the time on the bulk connection.
         let due_at = context.clock.get_time() + context.get_retry_interval().get_duration();
