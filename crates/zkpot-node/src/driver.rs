@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
-use zkpot_ledger::{Balances, PublicKey, Round, Validator};
+use zkpot_ledger::{Balances, PublicKey, Round, UnsupportedRules, Validator};
 
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
@@ -76,6 +76,9 @@ impl Driver {
             if self.last_publication.elapsed() >= STATUS_INTERVAL {
                 self.publish_state();
             }
+            if let Err(error) = self.check_rules_supported() {
+                return supervisor.report_failure(error.into());
+            }
             let envelope = envelopes.try_receive().or_else(|| self.wait_idle(envelopes));
             if envelope.is_some_and(|envelope| self.handle_envelope(envelope).is_break()) {
                 return;
@@ -131,6 +134,15 @@ impl Driver {
         if self.replica.get_ledger().get_round() == final_round {
             let cpu_time = get_own_cpu_time().saturating_sub(start_time);
             self.services.transport.charge_cpu_time(&peer, cpu_time);
+        }
+    }
+
+    /// Fails once every round whose rules this release implements is stored.
+    fn check_rules_supported(&self) -> Result<(), UnsupportedRules> {
+        let ledger = self.replica.get_ledger();
+        match ledger.get_configuration().check_rules_supported() {
+            Err(_) if self.replica.get_status().final_round < ledger.get_round() => Ok(()),
+            result => result,
         }
     }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use zkpot_files::FileError;
+use zkpot_ledger::UnsupportedRules;
 
 use crate::StorageError;
 
@@ -29,6 +30,8 @@ pub enum NodeError {
          address; listen on loopback, or set api_access"
     )]
     HttpUrl { api_url: String, listen_address: SocketAddr },
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
     #[error("cannot use the data directory: {0}")]
     Storage(StorageError),
     #[error("cannot listen on {setting} {address}: {cause}")]

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Event, Priority, Verdict, VerificationJob};
 use zkpot_ledger::{BenchmarkDigest, TransactionId};
-use zkpot_proof::Verifier;
+use zkpot_proof::{Statement, Verifier, VerifyError};
 
 use crate::NodeError;
 use crate::benchmarks::BenchmarkStore;
@@ -180,25 +180,39 @@ impl Worker {
     fn compute_verdicts(&self, verifier: &Verifier, jobs: &[&VerificationJob]) -> Vec<Verdict> {
         let proofs: Vec<_> = jobs.iter().map(|job| (&job.statement, &job.proof[..])).collect();
         let start = Instant::now();
-        // Every validator verifies every proof, so a panic on one must not stop the process.
-        let results = catch_unwind(AssertUnwindSafe(|| verifier.verify_batch(&proofs)));
+        let verdicts = compute_verdicts(&proofs, &|proofs| verifier.verify_batch(proofs));
         let seconds_per_proof = start.elapsed().as_secs_f64() / jobs.len() as f64;
-        if results.is_err() && jobs.len() > 1 {
-            return jobs.chunks(1).flat_map(|job| self.compute_verdicts(verifier, job)).collect();
-        }
-        let get_verdict = |(index, job): (usize, &&VerificationJob)| {
+        for &verdict in &verdicts {
             self.metrics.verification_seconds.observe(seconds_per_proof);
-            let (transaction_id, bank_id) = (job.transaction_id, job.statement.context.bank_id);
-            match results.as_ref().map(|results| &results[index]) {
-                Ok(Ok(())) => return Verdict::Valid,
-                Ok(Err(error)) => tracing::info!(%transaction_id, bank_id, %error, "invalid proof"),
-                Err(_) => tracing::error!(%transaction_id, bank_id, "the verifier panicked"),
-            }
-            self.metrics.invalid_proofs.inc();
+            self.metrics.invalid_proofs.inc_by((verdict == Verdict::Invalid).into());
+        }
+        verdicts
+    }
+}
+
+/// A statement with its proof.
+type Claim<'a> = (&'a Statement, &'a [u8]);
+
+/// Returns the verdict of `verify` on each of `claims`. Every validator verifies every proof, so a
+/// panic must not stop the process, and it is no evidence against the proof.
+fn compute_verdicts(
+    claims: &[Claim],
+    verify: &impl Fn(&[Claim]) -> Vec<Result<(), VerifyError>>,
+) -> Vec<Verdict> {
+    let Ok(results) = catch_unwind(AssertUnwindSafe(|| verify(claims))) else {
+        if let [(Statement { context, .. }, _)] = claims {
+            tracing::error!(context.round, context.bank_id, "the verifier panicked");
+            return vec![Verdict::Failed];
+        }
+        return claims.chunks(1).flat_map(|claim| compute_verdicts(claim, verify)).collect();
+    };
+    let get_verdict =
+        |((Statement { context, .. }, _), result): (&Claim, Result<_, VerifyError>)| {
+            let Err(error) = result else { return Verdict::Valid };
+            tracing::info!(context.round, context.bank_id, %error, "invalid proof");
             Verdict::Invalid
         };
-        jobs.iter().enumerate().map(get_verdict).collect()
-    }
+    claims.iter().zip(results).map(get_verdict).collect()
 }
 
 #[cfg(test)]
@@ -220,5 +234,22 @@ mod tests {
             rank.apply_admission(TransactionId([0; 32])).unwrap_or(rank)
         });
         assert_eq!(indexes, [2, 1, 3, 0]);
+    }
+
+    #[test]
+    fn a_panic_is_no_verdict_and_leaves_those_of_the_other_proofs_unchanged() {
+        let statement = {
+            let consortium = zkpot_ledger::testing::TestConsortium::new(1, 1, 1);
+            let transaction = consortium.sign_submission(0, 1, 50, Default::default());
+            consortium.build_genesis().build_statement(transaction.get_header()).unwrap()
+        };
+        let claims = ["valid", "panic", "invalid"].map(|proof| (&statement, proof.as_bytes()));
+        let verify = |(_, proof): &Claim| match *proof {
+            b"valid" => Ok(()),
+            b"invalid" => Err(VerifyError::ProofLength { expected: 5, actual: 7 }),
+            _ => panic!("the verifier has a defect"),
+        };
+        let verdicts = compute_verdicts(&claims, &|claims| claims.iter().map(verify).collect());
+        assert_eq!(verdicts, [Verdict::Valid, Verdict::Failed, Verdict::Invalid]);
     }
 }

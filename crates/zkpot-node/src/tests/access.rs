@@ -5,7 +5,7 @@ use std::time::Duration;
 use zkpot_api::{Availability, ErrorCode};
 use zkpot_client::{Endpoint, RequestError, RoundSelector};
 use zkpot_ledger::testing::derive_key;
-use zkpot_ledger::{Edit, Signer, Validator};
+use zkpot_ledger::{Edit, NEWEST_RULES_VERSION, Signer, Validator};
 
 use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
@@ -130,4 +130,21 @@ fn refuses_to_serve_tls_by_default_behind_an_http_api_url() {
     cluster.configs[0].api_listen_address.set_ip([0; 4].into());
     let error = crate::Node::start(&cluster.configs[0], cluster.prepare_start()).err().unwrap();
     assert!(error.to_string().contains("set api_access"), "{error}");
+}
+
+#[test]
+fn stops_at_the_activation_of_rules_that_it_lacks_and_at_every_later_start() {
+    let mut cluster = TestCluster::start(1);
+    assert_eq!(cluster.fetch_json("/v1/status").1["newest_rules_version"], NEWEST_RULES_VERSION);
+    let change = cluster.sign_change(1, vec![Edit::SetRulesVersion(NEWEST_RULES_VERSION + 1)]);
+    cluster.submit_to(0, &change).unwrap();
+    cluster.finalize_round(1);
+    cluster.submit_to(0, &cluster.prove_score(0, 2)).unwrap();
+    cluster.pass_deadline(2);
+    for _ in 0..2 {
+        super::wait_until(|| cluster.nodes[0].as_ref().unwrap().has_failed());
+        let message = cluster.nodes[0].take().unwrap().stop().unwrap_err().to_string();
+        assert!(message.contains("round 3") && message.contains("newer release"), "{message}");
+        cluster.start_node(0);
+    }
 }
