@@ -209,8 +209,9 @@ pub fn check_absent(path: &Path) -> Result<(), FileError> {
 fn read_bounded(path: &Path, max_length: u64) -> Result<Vec<u8>, FileErrorKind> {
     let file = File::open(path)?;
     let mut bytes = Vec::new();
-    // A pipe reports no length, so the read is bounded as well.
-    if file.metadata()?.len() > max_length
+    // Only a regular file's length is that of its content, so the read is bounded as well.
+    let metadata = file.metadata()?;
+    if metadata.is_file() && metadata.len() > max_length
         || file.take(max_length + 1).read_to_end(&mut bytes)? as u64 > max_length
     {
         return Err(FileErrorKind::TooLarge { max_length });

@@ -60,3 +60,10 @@ fn refuses_a_file_over_the_limit() {
         assert!(matches!(error.kind, FileErrorKind::TooLarge { max_length: 100 }));
     }
 }
+
+#[test]
+fn names_a_directory_as_the_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let message = Secret::read_file(directory.path()).unwrap_err().to_string();
+    assert!(message.contains("Is a directory"), "{message}");
+}
