@@ -7,14 +7,14 @@ use libfuzzer_sys::fuzz_target;
 use tempfile::TempDir;
 use zkpot_model::FeatureSchema;
 use zkpot_train::ModelFile;
-use zkpot_train::csv::{CsvOptions, read_dataset};
+use zkpot_train::table::{TableOptions, read_dataset};
 use zkpot_train::onnx::{ImportOptions, import_model};
 
 const ROWS: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-train/tests/fixtures/rows.csv");
 
 static FIXTURE: LazyLock<(TempDir, FeatureSchema)> = LazyLock::new(|| {
-    let (dataset, _) = read_dataset(ROWS.as_ref(), "label", &CsvOptions::default()).unwrap();
+    let (dataset, _) = read_dataset(ROWS.as_ref(), "label", &TableOptions::default()).unwrap();
     (TempDir::new().unwrap(), dataset.fit_schema().unwrap())
 });
 
@@ -22,7 +22,7 @@ fuzz_target!(|bytes: &[u8]| {
     let (directory, schema) = &*FIXTURE;
     let path = directory.path().join("input");
     std::fs::write(&path, bytes).unwrap();
-    if let Ok((dataset, _)) = read_dataset(&path, "label", &CsvOptions::default())
+    if let Ok((dataset, _)) = read_dataset(&path, "label", &TableOptions::default())
         && let Ok(fitted_schema) = dataset.fit_schema()
     {
         dataset.quantize_rows(&fitted_schema);

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use rand::RngExt;
 use zkpot_model::Benchmark;
-use zkpot_train::csv::{CsvOptions, read_dataset, read_quantized_dataset};
+use zkpot_train::table::{TableOptions, read_dataset, read_quantized_dataset};
 use zkpot_train::{
     ClassWeight, ModelFile, QuantizedDataset, SyntheticPopulation, TrainingOptions, train_model,
 };
@@ -27,7 +27,7 @@ impl Population {
             let population = SyntheticPopulation::new(seed, feature_count)?;
             return Ok(Self::Synthetic { population, row_count });
         };
-        let options = CsvOptions::default();
+        let options = TableOptions::default();
         let (rows, _) = read_dataset(path, label_column, &options)?;
         let (actual, expected) = (rows.features.dim(), (row_count, feature_count));
         ensure!(

@@ -1,11 +1,10 @@
 //! From a bank's data or ONNX model to a provable integer model.
 //!
-//! [`csv`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] produces a
+//! [`table`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] produces a
 //! [`FloatModel`], and [`onnx::import_model`] a [`SourceModel`]. [`ModelFile`] quantizes and blinds
 //! either, and [`check_fidelity`] compares the result with its source. [`SyntheticPopulation`]
 //! generates a benchmark and a private data set per bank from a seed.
 
-pub mod csv;
 mod dataset;
 mod fidelity;
 mod float_model;
@@ -16,6 +15,7 @@ mod original_values;
 mod quantizer;
 mod source_model;
 mod synthetic;
+pub mod table;
 mod threshold;
 mod trainer;
 

@@ -3,8 +3,8 @@
 use std::io::Write;
 
 use ndarray::array;
-use zkpot_train::csv::{
-    CsvError, CsvOptions, CsvSummary, DecimalMark, read_dataset, read_quantized_dataset,
+use zkpot_train::table::{
+    DecimalMark, TableError, TableOptions, TableSummary, read_dataset, read_quantized_dataset,
 };
 use zkpot_train::{Dataset, SyntheticPopulation};
 
@@ -18,13 +18,13 @@ fn write_file(bytes: &[u8]) -> tempfile::NamedTempFile {
 
 fn read_bytes(
     bytes: impl AsRef<[u8]>,
-    options: &CsvOptions,
-) -> Result<(Dataset, CsvSummary), CsvError> {
+    options: &TableOptions,
+) -> Result<(Dataset, TableSummary), TableError> {
     read_dataset(write_file(bytes.as_ref()).path(), "label", options)
 }
 
 #[track_caller]
-fn assert_reads_as_clean(bytes: impl AsRef<[u8]>, options: &CsvOptions) -> CsvSummary {
+fn assert_reads_as_clean(bytes: impl AsRef<[u8]>, options: &TableOptions) -> TableSummary {
     let text = String::from_utf8_lossy(bytes.as_ref()).into_owned();
     let (dataset, summary) =
         read_bytes(bytes, options).unwrap_or_else(|error| panic!("{text:?}: {error}"));
@@ -34,7 +34,7 @@ fn assert_reads_as_clean(bytes: impl AsRef<[u8]>, options: &CsvOptions) -> CsvSu
 }
 
 #[track_caller]
-fn assert_fails_with(bytes: impl AsRef<[u8]>, options: &CsvOptions, fragments: &[&str]) {
+fn assert_fails_with(bytes: impl AsRef<[u8]>, options: &TableOptions, fragments: &[&str]) {
     let message = read_bytes(bytes, options).unwrap_err().to_string();
     assert!(
         fragments.iter().all(|fragment| message.contains(fragment)),
@@ -65,7 +65,7 @@ fn layouts_read_like_the_clean_file() {
         "amount,label,age\n1234.5,TRUE,-3\n0.25,False,40\n",
         "amount,age,label\n1234.5,-3,1.0\n0.25,40,0.0\n",
     ] {
-        assert_reads_as_clean(text, &CsvOptions::default());
+        assert_reads_as_clean(text, &TableOptions::default());
     }
 }
 
@@ -78,7 +78,7 @@ fn number_formats_read_like_the_clean_file() {
         "amount,age,label\n\"1,234.50\",(3),yes\n.25,4e1,no\n",
         "amount,age,label\n\"1234,5\",-3,1\n\"0,25\",40,0\n",
     ] {
-        assert_reads_as_clean(text, &CsvOptions::default());
+        assert_reads_as_clean(text, &TableOptions::default());
     }
 }
 
@@ -87,25 +87,25 @@ fn gzip_and_utf16_read_like_the_clean_file() {
     let (first, second) = CLEAN.split_at(20);
     assert_reads_as_clean(
         [compress_text(first), compress_text(second)].concat(),
-        &CsvOptions::default(),
+        &TableOptions::default(),
     );
     let utf16: Vec<u8> =
         format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
-    assert_reads_as_clean(utf16, &CsvOptions::default());
+    assert_reads_as_clean(utf16, &TableOptions::default());
 }
 
 #[test]
 fn truncated_gzip_is_an_error() {
     let bytes = compress_text(CLEAN);
-    assert!(read_bytes(&bytes[..bytes.len() - 4], &CsvOptions::default()).is_err());
+    assert!(read_bytes(&bytes[..bytes.len() - 4], &TableOptions::default()).is_err());
 }
 
 #[test]
 fn title_lines_and_ignored_columns_are_reported() {
     let text = b"Export; March\nTarget,label\n\n,note,amount,age,label\n0,\"caf\xe9,\nb\",1234.5,-3,1\n1,,0.25,40,0\n";
     let options =
-        CsvOptions { ignored_names: vec!["".into(), "Note".into()], ..CsvOptions::default() };
-    let expected = CsvSummary {
+        TableOptions { ignored_names: vec!["".into(), "Note".into()], ..TableOptions::default() };
+    let expected = TableSummary {
         unused_columns: vec!["note".into()],
         title_line_count: 2,
         filled_cell_count: 0,
@@ -133,13 +133,13 @@ fn errors_name_the_line_the_column_and_the_remedy() {
         ("a,label\n", &["no data rows"]),
     ];
     for (text, fragments) in cases {
-        assert_fails_with(text, &CsvOptions::default(), fragments);
+        assert_fails_with(text, &TableOptions::default(), fragments);
     }
 }
 
 #[test]
 fn unclosed_quote_does_not_drop_rows() {
-    let options = CsvOptions { ignored_names: vec!["note".into()], ..CsvOptions::default() };
+    let options = TableOptions { ignored_names: vec!["note".into()], ..TableOptions::default() };
     assert_fails_with(
         "a,label,note\n1,0,ok\n2,1,\"open\n3,0,x\n",
         &options,
@@ -148,19 +148,56 @@ fn unclosed_quote_does_not_drop_rows() {
 }
 
 #[test]
+fn stray_quotes_in_two_rows_do_not_join_them() {
+    let options = TableOptions { ignored_names: vec!["note".into()], ..TableOptions::default() };
+    for text in [
+        "note,a,label\n\"open,1,0\nclosed\",2,1\n",
+        "a,note,label\n1,\"open,0\n2,closed\",1\n",
+        "a,label,note\n1,0,\"open\n2,1,\"quoted\"\n",
+    ] {
+        assert_fails_with(text, &options, &["line 2 opens a quoted cell"]);
+    }
+}
+
+#[test]
+fn multi_line_cell_with_delimiters_is_read_in_any_column() {
+    let options = TableOptions { ignored_names: vec!["note".into()], ..TableOptions::default() };
+    for note_index in 0..4 {
+        let notes = ["note", "\"Flat 1, Main St,\n12, High St, 1, Town, UK\nend\"", "ok"];
+        let lines = CLEAN.lines().zip(notes).map(|(line, note)| {
+            let mut cells = Vec::from_iter(line.split(','));
+            cells.insert(note_index, note);
+            cells.join(",") + "\n"
+        });
+        assert_reads_as_clean(lines.collect::<String>(), &options);
+    }
+}
+
+#[test]
+fn header_near_the_line_limit_is_read() {
+    let schema = read_bytes(CLEAN, &TableOptions::default()).unwrap().0.fit_schema().unwrap();
+    let names: String = (0..100_000).map(|index| format!("f{index:08};")).collect();
+    let text = format!("{names}amount;age;label\n{}0,25;40;1\n", "123456789;".repeat(100_000));
+    let file = write_file(text.as_bytes());
+    let (rows, _) =
+        read_quantized_dataset(file.path(), &schema, "label", &TableOptions::default()).unwrap();
+    assert_eq!(rows.features, array![[-256, 256]]);
+}
+
+#[test]
 fn limits_are_enforced() {
-    let options = CsvOptions { max_row_count: 1, ..CsvOptions::default() };
+    let options = TableOptions { max_row_count: 1, ..TableOptions::default() };
     assert_fails_with(CLEAN, &options, &["limit of 1 rows"]);
     let long_line = format!("{CLEAN}{}", "1".repeat(2 << 20));
-    assert_fails_with(long_line, &CsvOptions::default(), &["a line exceeds the limit"]);
+    assert_fails_with(long_line, &TableOptions::default(), &["a line exceeds the limit"]);
     let header: String = (0..129).map(|index| format!("f{index},")).collect();
-    assert_fails_with(header + "label\n", &CsvOptions::default(), &["129 feature columns"]);
+    assert_fails_with(header + "label\n", &TableOptions::default(), &["129 feature columns"]);
 }
 
 #[test]
 fn decimal_mark_option_resolves_an_ambiguous_file() {
     for (decimal_mark, expected) in [(DecimalMark::Point, 1.234), (DecimalMark::Comma, 1234.0)] {
-        let options = CsvOptions { decimal_mark: Some(decimal_mark), ..CsvOptions::default() };
+        let options = TableOptions { decimal_mark: Some(decimal_mark), ..TableOptions::default() };
         assert_eq!(
             read_bytes("a;label\n1.234;0\n", &options).unwrap().0.features,
             array![[expected]]
@@ -170,7 +207,7 @@ fn decimal_mark_option_resolves_an_ambiguous_file() {
 
 #[test]
 fn positive_label_allows_one_other_class() {
-    let options = CsvOptions { positive_label: Some("fraud".into()), ..CsvOptions::default() };
+    let options = TableOptions { positive_label: Some("fraud".into()), ..TableOptions::default() };
     assert_reads_as_clean("amount,age,label\n1234.5,-3,Fraud\n0.25,40,ok\n", &options);
     assert_fails_with("a,label\n1,ok\n2,fraud\n3,frad\n", &options, &["line 4", "third class"]);
     assert_fails_with("a,label\n1,ok\n", &options, &["no row has the label \"fraud\""]);
@@ -178,8 +215,8 @@ fn positive_label_allows_one_other_class() {
 
 #[test]
 fn schema_columns_are_matched_by_name_and_missing_values_are_filled() {
-    let schema = read_bytes(CLEAN, &CsvOptions::default()).unwrap().0.fit_schema().unwrap();
-    let options = CsvOptions { fills_missing_values: true, ..CsvOptions::default() };
+    let schema = read_bytes(CLEAN, &TableOptions::default()).unwrap().0.fit_schema().unwrap();
+    let options = TableOptions { fills_missing_values: true, ..TableOptions::default() };
     let file = write_file(b"id,Label,AGE,amount\nx,1,40,NA\n");
     let (rows, summary) = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap();
     assert_eq!(rows.features, array![[0, 256]]);
@@ -196,5 +233,5 @@ fn written_rows_read_back_across_batches() {
     let mut bytes = Vec::new();
     dataset.write_csv(&mut bytes).unwrap();
     let file = write_file(String::from_utf8(bytes).unwrap().replace('\n', "\r\n").as_bytes());
-    assert!(read_dataset(file.path(), "is_fraud", &CsvOptions::default()).unwrap().0 == dataset);
+    assert!(read_dataset(file.path(), "is_fraud", &TableOptions::default()).unwrap().0 == dataset);
 }

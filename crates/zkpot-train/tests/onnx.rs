@@ -8,13 +8,13 @@ use std::sync::LazyLock;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zkpot_model::{Benchmark, FeatureSchema};
-use zkpot_train::csv::{CsvOptions, read_dataset};
 use zkpot_train::onnx::{ImportOptions, NodeError, OnnxError, import_model};
+use zkpot_train::table::{TableOptions, read_dataset};
 use zkpot_train::{ModelFile, OriginalValues, SourceModel};
 
 static ROWS: LazyLock<(Benchmark, OriginalValues)> = LazyLock::new(|| {
     let (dataset, _) =
-        read_dataset(&get_fixture_path("rows.csv"), "label", &CsvOptions::default()).unwrap();
+        read_dataset(&get_fixture_path("rows.csv"), "label", &TableOptions::default()).unwrap();
     let schema = dataset.fit_schema().unwrap();
     dataset.into_benchmark(schema, Benchmark::PUBLIC_SALT).unwrap()
 });

@@ -10,7 +10,7 @@ use super::link::{Function, is_increasing};
 use super::proto::GraphProto;
 use super::tensor::Tensor;
 use crate::Threshold;
-use crate::csv::{is_same_label, parse_binary_label};
+use crate::table::{is_same_label, parse_binary_label};
 
 /// The meaning of an output, in the order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -54,11 +54,19 @@ pub(super) fn parse_feature(
         }
     };
     match number.or_else(|| parse_boolean(cell).map(f64::from)) {
-        Some(value) if value.abs() <= MAX_MAGNITUDE => Ok(value),
-        Some(_) => Err(CellError::OutOfRange),
+        Some(value) => check_feature(value),
         None if is_missing(cell) => Err(CellError::Missing),
         None if infer_decimal_mark(cell).is_some() => Err(CellError::OtherDecimalMark),
         None => Err(CellError::NotANumber),
+    }
+}
+
+/// Returns `value` if it is a valid feature. NaN is a missing value.
+pub(super) fn check_feature(value: f64) -> Result<f64, CellError> {
+    match value.abs() {
+        ..=MAX_MAGNITUDE => Ok(value),
+        _ if value.is_nan() => Err(CellError::Missing),
+        _ => Err(CellError::OutOfRange),
     }
 }
 

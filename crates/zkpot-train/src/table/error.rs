@@ -1,29 +1,29 @@
-//! The errors of the CSV reader. Text from the file is printed quoted and escaped.
+//! The errors of the CSV and Parquet readers. Text from the file is printed quoted and escaped.
 
 use std::io;
 use std::path::PathBuf;
 
-/// A CSV file that cannot be read.
+/// A file of rows that cannot be read.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {kind}", path.display())]
-pub struct CsvError {
+pub struct TableError {
     /// The file.
     pub path: PathBuf,
     /// The cause.
-    pub kind: CsvErrorKind,
+    pub kind: TableErrorKind,
 }
 
-/// The cause of a [`CsvError`]. Lines and column numbers start at 1.
+/// The cause of a [`TableError`]. Lines and column numbers start at 1.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
-pub enum CsvErrorKind {
+pub enum TableErrorKind {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
     Parser(#[from] csv::Error),
     #[error("the file has no data rows")]
     NoRows,
-    #[error("the file is not text; save it as CSV in UTF-8")]
+    #[error("the file is neither text nor Parquet; save it as CSV in UTF-8")]
     NotText,
     #[error(
         "found no header with the label column {label_name:?} and a feature column; the widest \
@@ -60,10 +60,46 @@ pub enum CsvErrorKind {
          or exclude it with --ignore-column \"\""
     )]
     UnnamedColumn { line: u64, column_number: usize },
-    #[error("line {line}, column {column:?}: {value:?} {cause}")]
-    Cell { line: u64, column: String, value: String, cause: CellError },
+    #[error("{location}, column {column:?}: {value:?} {cause}")]
+    Cell { location: RowLocation, column: String, value: String, cause: CellError },
     #[error("no row has the label {label:?} that --positive-label names")]
     PositiveLabelNotFound { label: String },
+    #[error("the Parquet file is damaged or incomplete ({}); write or copy it again", cause.escape_debug())]
+    InvalidParquet { cause: String },
+    #[error("column {name:?} is compressed with {codec}; write the file with snappy, zstd or gzip")]
+    Compression { name: String, codec: &'static str },
+    #[error(
+        "column {name:?} has the type {type_name}; convert it to a number, or exclude it from the \
+         benchmark with --ignore-column"
+    )]
+    ColumnType { name: String, type_name: String },
+    #[error(
+        "it is a subdirectory; write the rows as plain Parquet, without partitions or a table log"
+    )]
+    Subdirectory,
+    #[error("it is not a Parquet file; pass one CSV file, or a directory of Parquet files")]
+    NotParquet,
+    #[error("its columns differ from those of the directory's first file")]
+    OtherColumns,
+    #[error("{name:?}: {cause}")]
+    Part { name: PathBuf, cause: Box<TableErrorKind> },
+}
+
+impl From<parquet::errors::ParquetError> for TableErrorKind {
+    fn from(error: parquet::errors::ParquetError) -> Self {
+        Self::InvalidParquet { cause: abbreviate_text(&error.to_string(), 200) }
+    }
+}
+
+/// The position of a row in its file, from 1.
+#[derive(Clone, Copy, Debug, strum::Display)]
+pub enum RowLocation {
+    /// The line of a CSV file on which the row starts.
+    #[strum(to_string = "line {0}")]
+    Line(u64),
+    /// The row's number in a Parquet file.
+    #[strum(to_string = "row {0}")]
+    Row(usize),
 }
 
 /// Why a cell has no value.

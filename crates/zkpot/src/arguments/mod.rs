@@ -1,11 +1,11 @@
 //! The options that several commands share.
 
 mod config;
-mod csv;
 mod evidence;
 mod range;
+mod table;
 
 pub use self::config::ConfigArgument;
-pub use self::csv::{CsvArguments, CsvReport};
 pub use self::range::RangeArguments;
+pub use self::table::{TableArguments, TableReport};
 pub use evidence::EvidenceArguments;

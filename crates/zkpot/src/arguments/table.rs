@@ -1,11 +1,14 @@
-//! The options and the report that the commands which read CSV share.
+//! The options and the report that the commands which read rows share.
 
 use std::fmt;
 
 use clap::{Args, ValueEnum};
 use serde::Serialize;
 use zkpot_model::MAX_FEATURE_MAGNITUDE;
-use zkpot_train::csv::{CsvOptions, CsvSummary, DecimalMark};
+use zkpot_train::table::{DecimalMark, TableOptions, TableSummary};
+
+/// The text report names this many unused columns. The JSON report names all.
+const MAX_LISTED_COLUMN_COUNT: usize = 50;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum DecimalMarkArgument {
@@ -14,8 +17,8 @@ enum DecimalMarkArgument {
 }
 
 #[derive(Args)]
-#[command(next_help_heading = "CSV options")]
-pub struct CsvArguments {
+#[command(next_help_heading = "Options for CSV and Parquet")]
+pub struct TableArguments {
     /// A column that is not a feature, such as an identifier. Repeat it for several columns.
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
@@ -30,9 +33,9 @@ pub struct CsvArguments {
     decimal_mark: Option<DecimalMarkArgument>,
 }
 
-impl CsvArguments {
-    pub fn to_options(&self, max_row_count: usize) -> CsvOptions {
-        CsvOptions {
+impl TableArguments {
+    pub fn to_options(&self, max_row_count: usize) -> TableOptions {
+        TableOptions {
             ignored_names: self.ignore_column.clone(),
             positive_label: self.positive_label.clone(),
             decimal_mark: self.decimal_mark.map(|mark| match mark {
@@ -45,23 +48,23 @@ impl CsvArguments {
     }
 }
 
-/// What was read from a CSV file.
+/// What was read from a CSV or Parquet file.
 #[derive(Serialize)]
-pub struct CsvReport {
+pub struct TableReport {
     row_count: usize,
     positive_count: usize,
     feature_count: usize,
     clamped_cell_count: usize,
     #[serde(flatten)]
-    summary: CsvSummary,
+    summary: TableSummary,
 }
 
-impl CsvReport {
+impl TableReport {
     /// `features` holds one row of quantized values for each of `labels`, which must not be empty.
     pub fn new<'a>(
         features: impl ExactSizeIterator<Item = &'a i16>,
         labels: &[bool],
-        summary: CsvSummary,
+        summary: TableSummary,
     ) -> Self {
         Self {
             row_count: labels.len(),
@@ -75,7 +78,7 @@ impl CsvReport {
     }
 }
 
-impl fmt::Display for CsvReport {
+impl fmt::Display for TableReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { row_count, positive_count, feature_count, clamped_cell_count, summary } = self;
         writeln!(
@@ -86,7 +89,13 @@ impl fmt::Display for CsvReport {
             writeln!(formatter, "Lines skipped above the header: {}", summary.title_line_count)?;
         }
         if !summary.unused_columns.is_empty() {
-            writeln!(formatter, "Unused columns: {:?}", summary.unused_columns)?;
+            let names = &summary.unused_columns;
+            match names.split_at(names.len().min(MAX_LISTED_COLUMN_COUNT)) {
+                (names, []) => writeln!(formatter, "Unused columns: {names:?}")?,
+                (names, others) => {
+                    writeln!(formatter, "Unused columns: {names:?} and {} more", others.len())?
+                }
+            }
         }
         if summary.filled_cell_count > 0 {
             writeln!(formatter, "Missing values filled: {}", summary.filled_cell_count)?;

@@ -1,14 +1,12 @@
-//! Finds the delimiter and the header in the first bytes of a file, and selects columns by name.
+//! Finds the delimiter and the header in the first bytes of a file.
 
 use std::cmp::Reverse;
 use std::io::Read;
 
-use zkpot_model::MAX_FEATURE_COUNT;
-
-use super::cell::{DecimalMark, infer_decimal_mark, parse_feature, trim_cell};
-use super::error::abbreviate_text;
-use super::{ColumnSelection, CsvErrorKind};
 use crate::names::match_names;
+use crate::table::TableErrorKind;
+use crate::table::cell::{DecimalMark, infer_decimal_mark, parse_feature, trim_cell};
+use crate::table::columns::{Columns, join_cells};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many records at the top of the file.
@@ -33,7 +31,7 @@ pub(super) struct Sample {
 
 impl Sample {
     /// Selects the delimiter and record with the most cells among those that name the label column.
-    pub fn find_header(prefix: &[u8], label_name: &str) -> Result<Self, CsvErrorKind> {
+    pub fn find_header(prefix: &[u8], label_name: &str) -> Result<Self, TableErrorKind> {
         let splits = DELIMITERS.map(|delimiter| (delimiter, split_records(prefix, delimiter)));
         let has_label = |cells: &[String]| !match_names(cells, label_name).is_empty();
         let candidates = splits.iter().flat_map(|(delimiter, records)| {
@@ -43,14 +41,14 @@ impl Sample {
             let width = cells.iter().filter(|cell| !cell.is_empty()).count();
             (Reverse(has_label(cells) && width > 1), Reverse(width), *index)
         });
-        let (delimiter, records, (header_index, cells)) = best.ok_or(CsvErrorKind::NoRows)?;
+        let (delimiter, records, (header_index, cells)) = best.ok_or(TableErrorKind::NoRows)?;
         if cells.len() > 1 && has_label(cells) {
             Ok(Self { delimiter, header_index, records: records.clone() })
         } else if prefix.contains(&0) {
-            Err(CsvErrorKind::NotText)
+            Err(TableErrorKind::NotText)
         } else {
             let widest_row = join_cells(cells);
-            Err(CsvErrorKind::HeaderNotFound { label_name: label_name.to_owned(), widest_row })
+            Err(TableErrorKind::HeaderNotFound { label_name: label_name.to_owned(), widest_row })
         }
     }
 
@@ -87,53 +85,6 @@ impl Sample {
     }
 }
 
-/// The role of each column, by index.
-pub(super) struct Columns {
-    pub label: usize,
-    pub features: Vec<usize>,
-    /// Columns that have no name and were not excluded. They must be empty.
-    pub unnamed: Vec<usize>,
-}
-
-impl Columns {
-    pub fn select_columns(
-        header: &[String],
-        selection: &ColumnSelection,
-    ) -> Result<Self, CsvErrorKind> {
-        let label = find_column(header, selection.label_name)?;
-        let mut ignored = Vec::new();
-        for name in selection.ignored_names {
-            ignored.extend(match_columns(header, name)?);
-        }
-        let (features, unnamed): (Vec<_>, Vec<_>) = match &selection.feature_names {
-            Some(names) => {
-                let features = names.iter().map(|name| find_column(header, name));
-                (features.collect::<Result<_, _>>()?, Vec::new())
-            }
-            None => (0..header.len())
-                .filter(|index| *index != label && !ignored.contains(index))
-                .partition(|&index| !header[index].is_empty()),
-        };
-        if !(1..=MAX_FEATURE_COUNT).contains(&features.len()) {
-            let actual = features.len();
-            return Err(CsvErrorKind::FeatureCount { actual, max: MAX_FEATURE_COUNT });
-        }
-        let required: Vec<usize> = features.iter().copied().chain([label]).collect();
-        for (position, &index) in required.iter().enumerate() {
-            let name = header[index].clone();
-            if name.contains(char::REPLACEMENT_CHARACTER) {
-                return Err(CsvErrorKind::InvalidColumnName { column_number: index + 1 });
-            } else if ignored.contains(&index) {
-                return Err(CsvErrorKind::RequiredColumnIgnored { name });
-            } else if required[..position].contains(&index) {
-                return Err(CsvErrorKind::SharedColumn { name });
-            }
-            find_column(header, &name)?;
-        }
-        Ok(Self { label, features, unnamed })
-    }
-}
-
 fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {
     let decode_cell = |cell: &[u8]| trim_cell(&String::from_utf8_lossy(cell)).to_owned();
     create_parser(prefix, delimiter)
@@ -142,26 +93,4 @@ fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {
         .map_while(Result::ok)
         .map(|record| record.iter().map(decode_cell).collect())
         .collect()
-}
-
-fn match_columns(header: &[String], name: &str) -> Result<Vec<usize>, CsvErrorKind> {
-    let indexes = match_names(header, name);
-    if indexes.is_empty() {
-        let columns = join_cells(header);
-        return Err(CsvErrorKind::ColumnNotFound { name: name.to_owned(), columns });
-    }
-    Ok(indexes)
-}
-
-fn find_column(header: &[String], name: &str) -> Result<usize, CsvErrorKind> {
-    let indexes = match_columns(header, name)?;
-    if let [first, second, ..] = indexes[..] {
-        let name = name.to_owned();
-        return Err(CsvErrorKind::DuplicateColumn { name, first: first + 1, second: second + 1 });
-    }
-    Ok(indexes[0])
-}
-
-fn join_cells(cells: &[String]) -> String {
-    abbreviate_text(&cells.join(", "), 400)
 }

@@ -1,19 +1,16 @@
 //! Turns a file into UTF-8 text with LF line terminators.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
+use std::io::{self, BufRead, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The longest line that is read, in bytes.
-const MAX_LINE_LENGTH: usize = 1 << 20;
+pub(super) const MAX_LINE_LENGTH: usize = 1 << 20;
 
-/// Opens `path`, which may be gzipped and may start with a byte-order mark.
-pub(super) fn open_text(path: &Path) -> io::Result<impl Read + Send + use<>> {
-    let mut file = BufReader::with_capacity(1 << 16, File::open(path)?);
+/// Decodes `file`, which may be gzipped and may start with a byte-order mark.
+pub(super) fn decode_text(mut file: impl BufRead + Send + 'static) -> io::Result<impl Read + Send> {
     let bytes: Box<dyn Read + Send> = if file.fill_buf()?.starts_with(&GZIP_MAGIC) {
         Box::new(MultiGzDecoder::new(file))
     } else {

@@ -12,14 +12,14 @@ use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
-use zkpot_train::csv::{read_dataset, read_schema_dataset};
+use zkpot_train::table::{read_dataset, read_schema_dataset};
 use zkpot_train::{OriginalValues, generate_secret};
 
-use crate::arguments::{CsvArguments, CsvReport};
+use crate::arguments::{TableArguments, TableReport};
 
 #[derive(Subcommand)]
 pub enum Arguments {
-    /// Quantize a labelled CSV file into a benchmark.
+    /// Quantize a labelled CSV or Parquet file into a benchmark.
     Create(CreateArguments),
     /// Publish a scheduled benchmark to the validators; a holdout once its cut-off round is final.
     Release(holdout::ReleaseArguments),
@@ -40,8 +40,8 @@ impl Arguments {
 
 #[derive(Args)]
 pub struct CreateArguments {
-    /// The labelled rows, as CSV or gzipped CSV.
-    csv: PathBuf,
+    /// The labelled rows, as CSV, gzipped CSV, Parquet or a directory of Parquet files.
+    rows: PathBuf,
     /// The column that holds the labels [default with --schema-from: that benchmark's].
     #[arg(long, value_name = "NAME", required_unless_present = "schema_from")]
     label_column: Option<String>,
@@ -55,21 +55,22 @@ pub struct CreateArguments {
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     #[command(flatten)]
-    csv_arguments: CsvArguments,
+    table_arguments: TableArguments,
 }
 
 impl CreateArguments {
     fn create_benchmark(self) -> anyhow::Result<CreateReport> {
         prepare_output_path(&self.output)?;
-        let options = self.csv_arguments.to_options(MAX_ROW_COUNT);
+        let options = self.table_arguments.to_options(MAX_ROW_COUNT);
         let (schema, dataset, summary) = if let Some(path) = &self.schema_from {
             let schema = Benchmark::read_file(path)?.get_schema().clone();
             let label_name = self.label_column.as_deref().unwrap_or(schema.get_label_name());
-            let (dataset, summary) = read_schema_dataset(&self.csv, &schema, label_name, &options)?;
+            let (dataset, summary) =
+                read_schema_dataset(&self.rows, &schema, label_name, &options)?;
             (schema, dataset, summary)
         } else {
             let label_name = self.label_column.expect("clap requires it without --schema-from");
-            let (dataset, summary) = read_dataset(&self.csv, &label_name, &options)?;
+            let (dataset, summary) = read_dataset(&self.rows, &label_name, &options)?;
             (dataset.fit_schema()?, dataset, summary)
         };
         let (salt, access) = if self.holdout {
@@ -78,7 +79,8 @@ impl CreateArguments {
             (Benchmark::PUBLIC_SALT, Access::Public)
         };
         let (benchmark, original_values) = dataset.into_benchmark(schema, salt)?;
-        let data = CsvReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
+        let data =
+            TableReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
         // No bank imports against a secret benchmark, so its rows get no second copy.
         let values_path = (!self.holdout).then(|| OriginalValues::get_path(&self.output));
         if let Some(path) = &values_path {
@@ -109,7 +111,7 @@ fn write_original_values(values: &OriginalValues, path: &Path) -> anyhow::Result
 #[derive(Serialize)]
 struct CreateReport {
     #[serde(flatten)]
-    data: CsvReport,
+    data: TableReport,
     constant_columns: Vec<String>,
     is_holdout: bool,
     digest: String,

@@ -7,12 +7,12 @@ use clap::Args;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::{Benchmark, FeatureSchema, MAX_ROW_COUNT};
-use zkpot_train::csv::read_schema_dataset;
+use zkpot_train::table::read_schema_dataset;
 use zkpot_train::{ModelFile, SourceModel, Threshold};
 
 use super::report::{ModelReport, ValidationReport};
 use super::rows::ScoringRows;
-use crate::arguments::{CsvArguments, CsvReport};
+use crate::arguments::{TableArguments, TableReport};
 
 #[derive(Args)]
 pub struct CreateArguments {
@@ -32,7 +32,7 @@ pub struct CreateArguments {
     #[arg(long, value_name = "NAME")]
     label_column: Option<String>,
     #[command(flatten)]
-    pub csv_arguments: CsvArguments,
+    pub table_arguments: TableArguments,
 }
 
 /// A trained model is fitted to the rounded features, so only an imported one can differ from the
@@ -46,7 +46,7 @@ pub enum Origin {
 /// The files that [`CreateArguments`] names.
 pub struct Inputs {
     benchmark_rows: ScoringRows,
-    validation: Option<(ScoringRows, CsvReport)>,
+    validation: Option<(ScoringRows, TableReport)>,
 }
 
 impl Inputs {
@@ -74,12 +74,13 @@ impl CreateArguments {
         &self,
         path: &Path,
         schema: &FeatureSchema,
-    ) -> anyhow::Result<(ScoringRows, CsvReport)> {
-        let options = self.csv_arguments.to_options(MAX_ROW_COUNT);
+    ) -> anyhow::Result<(ScoringRows, TableReport)> {
+        let options = self.table_arguments.to_options(MAX_ROW_COUNT);
         let (dataset, summary) =
             read_schema_dataset(path, schema, self.get_label_name(schema), &options)?;
         let (benchmark, values) = dataset.into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)?;
-        let data = CsvReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
+        let data =
+            TableReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
         Ok((ScoringRows { benchmark, original_values: Some(values) }, data))
     }
 

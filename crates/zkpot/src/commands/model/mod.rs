@@ -15,14 +15,14 @@ use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_model::Architecture;
 use zkpot_output::Output;
-use zkpot_train::csv::read_quantized_dataset;
 use zkpot_train::onnx::{ImportOptions, import_model};
+use zkpot_train::table::read_quantized_dataset;
 use zkpot_train::{ClassWeight, SourceModel, TrainingOptions, parse_hidden_widths, train_model};
 
 use self::create::{CreateArguments, Origin};
 use self::report::ModelReport;
 use self::rows::ScoringRows;
-use crate::arguments::CsvReport;
+use crate::arguments::TableReport;
 use crate::bank::model::read_model_file;
 
 /// With 128 features, this many rows take 4 GiB.
@@ -30,7 +30,7 @@ const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;
 
 #[derive(Subcommand)]
 pub enum Arguments {
-    /// Train and quantize a model on a labelled CSV file.
+    /// Train and quantize a model on a labelled CSV or Parquet file.
     Train(TrainArguments),
     /// Quantize a linear or ReLU classifier that was exported to ONNX.
     Import(ImportArguments),
@@ -54,8 +54,8 @@ impl Arguments {
 
 #[derive(Args)]
 pub struct TrainArguments {
-    /// The bank's labelled rows, as CSV or gzipped CSV. Columns are matched by name.
-    csv: PathBuf,
+    /// The bank's labelled rows, as CSV, gzipped CSV, Parquet or a directory of Parquet files. Columns are matched by name.
+    rows: PathBuf,
     /// The units in each hidden layer, such as 32,16. An empty list is logistic regression.
     #[arg(long, value_name = "WIDTHS", default_value = "", value_parser = parse_hidden_widths)]
     hidden: Box<[usize]>,
@@ -78,8 +78,9 @@ impl TrainArguments {
         let schema = inputs.get_schema();
         Architecture::new(schema.get_feature_count(), &self.hidden)?;
         let label_name = self.create.get_label_name(schema);
-        let csv_options = self.create.csv_arguments.to_options(MAX_TRAINING_ROW_COUNT);
-        let (rows, summary) = read_quantized_dataset(&self.csv, schema, label_name, &csv_options)?;
+        let table_options = self.create.table_arguments.to_options(MAX_TRAINING_ROW_COUNT);
+        let (rows, summary) =
+            read_quantized_dataset(&self.rows, schema, label_name, &table_options)?;
         let options = TrainingOptions {
             hidden_widths: self.hidden.into(),
             class_weight: self.class_weight,
@@ -88,7 +89,7 @@ impl TrainArguments {
         };
         let model = SourceModel::from_trained(train_model(&rows, &options)?)
             .with_min_logit(self.create.threshold.unwrap_or_default().to_logit());
-        let training_data = Some(CsvReport::new(rows.features.iter(), &rows.labels, summary));
+        let training_data = Some(TableReport::new(rows.features.iter(), &rows.labels, summary));
         Ok(ModelReport { training_data, ..self.create.save_model(model, Origin::Trained, inputs)? })
     }
 }
@@ -110,7 +111,7 @@ impl ImportArguments {
         let inputs = self.create.read_inputs()?;
         let options = ImportOptions {
             input_columns: self.input_columns,
-            positive_label: self.create.csv_arguments.positive_label.clone(),
+            positive_label: self.create.table_arguments.positive_label.clone(),
             threshold: self.create.threshold,
         };
         let model = import_model(&self.onnx, inputs.get_schema(), &options)

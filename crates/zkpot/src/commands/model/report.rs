@@ -6,7 +6,7 @@ use serde::Serialize;
 use zkpot_model::{Architecture, ConfusionMatrix};
 use zkpot_train::{Evaluation, ModelFile};
 
-use crate::arguments::CsvReport;
+use crate::arguments::TableReport;
 
 #[derive(Serialize)]
 pub struct ModelReport {
@@ -21,7 +21,7 @@ pub struct ModelReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub validation: Option<ValidationReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub training_data: Option<CsvReport>,
+    pub training_data: Option<TableReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub output: Option<String>,
 }
@@ -84,13 +84,13 @@ impl fmt::Display for ModelReport {
 #[derive(Serialize)]
 pub struct ValidationReport {
     #[serde(flatten)]
-    data: CsvReport,
+    data: TableReport,
     changed_row_count: usize,
     flagged_row_count: usize,
 }
 
 impl ValidationReport {
-    pub fn new(data: CsvReport, evaluation: &Evaluation) -> Self {
+    pub fn new(data: TableReport, evaluation: &Evaluation) -> Self {
         let changed_row_count = evaluation.changed_row_indexes.len();
         Self { data, changed_row_count, flagged_row_count: evaluation.flagged_row_count }
     }

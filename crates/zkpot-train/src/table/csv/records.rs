@@ -6,12 +6,12 @@ use std::io::Read;
 use csv::ByteRecord;
 use rayon::prelude::*;
 
-use super::cell::{
-    is_missing, is_same_label, parse_binary_label, parse_feature, parse_plain_feature, trim_cell,
-};
-use super::error::abbreviate_text;
-use super::header::{Columns, Sample};
-use super::{CellError, CsvErrorKind, CsvOptions, DecimalMark};
+use super::header::Sample;
+use crate::table::cell::{parse_feature, parse_plain_feature, trim_cell};
+use crate::table::columns::Columns;
+use crate::table::error::{RowLocation, abbreviate_text};
+use crate::table::rows::Rows;
+use crate::table::{CellError, DecimalMark, TableErrorKind, TableOptions, parse_binary_label};
 
 /// The number of bytes of cells that are read while the previous batch is parsed.
 const BATCH_LENGTH: usize = 1 << 20;
@@ -63,13 +63,13 @@ impl<R: Read> RecordReader<R> {
         &mut self,
         sample: &Sample,
         columns: &Columns,
-    ) -> Result<usize, CsvErrorKind> {
+    ) -> Result<usize, TableErrorKind> {
         let mut record = Record::default();
         let mut title_count = 0;
         for index in 0..sample.header_index {
             self.read_record(&mut record)?;
             if sample.is_data_row(index, columns) {
-                return Err(CsvErrorKind::DataAboveHeader { line: record.line });
+                return Err(TableErrorKind::DataAboveHeader { line: record.line });
             }
             title_count += usize::from(!record.is_empty_from(0));
         }
@@ -77,7 +77,7 @@ impl<R: Read> RecordReader<R> {
         Ok(title_count)
     }
 
-    fn read_record(&mut self, record: &mut Record) -> Result<bool, CsvErrorKind> {
+    fn read_record(&mut self, record: &mut Record) -> Result<bool, TableErrorKind> {
         let previous_line = self.parser.position().line();
         let is_present = self.parser.read_byte_record(&mut record.cells)?;
         let next_line = self.parser.position().line();
@@ -92,7 +92,7 @@ impl<R: Read> RecordReader<R> {
     }
 
     /// Replaces the content of `batch` with the next nonempty records, reusing its allocations.
-    fn read_batch(&mut self, batch: &mut Vec<Record>) -> Result<(), CsvErrorKind> {
+    fn read_batch(&mut self, batch: &mut Vec<Record>) -> Result<(), TableErrorKind> {
         let (mut record_count, mut length) = (0, 0);
         while length < BATCH_LENGTH {
             if record_count == batch.len() {
@@ -112,22 +112,14 @@ impl<R: Read> RecordReader<R> {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Rows<T> {
-    /// In row-major order.
-    pub features: Vec<T>,
-    pub labels: Vec<bool>,
-    pub filled_cell_count: usize,
-    /// The first label that differs from [`CsvOptions::positive_label`].
-    negative_label: Option<String>,
-}
-
 pub(super) struct RowParser<'a> {
     pub header: &'a [String],
+    /// The number of cells up to the last named column.
+    pub cell_count: usize,
     pub columns: &'a Columns,
     pub delimiter: u8,
     pub decimal_mark: Option<DecimalMark>,
-    pub options: &'a CsvOptions,
+    pub options: &'a TableOptions,
 }
 
 impl RowParser<'_> {
@@ -136,8 +128,8 @@ impl RowParser<'_> {
         &self,
         mut reader: RecordReader<impl Read + Send>,
         convert_feature: impl Fn(usize, f64) -> T + Sync,
-    ) -> Result<Rows<T>, CsvErrorKind> {
-        let mut rows = Rows::default();
+    ) -> Result<Rows<T>, TableErrorKind> {
+        let mut rows = Rows::new(self.header, self.columns);
         let (mut batch, mut next_batch) = (Vec::new(), Vec::new());
         reader.read_batch(&mut batch)?;
         while !batch.is_empty() {
@@ -148,13 +140,7 @@ impl RowParser<'_> {
             parse_result.and(read_result)?;
             std::mem::swap(&mut batch, &mut next_batch);
         }
-        match &self.options.positive_label {
-            _ if rows.labels.is_empty() => Err(CsvErrorKind::NoRows),
-            Some(label) if !rows.labels.contains(&true) => {
-                Err(CsvErrorKind::PositiveLabelNotFound { label: label.clone() })
-            }
-            _ => Ok(rows),
-        }
+        Ok(rows)
     }
 
     fn append_batch<T: Clone + Default + Send>(
@@ -162,24 +148,18 @@ impl RowParser<'_> {
         batch: &[Record],
         rows: &mut Rows<T>,
         convert_feature: &(impl Fn(usize, f64) -> T + Sync),
-    ) -> Result<(), CsvErrorKind> {
-        if rows.labels.len() + batch.len() > self.options.max_row_count {
-            return Err(CsvErrorKind::TooManyRows { max: self.options.max_row_count });
-        }
-        let (start, feature_count) = (rows.features.len(), self.columns.features.len());
-        rows.features.resize(start + batch.len() * feature_count, T::default());
+    ) -> Result<(), TableErrorKind> {
+        let features = rows.append_features(batch.len(), self.options)?;
         let results: Vec<_> =
-            (rows.features[start..].par_chunks_exact_mut(feature_count).zip(batch))
+            (features.par_chunks_exact_mut(self.columns.features.len()).zip(batch))
                 .with_min_len(256)
                 .map(|(features, record)| self.parse_features(record, features, convert_feature))
                 .collect();
         // A sequential pass reports the first error of the file.
         for (record, filled_cell_count) in batch.iter().zip(results) {
-            rows.filled_cell_count += filled_cell_count?;
-            let label = self
-                .parse_label(&record.get_cell(self.columns.label), &mut rows.negative_label)
+            rows.summary.filled_cell_count += filled_cell_count?;
+            rows.append_label(&record.get_cell(self.columns.label), self.options)
                 .map_err(|cause| self.describe_cell(record, self.columns.label, cause))?;
-            rows.labels.push(label);
         }
         Ok(())
     }
@@ -190,7 +170,7 @@ impl RowParser<'_> {
         record: &Record,
         features: &mut [T],
         convert_feature: impl Fn(usize, f64) -> T,
-    ) -> Result<usize, CsvErrorKind> {
+    ) -> Result<usize, TableErrorKind> {
         self.check_layout(record)?;
         let mut filled_cell_count = 0;
         for (index, &column) in self.columns.features.iter().enumerate() {
@@ -207,43 +187,60 @@ impl RowParser<'_> {
     }
 
     /// Checks that the cells line up with the header. Only trailing delimiters may differ.
-    fn check_layout(&self, record: &Record) -> Result<(), CsvErrorKind> {
-        let line = record.line;
-        let expected =
-            self.header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
-        let content = record.cells.as_slice();
-        if content.contains(&b'\n') && count_bytes(content, self.delimiter) + 1 >= expected {
-            return Err(CsvErrorKind::UnclosedQuote { line });
+    fn check_layout(&self, record: &Record) -> Result<(), TableErrorKind> {
+        let (line, expected) = (record.line, self.cell_count);
+        if record.cells.as_slice().contains(&b'\n') && self.count_enclosed_rows(record) > 1 {
+            return Err(TableErrorKind::UnclosedQuote { line });
         }
         let actual = record.cells.len();
         if actual < expected || !record.is_empty_from(self.header.len()) {
-            return Err(CsvErrorKind::CellCount { line, expected, actual });
+            return Err(TableErrorKind::CellCount { line, expected, actual });
         }
         match self.columns.unnamed.iter().find(|&&index| !record.get_cell(index).is_empty()) {
-            Some(index) => Err(CsvErrorKind::UnnamedColumn { line, column_number: index + 1 }),
+            Some(index) => Err(TableErrorKind::UnnamedColumn { line, column_number: index + 1 }),
             None => Ok(()),
         }
     }
 
-    fn parse_label(
-        &self,
-        cell: &str,
-        negative_label: &mut Option<String>,
-    ) -> Result<bool, CellError> {
-        match &self.options.positive_label {
-            Some(positive) if is_same_label(positive, cell) => Ok(true),
-            _ if is_missing(cell) => Err(CellError::MissingLabel),
-            None => parse_binary_label(cell).ok_or(CellError::UnknownLabel),
-            Some(_) => match negative_label.get_or_insert_with(|| cell.to_owned()) {
-                negative if is_same_label(negative, cell) => Ok(false),
-                negative => Err(CellError::ThirdLabel { negative: abbreviate_text(negative, 60) }),
-            },
+    /// Returns how many lines of `record` would be data rows if its multi-line cells were not quoted.
+    /// More than one means that a stray quote has joined rows.
+    fn count_enclosed_rows(&self, record: &Record) -> usize {
+        let (mut row_count, mut line) = (0, Record::default());
+        for cell in &record.cells {
+            if !cell.contains(&b'\n') {
+                line.cells.push_field(cell);
+                continue;
+            }
+            for (index, text) in cell.split(|&byte| byte == b'\n').enumerate() {
+                if index > 0 {
+                    row_count += usize::from(self.resembles_data_row(&line));
+                    line.cells.clear();
+                }
+                line.cells.extend(text.split(|&byte| byte == self.delimiter));
+            }
         }
+        row_count + usize::from(self.resembles_data_row(&line))
     }
 
-    fn describe_cell(&self, record: &Record, column: usize, cause: CellError) -> CsvErrorKind {
+    /// Returns whether `record` has all cells, a possible label, and text in under half of its features.
+    fn resembles_data_row(&self, record: &Record) -> bool {
+        let Columns { label, features, .. } = self.columns;
+        let is_text =
+            |&&index: &&usize| record.parse_feature(index, None) == Err(CellError::NotANumber);
+        record.cells.len() >= self.cell_count
+            && (self.options.positive_label.is_some()
+                || parse_binary_label(&record.get_cell(*label)).is_some())
+            && 2 * features.iter().filter(is_text).count() < features.len()
+    }
+
+    fn describe_cell(&self, record: &Record, column: usize, cause: CellError) -> TableErrorKind {
         let value = abbreviate_text(&record.get_cell(column), 60);
-        CsvErrorKind::Cell { line: record.line, column: self.header[column].clone(), value, cause }
+        TableErrorKind::Cell {
+            location: RowLocation::Line(record.line),
+            column: self.header[column].clone(),
+            value,
+            cause,
+        }
     }
 }
 

@@ -1,0 +1,167 @@
+//! Reads a Parquet file, or the directory of part files that Spark writes.
+
+mod column;
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+
+use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+
+use self::column::{Cell, CellReader};
+use super::columns::{ColumnSelection, Columns};
+use super::error::{RowLocation, abbreviate_text};
+use super::rows::Rows;
+use super::{CellError, TableErrorKind, TableOptions};
+
+/// The magic number and the first byte of a Thrift struct, which no CSV header has.
+pub(super) const FILE_PREFIX: &[u8] = b"PAR1\x15";
+/// The number of rows that are transposed at a time, few enough to stay in the processor's cache.
+const BATCH_ROW_COUNT: usize = 1024;
+
+pub(super) fn read_rows<T: Clone + Default>(
+    path: &Path,
+    selection: &ColumnSelection,
+    options: &TableOptions,
+    convert_feature: impl Fn(usize, f64) -> T,
+) -> Result<Rows<T>, TableErrorKind> {
+    let mut table = None;
+    let mut append_file = |path: &Path| {
+        let file = open_file(path)?;
+        let fields = file.metadata().file_metadata().schema().get_fields();
+        let header = Vec::from_iter(fields.iter().map(|field| field.name().trim().to_owned()));
+        if table.as_ref().is_some_and(|(first_header, _)| *first_header != header) {
+            return Err(TableErrorKind::OtherColumns);
+        }
+        let columns = Columns::select_columns(&header, selection)?;
+        let (_, rows) = table.get_or_insert_with(|| (header.clone(), Rows::new(&header, &columns)));
+        let mut converter = RowConverter {
+            header,
+            columns,
+            options,
+            convert_feature: &convert_feature,
+            rows,
+            row_count: 0,
+        };
+        (0..file.num_row_groups())
+            .try_for_each(|index| converter.append_row_group(&*file.get_row_group(index)?))
+    };
+    if path.is_dir() {
+        for name in list_part_names(path)? {
+            catch_decoder_panic(|| append_file(&path.join(&name)))
+                .map_err(|cause| TableErrorKind::Part { name, cause: cause.into() })?;
+        }
+    } else {
+        catch_decoder_panic(|| append_file(path))?;
+    }
+    table.map(|(_, rows)| rows).ok_or(TableErrorKind::NoRows)
+}
+
+/// The `parquet` crate panics on some damaged pages instead of returning an error.
+fn catch_decoder_panic(
+    read_file: impl FnOnce() -> Result<(), TableErrorKind>,
+) -> Result<(), TableErrorKind> {
+    catch_unwind(AssertUnwindSafe(read_file)).unwrap_or_else(|_| {
+        Err(TableErrorKind::InvalidParquet { cause: "a page cannot be decoded".into() })
+    })
+}
+
+/// Returns the sorted names in `directory`, without hidden files and markers such as `_SUCCESS`.
+/// A marker directory, such as Delta Lake's log, is kept, because the files beside it may be stale.
+fn list_part_names(directory: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        match name.as_encoded_bytes() {
+            [b'.', ..] => {}
+            [b'_', ..] if !directory.join(&name).is_dir() => {}
+            _ => names.push(PathBuf::from(name)),
+        }
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
+fn open_file(path: &Path) -> Result<SerializedFileReader<File>, TableErrorKind> {
+    let file = File::open(path)?;
+    if path.is_dir() {
+        return Err(TableErrorKind::Subdirectory);
+    } else if !BufReader::new(&file).fill_buf()?.starts_with(FILE_PREFIX) {
+        return Err(TableErrorKind::NotParquet);
+    }
+    Ok(SerializedFileReader::new(file)?)
+}
+
+/// Appends the rows of one file to `rows`.
+struct RowConverter<'a, T, F> {
+    header: Vec<String>,
+    columns: Columns,
+    options: &'a TableOptions,
+    convert_feature: F,
+    rows: &'a mut Rows<T>,
+    /// The number of this file's rows that have been appended.
+    row_count: usize,
+}
+
+impl<T: Clone + Default, F: Fn(usize, f64) -> T> RowConverter<'_, T, F> {
+    fn append_row_group(&mut self, group: &dyn RowGroupReader) -> Result<(), TableErrorKind> {
+        let row_count = usize::try_from(group.metadata().num_rows()).unwrap_or(usize::MAX);
+        self.rows.check_capacity(row_count, self.options)?;
+        let feature_readers =
+            self.columns.features.iter().map(|&index| CellReader::new(group, index));
+        let mut feature_readers: Vec<_> = feature_readers.collect::<Result<_, _>>()?;
+        let mut label_reader = CellReader::new(group, self.columns.label)?;
+        (0..row_count).step_by(BATCH_ROW_COUNT).try_for_each(|start| {
+            self.append_batch(
+                &mut feature_readers,
+                &mut label_reader,
+                BATCH_ROW_COUNT.min(row_count - start),
+            )
+        })
+    }
+
+    fn append_batch(
+        &mut self,
+        feature_readers: &mut [CellReader],
+        label_reader: &mut CellReader,
+        batch_row_count: usize,
+    ) -> Result<(), TableErrorKind> {
+        let describe_cell =
+            |row_index: usize, column_index: usize, cell: &Cell, cause| TableErrorKind::Cell {
+                location: RowLocation::Row(self.row_count + row_index + 1),
+                column: self.header[column_index].clone(),
+                value: abbreviate_text(&cell.to_text(), 60),
+                cause,
+            };
+        let (feature_count, mut filled_cell_count) = (feature_readers.len(), 0);
+        let features = self.rows.append_features(batch_row_count, self.options)?;
+        for (index, reader) in feature_readers.iter_mut().enumerate() {
+            for (row_index, cell) in reader.read_cells(batch_row_count)?.iter().enumerate() {
+                let value = match cell.to_feature(self.options.decimal_mark) {
+                    Ok(value) => value,
+                    Err(CellError::Missing) if self.options.fills_missing_values => {
+                        filled_cell_count += 1;
+                        f64::NAN
+                    }
+                    Err(cause) => {
+                        return Err(describe_cell(
+                            row_index,
+                            self.columns.features[index],
+                            cell,
+                            cause,
+                        ));
+                    }
+                };
+                features[row_index * feature_count + index] = (self.convert_feature)(index, value);
+            }
+        }
+        for (row_index, cell) in label_reader.read_cells(batch_row_count)?.iter().enumerate() {
+            let result = self.rows.append_label(&cell.to_text(), self.options);
+            result.map_err(|cause| describe_cell(row_index, self.columns.label, cell, cause))?;
+        }
+        self.rows.summary.filled_cell_count += filled_cell_count;
+        self.row_count += batch_row_count;
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! The files that `fixtures/parquet/write_files.py` writes with pandas, DuckDB and Spark.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ndarray::array;
+use zkpot_train::table::{TableOptions, read_dataset};
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/parquet").join(name)
+}
+
+fn create_options(ignored_names: &[&str]) -> TableOptions {
+    TableOptions {
+        ignored_names: ignored_names.iter().copied().map(String::from).collect(),
+        positive_label: Some("fraud".into()),
+        fills_missing_values: true,
+        ..TableOptions::default()
+    }
+}
+
+#[track_caller]
+fn assert_fails_with(path: &Path, options: &TableOptions, expected: &str) {
+    let message = read_dataset(path, "label", options).unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+const READABLE_FILES: [(&str, &[&str]); 3] = [
+    ("pandas.parquet", &[]),
+    ("pandas_gzip.parquet", &[]),
+    ("duckdb_zstd.parquet", &["details", "time"]),
+];
+
+#[test]
+fn every_writer_and_type_yields_the_same_rows() {
+    for (name, ignored_names) in
+        READABLE_FILES.into_iter().chain([("spark", &["details", "time"][..])])
+    {
+        let (dataset, summary) =
+            read_dataset(&get_fixture_path(name), "label", &create_options(ignored_names)).unwrap();
+        assert_eq!(dataset.feature_names, ["amount", "count", "online", "ratio"], "{name}");
+        assert_eq!(
+            dataset.features.mapv(|value| if value.is_nan() { 99.0 } else { value }),
+            array![[1234.56, 4e9, 1.0, 0.5], [-0.25, 0.0, 0.0, 99.0], [0.0, 7.0, 1.0, -2.0]],
+            "{name}"
+        );
+        assert_eq!(dataset.labels, [true, false, false], "{name}");
+        assert_eq!(summary.filled_cell_count, 1, "{name}");
+    }
+}
+
+#[test]
+fn errors_name_the_column_and_the_cause() {
+    let without_filling = TableOptions { fills_missing_values: false, ..create_options(&[]) };
+    for (name, options, expected) in [
+        ("pandas_gzip.parquet", without_filling, "row 2, column \"ratio\": \"NaN\" is a missing"),
+        (
+            "pandas.parquet",
+            TableOptions { positive_label: None, ..create_options(&[]) },
+            "--positive-label",
+        ),
+        ("pandas_lz4.parquet", create_options(&[]), "compressed with lz4; write the file with"),
+        ("duckdb_zstd.parquet", create_options(&["details"]), "\"time\" has the type DATE"),
+        ("duckdb_zstd.parquet", create_options(&["time"]), "\"details\" has the type LIST, MAP or"),
+        ("spark", create_options(&["details"]), "\"time\" has the type TIMESTAMP"),
+        (
+            "spark",
+            TableOptions { max_row_count: 2, ..create_options(&["details", "time"]) },
+            "limit of 2 rows",
+        ),
+    ] {
+        assert_fails_with(&get_fixture_path(name), &options, expected);
+    }
+}
+
+#[test]
+fn directory_with_anything_but_matching_parts_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, options) = (directory.path(), create_options(&[]));
+    assert_fails_with(path, &options, "no data rows");
+    fs::copy(get_fixture_path("pandas.parquet"), path.join("a")).unwrap();
+    fs::copy(get_fixture_path("duckdb_zstd.parquet"), path.join("d")).unwrap();
+    assert_fails_with(path, &options, "\"d\": its columns differ");
+    fs::write(path.join("c"), "amount,label\n").unwrap();
+    assert_fails_with(path, &options, "\"c\": it is not a Parquet file");
+    for name in ["bank=1", "_delta_log"] {
+        fs::create_dir(path.join(name)).unwrap();
+        assert_fails_with(path, &options, &format!("{name:?}: it is a subdirectory"));
+    }
+}
+
+#[test]
+fn damaged_files_are_read_or_refused_without_a_panic() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (name, ignored_names) in READABLE_FILES {
+        let (original, options) =
+            (fs::read(get_fixture_path(name)).unwrap(), create_options(ignored_names));
+        fs::write(&file, &original[..original.len() / 2]).unwrap();
+        assert_fails_with(file.path(), &options, "damaged or incomplete");
+        let mut failure_count = 0;
+        for index in 0..original.len() {
+            let mut bytes = original.clone();
+            bytes[index] ^= 1 << (index % 8);
+            fs::write(&file, bytes).unwrap();
+            failure_count += usize::from(read_dataset(file.path(), "label", &options).is_err());
+        }
+        assert!(failure_count > 100, "{name}: {failure_count}");
+    }
+}
