@@ -119,9 +119,13 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
         attach_path(path, || Self::decode_file(&read_bounded(path, Self::MAX_LENGTH)?))
     }
 
-    /// Writes the file with [`write_atomically`].
+    /// Writes the file with [`write_atomically`], unless it is too large to be read again.
     fn write_file(&self, path: &Path, if_exists: IfExists) -> Result<(), FileError> {
-        write_atomically(path, &self.encode_file(), Self::ACCESS, if_exists)
+        let (bytes, max_length) = (self.encode_file(), Self::MAX_LENGTH);
+        if bytes.len() as u64 > max_length {
+            return attach_path(path, || Err(FileErrorKind::TooLarge { max_length }));
+        }
+        write_atomically(path, &bytes, Self::ACCESS, if_exists)
     }
 }
 

@@ -189,7 +189,8 @@ impl SignedChange {
 impl FileFormat for SignedChange {
     const NAME: &'static str = "configuration change";
     const MAGIC: [u8; 8] = *b"ZKPOTCHG";
-    const MAX_LENGTH: u64 = MAX_HEADER_LENGTH as u64;
+    /// The margin is for approvals by other keys, which are dropped when the change is submitted.
+    const MAX_LENGTH: u64 = 2 * MAX_HEADER_LENGTH as u64;
 }
 
 fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {

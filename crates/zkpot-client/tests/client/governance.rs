@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use zkpot_client::governance::{GovernanceError, create_change, create_genesis};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
-use zkpot_ledger::{Configuration, Signer};
+use zkpot_ledger::{Configuration, Settings, Signer};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
@@ -81,6 +81,23 @@ fn names_the_cause_of_each_mistake() {
         ("[::1]:7000", "north.invalid", "expected host:port"),
         ("https://", "", "expected https://host:port"),
         ("round_seconds", "round_secs", "unknown field `round_secs`"),
+        ("[::1]:7000", "0.0.0.0:7000", "not a wildcard"),
+        ("[::1]:7000", "[::]:7000", "not a wildcard"),
+        ("[::1]:7000", "[::1]:0", "not a wildcard"),
+        ("north.invalid", "0.0.0.0", "not a wildcard"),
+        ("'first'", "'first '", "begins or ends with whitespace"),
+        ("'north'", "'\u{a0}north'", "begins or ends with whitespace"),
+        (
+            "[[banks]]",
+            "[[banks]]\nname = 'First'\npublic_key = 'KEY4'\n[[banks]]",
+            "differ only in",
+        ),
+        ("KEY2", "KEY1", "generate a separate operator key"),
+        (
+            "file = 'holdout.zkb'",
+            "digest = 'KEY4'\nschema_digest = 'KEY4'",
+            "the feature schema is",
+        ),
     ] {
         let error = read_genesis(&valid.replace(from, to)).unwrap_err().to_string();
         assert!(error.contains(expected), "{from:?} to {to:?}: {error}");
@@ -104,4 +121,33 @@ fn creates_a_change_only_if_it_applies() {
         Err(GovernanceError::Change(_))
     ));
     assert!(matches!(read_change("", 3), Err(GovernanceError::NoEdits)));
+}
+
+#[test]
+fn a_change_is_checked_for_new_mistakes_only() {
+    let mut settings = Settings::from(read_genesis(&format!("{GENESIS}{PUBLIC_ENTRY}")).unwrap());
+    settings.banks[0].name.push(' ');
+    settings.validators[0].operator_key = settings.validators[0].public_key;
+    let parent = Configuration::try_from(settings).unwrap();
+    let add_bank = |name| {
+        let text = format!("[[edits]]\nadd_bank = {{ name = '{name}', public_key = 'KEY4' }}");
+        create_change(&write_description(&text).1, &parent, 3)
+    };
+    add_bank("second").unwrap();
+    assert!(matches!(add_bank("first"), Err(GovernanceError::SimilarNames { .. })));
+}
+
+/// An edit has 5 bytes, an approval 96, and the rest of the header 113.
+#[test]
+fn refuses_a_change_that_its_approvals_would_make_too_large() {
+    let genesis = read_genesis(&format!("{GENESIS}{PUBLIC_ENTRY}")).unwrap();
+    let read_change = |edit_count| {
+        let text = "[[edits]]\nset_max_hidden_units = 1\n".repeat(edit_count);
+        create_change(&write_description(&text).1, &genesis, 3)
+    };
+    read_change(26_172).unwrap();
+    assert!(matches!(
+        read_change(26_173),
+        Err(GovernanceError::ChangeTooLarge { length: 131_074 })
+    ));
 }

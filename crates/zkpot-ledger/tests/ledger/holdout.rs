@@ -119,3 +119,39 @@ fn a_change_cannot_move_add_or_remove_a_past_cutoff() {
         Err(conflict.into())
     );
 }
+
+/// A quorum rebuilds the cut-off round after the release, with one more registration.
+#[test]
+fn a_registration_inserted_before_the_cutoff_invalidates_every_honest_submission() {
+    let [honest, rewritten] = [1, 2].map(|bank_count| {
+        let mut ledger = create_ledger();
+        let registrations = ledger.consortium.bank_keys[..bank_count].iter().map(|key| {
+            let commitment = Commitment(key.get_public_key().0);
+            ledger
+                .sign_body(key, Body::Registration(Registration { sequence_number: 1, commitment }))
+        });
+        ledger.settle_round(&Vec::from_iter(registrations));
+        ledger.settle_round(&[]);
+        ledger
+    });
+    let submission = honest.sign_submission(0, 50);
+    assert_eq!(honest.check_admission(&submission), Ok(()));
+    let unbound = submission.clone().bind_to_cutoff(&honest.consortium.bank_keys[0], None);
+    for result in [rewritten.check_admission(&submission), honest.check_admission(&unbound)] {
+        assert!(matches!(result, Err(HeaderError::WrongCutoffRecord { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn a_record_states_what_the_next_two_rounds_admit() {
+    let mut ledger = create_ledger();
+    for round in 1..=6 {
+        let header = ledger.settle_round(&[]).record.header;
+        for later_round in [round + 1, round + 2] {
+            let expected = ledger.state.get_benchmark(later_round);
+            assert_eq!(header.find_benchmark(later_round), Some(expected));
+            assert_eq!(expected.is_some_and(|b| b.cutoff_record_hash.is_some()), later_round >= 3);
+        }
+        assert_eq!(header.find_benchmark(round + 3), None);
+    }
+}

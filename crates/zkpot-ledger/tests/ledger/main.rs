@@ -9,3 +9,4 @@ mod encoding;
 mod holdout;
 mod rewards;
 mod support;
+mod versions;

@@ -1,7 +1,7 @@
 //! Ranks, rewards, balances and the order of proposers.
 
 use proptest::prelude::*;
-use zkpot_ledger::{Metric, Outcome, RecordError, Transaction};
+use zkpot_ledger::{Metric, Outcome, Record, RecordError, Transaction};
 use zkpot_model::ConfusionMatrix;
 
 use crate::support::{TestLedger, get_outcome};
@@ -182,5 +182,34 @@ proptest! {
             ledger.state.build_record(shuffled),
             ledger.state.build_record(transactions.iter().map(Transaction::get_header))
         );
+    }
+}
+
+#[test]
+fn a_record_is_checked_against_its_configuration_alone() {
+    let mut ledger = create_ledger(2, 600);
+    let configuration = ledger.state.get_configuration().clone();
+    let record = ledger.settle_round(&[0, 1].map(|bank| ledger.sign_submission(bank, 50))).record;
+    assert_eq!(configuration.check_record(&record), Ok(()));
+    let alterations: [fn(&mut Record); 12] = [
+        |record| record.entries.swap(0, 1),
+        |record| {
+            record.entries[0].outcome = Outcome::Scored { bank: 9, rank: Some(1), reward: 250 }
+        },
+        |record| record.entries[0].outcome = Outcome::Registered { bank: 0, is_current: true },
+        |record| record.header.round += 1,
+        |record| record.header.entry_count += 1,
+        |record| record.header.reward_pool += 1,
+        |record| record.header.unallocated += 1,
+        |record| record.header.metric = Metric::F1,
+        |record| record.header.benchmark = None,
+        |record| record.header.upcoming = None,
+        |record| record.header.chain_id.0[0] ^= 1,
+        |record| record.header.scheduled_configuration_hash = Some([0; 32].into()),
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut altered = record.clone();
+        alter(&mut altered);
+        assert!(configuration.check_record(&altered).is_err(), "alteration {index}");
     }
 }

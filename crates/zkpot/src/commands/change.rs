@@ -1,6 +1,6 @@
 //! `zkpot change`: proposes, approves and submits a configuration change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use zkpot_client::governance::create_change;
+use zkpot_client::governance::{check_rules_support, create_change};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
@@ -31,6 +31,8 @@ pub enum Arguments {
         edits: PathBuf,
         #[command(flatten)]
         config: ConfigArgument,
+        #[command(flatten)]
+        exceptions: Exceptions,
         /// The change file to create.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -41,6 +43,8 @@ pub enum Arguments {
         files: ChangeFiles,
         #[command(flatten)]
         config: ConfigArgument,
+        #[command(flatten)]
+        exceptions: Exceptions,
     },
     /// Add an operator's approval. It needs no network.
     Sign {
@@ -68,6 +72,8 @@ pub enum Arguments {
         #[command(flatten)]
         config: ConfigArgument,
         #[command(flatten)]
+        exceptions: Exceptions,
+        #[command(flatten)]
         send: SendArguments,
         /// Wait until the round is final, and fail unless the change was applied.
         #[arg(long)]
@@ -77,39 +83,75 @@ pub enum Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let (signed_change, path, session) = match self {
-            Self::Propose { edits, config, output } => {
-                let session = block_on(config.connect_session())?;
+        let (draft, path, readiness) = match self {
+            Self::Propose { edits, config, exceptions, output } => block_on(async {
+                let session = config.connect_session().await?;
                 let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
                 let parent = chain.get_newest();
                 let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
                 let change = create_change(&edits, parent, activation_round)?;
-                (SignedChange { change, approvals: Vec::new() }, Some(output), Some(session))
-            }
-            Self::Inspect { files, config } => {
-                (files.read_change(None)?, None, Some(block_on(config.connect_session())?))
-            }
+                check_rules_support(session.get_client(), &change, &exceptions.names).await?;
+                let signed_change = SignedChange { change, approvals: Vec::new() };
+                let readiness = Readiness::new(&signed_change, &session);
+                let draft = Draft { signed_change, dropped_keys: BTreeSet::new() };
+                Ok((draft, Some(output), Some(readiness)))
+            })?,
+            Self::Inspect { files, config, exceptions } => block_on(async {
+                let mut draft = files.read_draft(None)?;
+                let session = config.connect_session().await?;
+                draft.retain_operator_approvals(&session);
+                let mut readiness = Readiness::new(&draft.signed_change, &session);
+                let (client, change) = (session.get_client(), &draft.signed_change.change);
+                if let Err(error) = check_rules_support(client, change, &exceptions.names).await {
+                    readiness.refusal = Some(error.to_string());
+                }
+                Ok((draft, None, Some(readiness)))
+            })?,
             Self::Sign { files, key, output } => {
-                (files.read_change(Some(&SecretKey::read_file(&key)?))?, Some(output), None)
+                (files.read_draft(Some(&SecretKey::read_file(&key)?))?, Some(output), None)
             }
-            Self::Merge { files, output } => (files.read_change(None)?, Some(output), None),
-            Self::Submit { files, config, send, wait } => {
-                return block_on(submit_change(
-                    files.read_change(None)?,
-                    &config,
-                    &send,
-                    wait,
-                    output,
-                ));
+            Self::Merge { files, output } => (files.read_draft(None)?, Some(output), None),
+            Self::Submit { files, config, exceptions, send, wait } => {
+                let draft = files.read_draft(None)?;
+                return block_on(submit_change(draft, &config, &exceptions, &send, wait, output));
             }
         };
         if let Some(path) = path {
             prepare_output_path(&path)?;
-            signed_change.write_file(&path, IfExists::Fail)?;
+            draft.signed_change.write_file(&path, IfExists::Fail)?;
         }
-        output.print_report(&Report::new(signed_change, session.as_ref()))?;
+        output.print_report(&Report::new(draft, readiness))?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+#[derive(Args)]
+pub struct Exceptions {
+    /// Raise the rules version although this validator is unreachable or lacks it. It then stops
+    /// until it is upgraded. Repeat it for several.
+    #[arg(long = "except", value_name = "VALIDATOR")]
+    names: Vec<String>,
+}
+
+/// A change with the approvals that count. Validators refuse a change that has any other.
+struct Draft {
+    signed_change: SignedChange,
+    /// The keys of the approvals that were removed.
+    dropped_keys: BTreeSet<PublicKey>,
+}
+
+impl Draft {
+    fn retain_operator_approvals(&mut self, session: &Session) {
+        let chain = session.get_client().get_chain();
+        let is_foreign =
+            |approval: &mut Approval| !chain.get_newest().is_operator(&approval.operator_key);
+        let dropped = self.signed_change.approvals.extract_if(.., is_foreign);
+        self.dropped_keys.extend(dropped.map(|approval| approval.operator_key));
+    }
+}
+
+fn describe_dropped_key(key: &PublicKey) -> String {
+    format!("Dropped an approval of key {key}, which is invalid or not an operator's")
 }
 
 #[derive(Args)]
@@ -120,35 +162,43 @@ pub struct ChangeFiles {
 }
 
 impl ChangeFiles {
-    /// Returns the change with one approval per key, including that of `signer`.
-    fn read_change(&self, signer: Option<&SecretKey>) -> anyhow::Result<SignedChange> {
+    /// Returns the change with one valid approval per key, including that of `signer`.
+    fn read_draft(&self, signer: Option<&SecretKey>) -> anyhow::Result<Draft> {
         let change = SignedChange::read_file(&self.paths[0])?.change;
         let expected = change.compute_hash();
-        let mut approvals = BTreeMap::new();
+        let (mut approvals, mut dropped_keys) = (BTreeMap::new(), BTreeSet::new());
         for path in &self.paths {
             let (file, path) = (SignedChange::read_file(path)?, path.display());
             let actual = file.change.compute_hash();
             ensure!(actual == expected, "{path}: the change is {actual}, expected {expected}");
             for approval @ Approval { operator_key, signature } in file.approvals {
-                let is_valid = Ed25519.is_valid(&expected, &operator_key, &signature);
-                ensure!(is_valid, "{path}: the signature of key {operator_key} is invalid");
-                approvals.insert(operator_key, approval);
+                if Ed25519.is_valid(&expected, &operator_key, &signature) {
+                    approvals.insert(operator_key, approval);
+                } else {
+                    dropped_keys.insert(operator_key);
+                }
             }
         }
         let own_approval = signer.map(|signer| change.create_approval(signer));
         approvals.extend(own_approval.map(|approval| (approval.operator_key, approval)));
-        Ok(SignedChange { change, approvals: approvals.into_values().collect() })
+        let signed_change = SignedChange { change, approvals: approvals.into_values().collect() };
+        Ok(Draft { signed_change, dropped_keys })
     }
 }
 
 async fn submit_change(
-    signed_change: SignedChange,
+    mut draft: Draft,
     config: &ConfigArgument,
+    exceptions: &Exceptions,
     send: &SendArguments,
     wait: bool,
     output: Output,
 ) -> anyhow::Result<ExitCode> {
     let session = config.connect_session().await?;
+    draft.retain_operator_approvals(&session);
+    let Draft { signed_change, dropped_keys } = draft;
+    dropped_keys.iter().for_each(|key| eprintln!("{}", describe_dropped_key(key)));
+    check_rules_support(session.get_client(), &signed_change.change, &exceptions.names).await?;
     let sent = send.send_body(&session, Body::Change(signed_change.into())).await?;
     if !wait || sent.outcome != OutcomeName::Saved {
         return sent.print_outcome(output);
@@ -189,6 +239,7 @@ struct Report {
     parent_hash: ConfigurationHash,
     edits: Vec<Edit>,
     approved_keys: Vec<PublicKey>,
+    dropped_keys: BTreeSet<PublicKey>,
     #[serde(flatten)]
     readiness: Option<Readiness>,
 }
@@ -203,32 +254,39 @@ struct Readiness {
     refusal: Option<String>,
 }
 
-impl Report {
-    fn new(signed_change: SignedChange, session: Option<&Session>) -> Self {
-        let approved_keys: Vec<_> =
-            signed_change.approvals.iter().map(|a| a.operator_key).collect();
-        let readiness = session.map(|session| {
-            let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
-            let parent = chain.get_newest();
-            let check = (signed_change.change.apply_to(parent, round + ACTIVATION_DELAY))
-                .and_then(|_| signed_change.verify_approvals(parent, &Ed25519));
-            let too_early = (round < parent.activation_round).then(|| {
-                format!(
-                    "its parent configuration is active only from round {}",
-                    parent.activation_round
-                )
-            });
-            let missing =
-                parent.validators.iter().filter(|v| !approved_keys.contains(&v.operator_key));
-            Readiness {
-                required_approval_count: get_quorum_size(parent.validators.len()),
-                missing_approvals: missing.map(|validator| validator.name.clone()).collect(),
-                refusal: check.err().map(|error| error.to_string()).or(too_early),
-            }
+impl Readiness {
+    fn new(signed_change: &SignedChange, session: &Session) -> Self {
+        let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
+        let parent = chain.get_newest();
+        let check = (signed_change.change.apply_to(parent, round + ACTIVATION_DELAY))
+            .and_then(|_| signed_change.verify_approvals(parent, &Ed25519));
+        let too_early = (round < parent.activation_round).then(|| {
+            format!(
+                "its parent configuration is active only from round {}",
+                parent.activation_round
+            )
         });
-        let change = signed_change.change;
-        let (change_hash, parent_hash) = (change.compute_hash(), change.parent_hash);
-        Self { change_hash, parent_hash, edits: change.edits.into(), approved_keys, readiness }
+        let has_approved = |key| signed_change.approvals.iter().any(|a| a.operator_key == key);
+        let missing = parent.validators.iter().filter(|v| !has_approved(v.operator_key));
+        Self {
+            required_approval_count: get_quorum_size(parent.validators.len()),
+            missing_approvals: missing.map(|validator| validator.name.clone()).collect(),
+            refusal: check.err().map(|error| error.to_string()).or(too_early),
+        }
+    }
+}
+
+impl Report {
+    fn new(Draft { signed_change, dropped_keys }: Draft, readiness: Option<Readiness>) -> Self {
+        let SignedChange { change, approvals } = signed_change;
+        Self {
+            change_hash: change.compute_hash(),
+            parent_hash: change.parent_hash,
+            edits: change.edits.into(),
+            approved_keys: approvals.iter().map(|approval| approval.operator_key).collect(),
+            dropped_keys,
+            readiness,
+        }
     }
 }
 
@@ -238,6 +296,9 @@ impl fmt::Display for Report {
         writeln!(formatter, "Parent:    {}", self.parent_hash)?;
         for (number, edit) in (1..).zip(&self.edits) {
             writeln!(formatter, "  {number}. {}", describe_edit(edit))?;
+        }
+        for key in &self.dropped_keys {
+            writeln!(formatter, "{}", describe_dropped_key(key))?;
         }
         writeln!(formatter, "Approvals: {}", self.approved_keys.len())?;
         if let Some(Readiness { required_approval_count, missing_approvals, refusal }) =

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use zkpot_devnet::{KeySource, Launcher, Layout, PortLease, Supervisor};
-use zkpot_ledger::{Validator, get_quorum_size};
+use zkpot_ledger::{ModelLimit, Validator, get_quorum_size};
 
 use crate::cluster::{
     AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
@@ -206,4 +206,47 @@ fn replaces_a_validator_and_rotates_a_bank_key() {
     );
     assert_eq!(cluster.run_command(format!("audit {AUDITOR}")).unwrap()["proof_count"], 2);
     assert!(cluster.get_failure("audit --config new.toml").contains("checkpoint"));
+}
+
+#[test]
+fn an_approval_by_another_key_is_dropped() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    approve_change(&cluster, "change", "[[edits]]\nset_max_hidden_units = 64", 1);
+    cluster.run_command("change sign change --key bank-0/bank.key --output extra").unwrap();
+    let report = cluster.run_command(format!("change inspect extra {OPERATOR}")).unwrap();
+    assert!(report["refusal"].is_null(), "{report}");
+    assert_eq!(report["dropped_keys"].as_array().unwrap().len(), 1);
+    let submitted = cluster.run_command(format!("change submit extra {OPERATOR} --wait")).unwrap();
+    assert_eq!(submitted["result"], "applied");
+}
+
+#[test]
+fn activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception() {
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 4, |consortium| {
+        consortium.settings.rules_version = 1;
+        consortium.settings.model_limit = ModelLimit::MaxHiddenUnits(128);
+    });
+    let submit_command = format!("submit {} --model model-0", select_bank(0));
+    cluster.run_command(&submit_command).unwrap();
+    cluster.write_text("future.toml", "[[edits]]\nset_rules_version = 3");
+    let propose_command = format!("change propose future.toml {OPERATOR} --output future");
+    let failure = cluster.get_failure(&propose_command);
+    assert!(failure.contains(r#""validator-2" runs release"#), "{failure}");
+    let exceptions: String = (0..4).map(|index| format!(" --except validator-{index}")).collect();
+    let failure = cluster.get_failure(propose_command + &exceptions);
+    assert!(failure.contains("4 validators would stop"), "{failure}");
+
+    approve_change(&cluster, "change", "[[edits]]\nset_rules_version = 2", 3);
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+    let report = cluster.run_command(format!("change inspect change {OPERATOR}")).unwrap();
+    let command = format!("change submit change {OPERATOR} --wait");
+    for failure in [report["refusal"].as_str().unwrap(), &cluster.get_failure(&command)] {
+        assert!(failure.contains(r#""validator-3" is unreachable"#), "{failure}");
+    }
+    let applied = cluster.run_command(format!("{command} --except validator-3")).unwrap();
+    cluster.read_record(&applied["activation_round"]);
+    let submitted = cluster.run_command(&submit_command).unwrap();
+    assert_eq!(submitted["receipt"]["header"]["body"]["submission"]["proof_version"], 2);
+    cluster.read_record(&submitted["round"]);
+    assert_eq!(cluster.run_command(format!("audit {AUDITOR}")).unwrap()["proof_count"], 2);
 }

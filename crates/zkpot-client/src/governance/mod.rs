@@ -1,6 +1,8 @@
 //! The TOML files that describe a genesis and a configuration change. They hold no secret.
 
-use std::net::IpAddr;
+mod members;
+mod readiness;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,11 +11,14 @@ use serde::Deserialize;
 use zkpot_files::{FileError, FileFormat, FormatVersion, read_toml};
 use zkpot_ledger::{
     Bank, BenchmarkDigest, ChainId, Change, ChangeError, Configuration, ConfigurationError, Digest,
-    Edit, Evaluation, ModelLimit, NEWEST_RULES_VERSION, Participant, PublicKey, RewardRule, Round,
-    ScheduledBenchmark, Settings, Timing, Validator,
+    Edit, Evaluation, MAX_HEADER_LENGTH, ModelLimit, NEWEST_RULES_VERSION, Participant, PublicKey,
+    RewardRule, Round, ScheduledBenchmark, Settings, Timing, Validator,
 };
 use zkpot_model::Benchmark;
 
+use self::members::check_new_members;
+use self::readiness::check_change_length;
+pub use self::readiness::check_rules_support;
 use crate::config::get_directory;
 use crate::get_time_ms;
 
@@ -36,14 +41,44 @@ pub enum GovernanceError {
     NoBenchmark,
     #[error("no [[benchmarks]] entry has a `file`, so `schema_digest` is required")]
     NoSchema,
-    #[error("{}: the feature schema is {actual}, expected {expected}", path.display())]
-    WrongSchema { path: PathBuf, expected: Digest, actual: Digest },
+    #[error(
+        "the benchmark with first_round {first_round}: the feature schema is {actual}, expected \
+         {expected}; create it with `benchmark create --schema-from`"
+    )]
+    WrongSchema { first_round: Round, expected: Digest, actual: Digest },
     #[error("validator {name:?}: {field} is {value:?}, expected {expected}")]
     InvalidAddress { name: String, field: &'static str, value: String, expected: &'static str },
     #[error("the file has no [[edits]] or [[benchmarks]] entry")]
     NoEdits,
     #[error("expected either `max_verification_cost` or `max_hidden_units`, found both")]
     TwoModelLimits,
+    #[error("the {role} name {name:?} begins or ends with whitespace")]
+    PaddedName { role: &'static str, name: String },
+    #[error("the {role} names {other:?} and {name:?} differ only in whitespace or case")]
+    SimilarNames { role: &'static str, name: String, other: String },
+    #[error(
+        "the operator_key of validator {name:?} is the public_key of validator {holder:?}, so that \
+         server could approve changes; generate a separate operator key"
+    )]
+    OnlineOperatorKey { name: String, holder: String },
+    #[error(
+        "with every operator's approval the change would have {length} bytes, over the limit of \
+         {MAX_HEADER_LENGTH}; split it into several changes"
+    )]
+    ChangeTooLarge { length: usize },
+    #[error(
+        "rules version {rules_version} needs every validator, but {}; upgrade them, or pass \
+         --except NAME for each one that may stop",
+        causes.join(", and ")
+    )]
+    RulesUnsupported { rules_version: u32, causes: Vec<String> },
+    #[error(
+        "{actual} validators would stop, but rounds finalize only while at most {fault_limit} do; \
+         upgrade more of them first"
+    )]
+    TooManyExceptions { actual: usize, fault_limit: usize },
+    #[error("--except {0:?} is not the name of a validator")]
+    UnknownException(String),
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -107,12 +142,14 @@ struct BenchmarkEntry {
     evaluation: EvaluationKind,
     file: Option<PathBuf>,
     digest: Option<BenchmarkDigest>,
+    schema_digest: Option<Digest>,
     cutoff_round: Option<Round>,
     curator: Option<PublicKey>,
 }
 
 impl BenchmarkEntry {
-    /// Returns the schedule entry. A file must have `schema_digest`, and sets it if it is `None`.
+    /// Returns the schedule entry. Its schema, if known, must be `schema_digest`, and sets that if
+    /// it is `None`.
     fn resolve_entry(
         self,
         directory: &Path,
@@ -132,6 +169,11 @@ impl BenchmarkEntry {
                 return reject("a holdout needs `cutoff_round` and `curator`");
             }
         };
+        let mut check_schema = |actual| match *schema_digest.get_or_insert(actual) {
+            expected if expected == actual => Ok(()),
+            expected => Err(GovernanceError::WrongSchema { first_round, expected, actual }),
+        };
+        self.schema_digest.map(&mut check_schema).transpose()?;
         let path = match (self.file, self.digest) {
             (None, Some(digest)) => {
                 return Ok(ScheduledBenchmark { first_round, digest, evaluation });
@@ -151,11 +193,7 @@ impl BenchmarkEntry {
             }
             _ => {}
         }
-        let actual = Digest(benchmark.get_schema().get_digest());
-        let expected = *schema_digest.get_or_insert(actual);
-        if actual != expected {
-            return Err(GovernanceError::WrongSchema { path, expected, actual });
-        }
+        check_schema(Digest(benchmark.get_schema().get_digest()))?;
         Ok(ScheduledBenchmark {
             first_round,
             digest: BenchmarkDigest(benchmark.get_digest()),
@@ -167,7 +205,6 @@ impl BenchmarkEntry {
 /// Builds a genesis with a fresh chain id from the description at `path`.
 pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     let file: GenesisFile = read_toml(path)?;
-    file.validators.iter().try_for_each(check_addresses)?;
     let mut schema_digest = file.schema_digest;
     let mut schedule = resolve_entries(file.benchmarks, path, &mut schema_digest)?;
     if schedule.is_empty() {
@@ -202,7 +239,9 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
             (None, limit) => limit.map(ModelLimit::MaxVerificationCost).unwrap_or_default(),
         },
     };
-    Ok(settings.try_into()?)
+    let genesis = Configuration::try_from(settings)?;
+    check_new_members(&genesis, None)?;
+    Ok(genesis)
 }
 
 /// Builds the change of `parent` that the file at `path` describes, and checks that it would be
@@ -218,13 +257,10 @@ pub fn create_change(
     if edits.is_empty() {
         return Err(GovernanceError::NoEdits);
     }
-    for edit in &edits {
-        if let Edit::AddValidator(validator) | Edit::ReplaceValidator(validator) = edit {
-            check_addresses(validator)?;
-        }
-    }
     let change = Change { parent_hash: parent.get_hash(), edits: edits.into() };
-    change.apply_to(parent, activation_round)?;
+    check_change_length(&change, parent)?;
+    let child = change.apply_to(parent, activation_round)?;
+    check_new_members(&child, Some(parent))?;
     Ok(change)
 }
 
@@ -249,48 +285,4 @@ fn parse_start_time(value: toml::Value) -> Result<u64, GovernanceError> {
             Duration::from_millis(get_time_ms().saturating_sub(*time_ms)) <= MAX_START_AGE
         })
         .ok_or(GovernanceError::PastStartTime(time))
-}
-
-/// A wrong address in a configuration takes a quorum of operators to correct.
-fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
-    let Validator { name, peer_address, api_url, .. } = validator;
-    let reject = |field, value: &String, expected| {
-        let (name, value) = (name.clone(), value.clone());
-        Err(GovernanceError::InvalidAddress { name, field, value, expected })
-    };
-    let peer_url = url::Url::parse(&format!("tcp://{peer_address}"));
-    if !peer_url.is_ok_and(|url| url.port().is_some() && url.authority() == peer_address) {
-        return reject("peer_address", peer_address, "host:port");
-    }
-    if api_url.contains(char::is_whitespace) || !has_served_scheme(api_url) {
-        return reject("api_url", api_url, "https://host:port, or http:// on a loopback address");
-    }
-    Ok(())
-}
-
-/// Returns whether a validator would speak the scheme of `api_url`. Beyond loopback it serves TLS.
-fn has_served_scheme(api_url: &str) -> bool {
-    let is_loopback = |host: &str| {
-        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
-    };
-    url::Url::parse(api_url).is_ok_and(|url| {
-        api_url.starts_with("https://")
-            || api_url.starts_with("http://") && url.host_str().is_some_and(is_loopback)
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::has_served_scheme;
-
-    #[test]
-    fn plain_http_is_accepted_only_on_loopback() {
-        for url in ["https://north.example:7001", "http://127.0.0.1:7001", "http://[::1]:7001"] {
-            assert!(has_served_scheme(url), "{url}");
-        }
-        for url in ["http://north.example:7001", "http://192.0.2.1:7001", "north.example:7001"] {
-            assert!(!has_served_scheme(url), "{url}");
-        }
-    }
 }

@@ -1,0 +1,121 @@
+//! Mistakes in new members that the ledger's rules admit, and that take a quorum to correct.
+//!
+//! Members of the parent configuration are not checked, so an old mistake blocks no change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use url::Url;
+use zkpot_ledger::{Settings, Validator};
+
+use super::GovernanceError;
+
+/// Checks the members that `settings` has and `parent` lacks.
+pub(super) fn check_new_members(
+    settings: &Settings,
+    parent: Option<&Settings>,
+) -> Result<(), GovernanceError> {
+    let is_new = |validator| parent.is_none_or(|parent| !parent.validators.contains(validator));
+    for validator in &settings.validators {
+        if is_new(validator) {
+            check_addresses(validator)?;
+        }
+        let mut validators = settings.validators.iter();
+        if let Some(holder) = validators.find(|other| other.public_key == validator.operator_key)
+            && (is_new(validator) || is_new(holder))
+        {
+            let (name, holder) = (validator.name.clone(), holder.name.clone());
+            return Err(GovernanceError::OnlineOperatorKey { name, holder });
+        }
+    }
+    let old_names = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_names));
+    let (kept_names, new_names): (Vec<_>, Vec<_>) =
+        iterate_names(settings).partition(|name| old_names.contains(name));
+    let mut normalized_names: BTreeMap<_, _> =
+        kept_names.into_iter().map(|(role, name)| ((role, normalize_name(name)), name)).collect();
+    for (role, name) in new_names {
+        if let Some(other) = normalized_names.insert((role, normalize_name(name)), name) {
+            return Err(GovernanceError::SimilarNames {
+                role,
+                name: name.into(),
+                other: other.into(),
+            });
+        }
+        if name.trim() != name {
+            return Err(GovernanceError::PaddedName { role, name: name.into() });
+        }
+    }
+    Ok(())
+}
+
+fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &str)> {
+    let validators = settings.validators.iter().map(|entry| ("validator", entry.name.as_str()));
+    let banks = settings.banks.iter().map(|entry| ("bank", entry.name.as_str()));
+    let auditors = settings.auditors.iter().map(|entry| ("auditor", entry.name.as_str()));
+    validators.chain(banks).chain(auditors)
+}
+
+/// Removes differences of case, of the kind and amount of whitespace, and of zero-width spaces.
+fn normalize_name(name: &str) -> String {
+    let visible = name.replace(['\u{200b}', '\u{2060}', '\u{feff}'], "").to_lowercase();
+    Vec::from_iter(visible.split_whitespace()).join(" ")
+}
+
+fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
+    const CONNECTABLE: &str = "a host and port that others can connect to, not a wildcard";
+    let Validator { name, peer_address, api_url, .. } = validator;
+    let reject = |field, value: &String, expected| {
+        let (name, value) = (name.clone(), value.clone());
+        Err(GovernanceError::InvalidAddress { name, field, value, expected })
+    };
+    let peer_url = Url::parse(&format!("tcp://{peer_address}"));
+    if !peer_url.is_ok_and(|url| url.port().is_some() && url.authority() == peer_address) {
+        return reject("peer_address", peer_address, "host:port");
+    }
+    if api_url.contains(char::is_whitespace) || !has_served_scheme(api_url) {
+        return reject("api_url", api_url, "https://host:port, or http:// on a loopback address");
+    }
+    // With the scheme `http`, the parser also normalizes short forms of an address, such as `0`.
+    if is_wildcard(&format!("http://{peer_address}")) {
+        return reject("peer_address", peer_address, CONNECTABLE);
+    }
+    if is_wildcard(api_url) {
+        return reject("api_url", api_url, CONNECTABLE);
+    }
+    Ok(())
+}
+
+fn parse_ip_address(url: &Url) -> Option<IpAddr> {
+    url.host_str()?.trim_matches(['[', ']']).parse().ok()
+}
+
+fn is_wildcard(url: &str) -> bool {
+    Url::parse(url).is_ok_and(|url| {
+        url.port() == Some(0)
+            || parse_ip_address(&url).is_some_and(|address| address.to_canonical().is_unspecified())
+    })
+}
+
+/// Returns whether a validator would speak the scheme of `api_url`. Beyond loopback it serves TLS.
+fn has_served_scheme(api_url: &str) -> bool {
+    Url::parse(api_url).is_ok_and(|url| {
+        let is_loopback = url.host_str() == Some("localhost")
+            || parse_ip_address(&url).is_some_and(|address| address.is_loopback());
+        api_url.starts_with("https://") || api_url.starts_with("http://") && is_loopback
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_served_scheme;
+
+    #[test]
+    fn plain_http_is_accepted_only_on_loopback() {
+        for url in ["https://north.example:7001", "http://127.0.0.1:7001", "http://[::1]:7001"] {
+            assert!(has_served_scheme(url), "{url}");
+        }
+        for url in ["http://north.example:7001", "http://192.0.2.1:7001", "north.example:7001"] {
+            assert!(!has_served_scheme(url), "{url}");
+        }
+    }
+}

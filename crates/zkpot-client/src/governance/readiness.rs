@@ -1,0 +1,85 @@
+//! What the `change` commands check before a change is sent.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use zkpot_ledger::{
+    Approval, Body, Change, Configuration, Edit, Header, MAX_HEADER_LENGTH, Signature,
+    SignedChange, Validator, get_fault_limit,
+};
+
+use super::GovernanceError;
+use crate::Client;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Checks that `change` fits into a transaction with the approval of every operator of `parent`.
+pub(super) fn check_change_length(
+    change: &Change,
+    parent: &Configuration,
+) -> Result<(), GovernanceError> {
+    let sender = parent.validators[0].operator_key;
+    let approval = Approval { operator_key: sender, signature: Signature([0; 64]) };
+    let approvals = vec![approval; parent.validators.len()];
+    let body = Body::Change(Box::new(SignedChange { change: change.clone(), approvals }));
+    let header = Header { chain_id: parent.chain_id, round: 1, sender, body };
+    let length = borsh::object_length(&header).unwrap_or(usize::MAX);
+    if length > MAX_HEADER_LENGTH {
+        return Err(GovernanceError::ChangeTooLarge { length });
+    }
+    Ok(())
+}
+
+/// If `change` raises the rules version, checks that each validator before and after it reports a
+/// release with that version, except those named in `exceptions`.
+pub async fn check_rules_support(
+    client: &Client,
+    change: &Change,
+    exceptions: &[String],
+) -> Result<(), GovernanceError> {
+    let chain = client.get_chain();
+    let (mut validators, mut required_version) = (chain.get_newest().validators.clone(), None);
+    let fault_limit = get_fault_limit(validators.len());
+    for edit in change.edits.iter() {
+        match edit {
+            Edit::SetRulesVersion(version) => required_version = Some(version),
+            Edit::AddValidator(new) | Edit::ReplaceValidator(new) => validators.push(new),
+            _ => {}
+        }
+    }
+    if let Some(name) = exceptions.iter().find(|name| validators.iter().all(|v| v.name != **name)) {
+        return Err(GovernanceError::UnknownException(name.clone()));
+    }
+    let Some(rules_version) = required_version else { return Ok(()) };
+    let queries = validators.iter().map(|validator| async move {
+        Some((&validator.name, find_obstacle(client, validator, rules_version).await?))
+    });
+    let obstacles: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+    let causes: Vec<_> = (obstacles.iter().filter(|(name, _)| !exceptions.contains(name)))
+        .map(|(name, cause)| format!("{name:?} {cause}"))
+        .collect();
+    if !causes.is_empty() {
+        return Err(GovernanceError::RulesUnsupported { rules_version, causes });
+    }
+    if obstacles.len() > fault_limit {
+        return Err(GovernanceError::TooManyExceptions { actual: obstacles.len(), fault_limit });
+    }
+    Ok(())
+}
+
+/// Returns why `validator` is not known to support `rules_version`, or `None` if it is.
+async fn find_obstacle(
+    client: &Client,
+    validator: &Validator,
+    rules_version: u32,
+) -> Option<String> {
+    let endpoint = client.get_endpoint(validator);
+    match tokio::time::timeout(STATUS_TIMEOUT, endpoint.fetch_status()).await {
+        Ok(Ok(status)) => (status.newest_rules_version < rules_version).then(|| {
+            let (release, newest) = (status.version, status.newest_rules_version);
+            format!("runs release {release}, which supports versions up to {newest}")
+        }),
+        Ok(Err(error)) => Some(format!("is unreachable ({error})")),
+        Err(_) => Some(format!("is unreachable (timeout of {STATUS_TIMEOUT:?})")),
+    }
+}
