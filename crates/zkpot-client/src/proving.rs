@@ -16,7 +16,7 @@ pub enum SubmissionError {
     #[error("the transaction is not a submission")]
     NotSubmission,
     #[error("the signature or the proof does not match the header")]
-    NotIntact,
+    NotAuthentic,
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error("the proof is invalid: {0}")]
@@ -64,7 +64,7 @@ pub fn verify_submission(
         return Err(HeaderError::WrongBenchmark { expected, actual }.into());
     }
     if !transaction.is_authentic(header.compute_id(), &Ed25519) {
-        return Err(SubmissionError::NotIntact);
+        return Err(SubmissionError::NotAuthentic);
     }
     let statement =
         configuration.build_statement(header).ok_or(HeaderError::UnknownBank(header.sender))?;

@@ -4,7 +4,7 @@
 //! configurations.zkt       the verified configuration changes since the trusted configuration
 //! records.zkh              hashes of verified records, which all later reads must agree with
 //! benchmarks/DIGEST.zkb    downloaded benchmarks
-//! submissions/ROUND/       see `Outbox`; likewise registrations/ and changes/
+//! submissions/ROUND/       see `SendLog`; likewise registrations/ and changes/
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -20,7 +20,7 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 
 use crate::files::create_directory;
-use crate::{Client, ClientConfig, Outbox, QuorumRead, ReadError, SubmitError};
+use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog, SubmitError};
 
 /// Why an operation of a [`Session`] failed.
 #[derive(Debug, thiserror::Error)]
@@ -61,7 +61,21 @@ pub struct Session {
 impl Session {
     /// Reads the configuration file at `path` and the files that it names, without connecting.
     pub fn open(path: &Path) -> Result<Self, SessionError> {
-        let config = ClientConfig::read_file(path)?;
+        Self::from_config(ClientConfig::read_file(path)?)
+    }
+
+    /// Returns a new session if the key file now holds another key.
+    pub fn reopen_if_key_changed(&self) -> Result<Option<Self>, SessionError> {
+        let key = self.config.key.as_deref().map(SecretKey::read_file).transpose()?;
+        if key.as_ref().map(Signer::get_public_key) == self.key.as_ref().map(Signer::get_public_key)
+        {
+            return Ok(None);
+        }
+        self.store_transitions()?;
+        Self::from_config(self.config.clone()).map(Some)
+    }
+
+    fn from_config(config: ClientConfig) -> Result<Self, SessionError> {
         let trusted = Arc::new(Configuration::read_file(&config.genesis)?);
         let key = config.key.as_deref().map(SecretKey::read_file).transpose()?;
         let client = Client::new(trusted, key.as_ref());
@@ -87,8 +101,8 @@ impl Session {
     }
 
     /// Returns the participant's sent transactions.
-    pub fn get_outbox(&self) -> Outbox<'_> {
-        Outbox::new(self)
+    pub fn get_send_log(&self) -> SendLog<'_> {
+        SendLog::new(self)
     }
 
     /// Returns the path of `name` in the state directory.

@@ -2,7 +2,6 @@
 
 use comfy_table::{Table, presets};
 use zkpot_ledger::{Evaluation, RewardRule, ScheduledBenchmark};
-use zkpot_model::ConfusionMatrix;
 
 /// Returns `rows` in aligned columns below `header`.
 pub fn format_table<const N: usize>(
@@ -12,21 +11,6 @@ pub fn format_table<const N: usize>(
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
     table.trim_fmt()
-}
-
-pub fn format_accuracy(score: &ConfusionMatrix) -> String {
-    format!("{:.3}%", 100.0 * score.compute_accuracy())
-}
-
-pub fn format_score(score: &ConfusionMatrix) -> String {
-    format!(
-        "{} accuracy ({} of {} positive rows, {} of {} negative rows)",
-        format_accuracy(score),
-        score.true_positives,
-        score.get_positive_count(),
-        score.true_negatives,
-        score.get_negative_count()
-    )
 }
 
 pub fn format_benchmark(benchmark: &ScheduledBenchmark) -> String {

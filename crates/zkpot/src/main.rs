@@ -1,14 +1,12 @@
 //! The `zkpot` command line.
 
 mod arguments;
-mod bank;
 mod commands;
 mod configuration_report;
 mod format;
 mod health;
 mod record_report;
 mod runtime;
-mod send;
 mod terminal;
 
 use std::process::ExitCode;

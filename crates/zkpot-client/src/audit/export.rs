@@ -18,7 +18,7 @@ use zkpot_ledger::{BenchmarkDigest, Round};
 use super::{AuditError, AuditErrorKind, RoundData, Source, load_rounds};
 use crate::Client;
 use crate::files::create_directory;
-use crate::outbox::list_directory;
+use crate::send_log::list_directory;
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
 const CONCURRENT_WRITE_COUNT: usize = 16;

@@ -169,14 +169,17 @@ async fn stores_the_transaction_and_then_needs_no_gateway_for_its_receipt() {
     let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
     let (transaction, options) = (create_submission(&cluster), create_options(&[0]));
     let session = cluster.open_session(&directory);
-    let outcome = session.get_outbox().send_transaction(&transaction, &options).await.unwrap();
+    let outcome = session.get_send_log().send_transaction(&transaction, &options).await.unwrap();
     assert!(matches!(outcome, SubmitOutcome::Saved(_)));
 
     cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
     let session = cluster.open_session(&directory);
-    let stored = session.get_outbox().list_transactions(TransactionKind::Submission, 1).unwrap();
+    let stored = session.get_send_log().list_transactions(TransactionKind::Submission, 1).unwrap();
     assert_eq!(stored, [transaction]);
-    assert_eq!(session.get_outbox().send_transaction(&stored[0], &options).await.unwrap(), outcome);
+    assert_eq!(
+        session.get_send_log().send_transaction(&stored[0], &options).await.unwrap(),
+        outcome
+    );
 }
 
 #[tokio::test]
@@ -186,7 +189,7 @@ async fn only_the_final_record_settles_an_attempt_of_an_earlier_process() {
         let (transaction, options) = (create_submission(&cluster), create_options(&[0]));
         let send = async || {
             let session = cluster.open_session(&directory);
-            session.get_outbox().send_transaction(&transaction, &options).await.unwrap()
+            session.get_send_log().send_transaction(&transaction, &options).await.unwrap()
         };
         cluster.set_behaviours(&[Swallowing]);
         let wait_for_attempt = async {
@@ -218,8 +221,9 @@ async fn only_the_final_record_settles_an_attempt_of_an_earlier_process() {
 async fn a_call_that_sent_nothing_leaves_no_unanswered_attempt() {
     let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
     let (session, transaction) = (cluster.open_session(&directory), create_submission(&cluster));
-    session.get_outbox().send_transaction(&transaction, &create_options(&[7])).await.unwrap_err();
+    session.get_send_log().send_transaction(&transaction, &create_options(&[7])).await.unwrap_err();
     cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
-    let outcome = session.get_outbox().send_transaction(&transaction, &create_options(&[0])).await;
+    let outcome =
+        session.get_send_log().send_transaction(&transaction, &create_options(&[0])).await;
     assert!(matches!(outcome, Ok(SubmitOutcome::Refused(_))), "{outcome:?}");
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use zkpot_bank::Bank;
 use zkpot_client::{Session, SessionError};
 
 #[derive(Args)]
@@ -16,6 +17,11 @@ impl ConfigArgument {
     /// Opens the session without connecting.
     pub fn open_session(&self) -> anyhow::Result<Session> {
         Ok(Session::open(&self.config)?)
+    }
+
+    /// Opens a bank that prints its progress, without connecting.
+    pub fn open_bank(&self) -> anyhow::Result<Bank> {
+        Ok(Bank::open(&self.config)?.with_progress(|progress| eprintln!("{progress}")))
     }
 
     /// Opens the session and learns the configuration changes. If no validator answers, it

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
+use zkpot_bank::{OutcomeName, SendReport};
 use zkpot_client::governance::{check_rules_support, create_change};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
@@ -18,10 +19,10 @@ use zkpot_ledger::{
 };
 use zkpot_output::{Output, get_exit_code};
 
-use crate::arguments::ConfigArgument;
+use crate::arguments::{ConfigArgument, SendArguments};
+use crate::commands::submit::print_outcome;
 use crate::format::{format_benchmark, format_reward_rule};
 use crate::runtime::block_on;
-use crate::send::{OutcomeName, SendArguments, SendReport};
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -199,14 +200,14 @@ async fn submit_change(
     let Draft { signed_change, dropped_keys } = draft;
     dropped_keys.iter().for_each(|key| eprintln!("{}", describe_dropped_key(key)));
     check_rules_support(session.get_client(), &signed_change.change, &exceptions.names).await?;
-    let sent = send.send_body(&session, Body::Change(signed_change.into())).await?;
+    let sent = send.to_options().send_body(&session, Body::Change(signed_change.into())).await?;
     if !wait || sent.outcome != OutcomeName::Saved {
-        return sent.print_outcome(output);
+        return print_outcome(&sent, output);
     }
     let round = sent.header.round;
     eprintln!("The change is saved. Waiting until round {round} is final");
     session.get_client().wait_for_round(round).await?;
-    let inclusion = session.get_outbox().settle_transaction(&sent.header).await?;
+    let inclusion = session.get_send_log().settle_transaction(&sent.header).await?;
     let entry = inclusion.context("the final record lacks the change, despite its receipt")?.entry;
     let is_applied = entry.outcome == Outcome::Change(ChangeResult::Applied);
     let result = if is_applied { ChangeResult::Applied } else { ChangeResult::Superseded };

@@ -7,14 +7,13 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Subcommand;
 use serde::Serialize;
+use zkpot_bank::{Explanation, Status, count_signatures, explain_transaction};
 use zkpot_client::{StoredReceipt, verify_admission};
 use zkpot_files::FileFormat;
 use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::ConfigArgument;
-use crate::bank::explanation::{Explanation, Status, explain_transaction};
 use crate::runtime::block_on;
-use crate::send::count_signatures;
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -42,7 +41,7 @@ impl Arguments {
             if wait {
                 client.wait_for_round(header.round).await?;
             }
-            explain_transaction(&session, header).await
+            Ok(explain_transaction(&session, header).await?)
         })?;
         let signature_count = count_signatures(&proof);
         let is_missing = report.status == Status::Absent;

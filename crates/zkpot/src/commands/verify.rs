@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde::Serialize;
+use zkpot_bank::SubmissionReport;
 use zkpot_client::verify_submission;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, HeaderError, Transaction};
@@ -16,7 +17,6 @@ use zkpot_output::Output;
 use zkpot_proof::Verifier;
 
 use crate::arguments::ConfigArgument;
-use crate::bank::submission_report::SubmissionReport;
 
 #[derive(Args)]
 pub struct Arguments {

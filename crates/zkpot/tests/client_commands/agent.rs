@@ -16,7 +16,7 @@ fn find_event(agent: &Process, event: &str, min_round: u64) -> Option<Value> {
     agent.read_lines().into_iter().find(is_match)
 }
 
-fn wait_for_event(agent: &Process, event: &str, min_round: u64) -> Value {
+pub fn wait_for_event(agent: &Process, event: &str, min_round: u64) -> Value {
     wait_until(&format!("the agent reports a {event}"), || {
         find_event(agent, event, min_round).is_some()
     });
@@ -58,4 +58,19 @@ fn survives_a_restart_and_proves_the_registered_model_in_a_holdout_round() {
     cluster.assert_score(&result, "model-0", "holdout");
     cluster.assert_score(&cluster.read_record(6)["entries"][0], "model-1", "public");
     assert_eq!(find_event(&agent, "registration", 1), None);
+}
+
+#[test]
+fn a_refused_submission_is_not_reported_as_absent() {
+    let workspace = Workspace::with_generated_data();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster =
+        Cluster::start_with(workspace, 1, |consortium| consortium.schedule_holdout(&holdout, 3, 1));
+    cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
+    let round = cluster.wait_for_next_round();
+    let command = format!("agent {} --model model-0 --last-round {round}", select_bank(0));
+    let mut agent = cluster.spawn_command(command);
+    let result = agent.wait_for_result().unwrap();
+    assert_eq!(agent.read_lines()[0]["error_code"], "unregistered_commitment");
+    assert_eq!((&result["event"], &result["status"]), (&"result".into(), &"refused".into()));
 }

@@ -100,5 +100,8 @@ fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
     let arguments = format!("--json prove {bank} --model model --output submission");
     let output = build_command(&cluster, setup, &arguments).output().unwrap();
     let message = String::from_utf8(output.stdout).unwrap();
-    assert!(message.contains("of memory, but 976.56 MiB is available"), "{message}");
+    // The limit is 976 MiB, of which the process already uses some.
+    let (_, suffix) = message.split_once("MiB of memory, but ").expect(&message);
+    let available_mebibytes: u32 = suffix.split(' ').next().unwrap().parse().unwrap();
+    assert!((500..976).contains(&available_mebibytes), "{message}");
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde::Serialize;
 use zkpot_api::ErrorCode;
+use zkpot_bank::format_accuracy;
 use zkpot_client::SubmitOutcome;
 use zkpot_client::audit::AuditSummary;
 use zkpot_ledger::{BankId, Entry, Outcome, Record, RecordHash, Round};
@@ -13,7 +14,7 @@ use zkpot_model::ConfusionMatrix;
 
 use super::banks::{Cheat, Request};
 use super::plan::Plan;
-use crate::format::{format_accuracy, format_table};
+use crate::format::format_table;
 
 const LEADERBOARD_LENGTH: usize = 10;
 

@@ -12,12 +12,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::Serialize;
+use zkpot_bank::{Explanation, explain_transaction};
 use zkpot_client::{Session, StoredReceipt, get_time_ms, verify_admission};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BankId, ChainId, Round, Signer, Timing, TransactionId};
 
 use super::history::{BankHistory, HistoryCache};
-use crate::bank::explanation::{Explanation, explain_transaction};
 use crate::health;
 use crate::record_report::RecordReport;
 

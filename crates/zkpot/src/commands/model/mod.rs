@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use zkpot_bank::read_model_file;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_model::Architecture;
@@ -23,7 +24,6 @@ use self::create::{CreateArguments, Origin};
 use self::report::ModelReport;
 use self::rows::ScoringRows;
 use crate::arguments::TableReport;
-use crate::bank::model::read_model_file;
 
 /// With 128 features, this many rows take 4 GiB.
 const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;

@@ -4,14 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use zkpot_files::FileFormat;
+use zkpot_bank::read_model_file;
 use zkpot_output::Output;
-use zkpot_train::ModelFile;
 
-use crate::arguments::ConfigArgument;
-use crate::bank::registration::{find_next_holdout, register_model};
+use crate::arguments::{ConfigArgument, SendArguments};
+use crate::commands::submit::print_outcome;
 use crate::runtime::block_on;
-use crate::send::SendArguments;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -25,12 +23,12 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let model_file = ModelFile::read_file(&self.model)?;
+        let model_file = read_model_file(&self.model)?;
         block_on(async {
-            let session = self.config.connect_session().await?;
-            let report = register_model(&session, &model_file, &self.send).await?;
+            let bank = self.config.open_bank()?;
+            let report = bank.register_model(&model_file, &self.send.to_options()).await?;
             let round = report.header.round;
-            match find_next_holdout(&session, round) {
+            match bank.find_next_holdout(round) {
                 Some(entry) => eprintln!(
                     "A registration in round {round} counts for the holdout benchmark of round {}",
                     entry.first_round
@@ -39,7 +37,7 @@ impl Arguments {
                     eprintln!("No scheduled benchmark has its cut-off in round {round} or later")
                 }
             }
-            report.print_outcome(output)
+            print_outcome(&report, output)
         })
     }
 }

@@ -52,11 +52,11 @@ impl TransactionKind {
 
 /// The transactions in one session's state directory.
 #[derive(Clone, Copy, Debug)]
-pub struct Outbox<'a> {
+pub struct SendLog<'a> {
     session: &'a Session,
 }
 
-impl<'a> Outbox<'a> {
+impl<'a> SendLog<'a> {
     pub(crate) fn new(session: &'a Session) -> Self {
         Self { session }
     }

@@ -1,77 +1,30 @@
-//! The options and the report of every command that sends a transaction.
+//! The result of sending a transaction.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
-use std::time::Duration;
 
-use clap::Args;
 use serde::Serialize;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
-use zkpot_client::{FailoverPolicy, Session, SubmitOptions, SubmitOutcome};
-use zkpot_ledger::{Body, Header, Round, Transaction, TransactionId, ValidatorIndex};
-use zkpot_output::{Output, get_exit_code};
+use zkpot_client::{Session, SubmitOutcome};
+use zkpot_ledger::{Header, Round, TransactionId};
 
-#[derive(Args)]
-pub struct SendArguments {
-    /// Use only the validator with this index, from 0. Repeat it to allow several.
-    #[arg(long = "gateway", value_name = "INDEX")]
-    gateways: Vec<ValidatorIndex>,
-    /// How long to retry transient refusals, such as no_quorum; never beyond the deadline.
-    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
-    retry_seconds: u32,
-}
+use crate::BankError;
 
-impl SendArguments {
-    /// Returns the options of an unattended sender.
-    pub fn retry_until_deadline() -> Self {
-        Self { gateways: Vec::new(), retry_seconds: u32::MAX }
-    }
-
-    pub async fn send_transaction(
-        &self,
-        session: &Session,
-        transaction: &Transaction,
-    ) -> anyhow::Result<SendReport> {
-        let header = transaction.get_header();
-        let configured_gateway = session.find_preferred_gateway(header.round)?;
-        let retry_timeout = Some(Duration::from_secs(self.retry_seconds.into()));
-        let options = SubmitOptions {
-            preferred_gateway: self.gateways.first().copied().or(configured_gateway),
-            allowed_gateways: self.gateways.clone(),
-            policy: FailoverPolicy { retry_timeout, ..FailoverPolicy::default() },
-        };
-        let outcome = session.get_outbox().send_transaction(transaction, &options).await?;
-        Ok(SendReport::new(session, header.clone(), outcome))
-    }
-
-    /// Signs and sends a registration or a change in the open round, or in the next one if the
-    /// open round closes first.
-    pub async fn send_body(&self, session: &Session, body: Body) -> anyhow::Result<SendReport> {
-        let (key, chain) = (session.get_key()?, session.get_client().get_chain());
-        let chain_id = chain.get_newest().chain_id;
-        let sign_body =
-            |round| Transaction::sign(key, chain_id, round, body.clone(), Default::default());
-        let round = session.get_next_round();
-        let report = self.send_transaction(session, &sign_body(round)).await?;
-        if report.is_late() {
-            return self.send_transaction(session, &sign_body(round + 1)).await;
-        }
-        Ok(report)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, strum::Display)]
+/// What the sender knows about a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum OutcomeName {
+    /// It has a verified receipt, and is in its round's record.
     Saved,
+    /// It is not in the record, if the validators that refused it are correct.
     Refused,
+    /// It may be in the record.
     Unknown,
 }
 
 /// The validators' error codes, and one for a failure to reach any of them.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 enum FailureCode {
@@ -81,10 +34,13 @@ enum FailureCode {
     Refusal(ErrorCode),
 }
 
-#[derive(Serialize)]
+/// The outcome of a sent transaction, with its receipt or the reason for its refusal.
+#[derive(Debug, Serialize)]
 pub struct SendReport {
+    /// The transaction's header.
     #[serde(skip)]
     pub header: Header,
+    /// The outcome.
     pub outcome: OutcomeName,
     round: Round,
     submission_id: TransactionId,
@@ -97,7 +53,7 @@ pub struct SendReport {
     message: Option<String>,
 }
 
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 struct ReceiptReport {
     receipt: Evidence,
     receipt_file: PathBuf,
@@ -105,7 +61,7 @@ struct ReceiptReport {
 }
 
 /// [`AdmissionProof`] without its tag, so that `receipt.header` is a receipt's header.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 #[serde(untagged)]
 enum Evidence {
     Receipt(Box<zkpot_ledger::Receipt>),
@@ -113,8 +69,8 @@ enum Evidence {
 }
 
 impl SendReport {
-    fn new(session: &Session, header: Header, outcome: SubmitOutcome) -> Self {
-        let outbox = session.get_outbox();
+    pub(crate) fn new(session: &Session, header: Header, outcome: SubmitOutcome) -> Self {
+        let send_log = session.get_send_log();
         let (outcome, proof, failure) = match outcome {
             SubmitOutcome::Saved(proof) => (OutcomeName::Saved, Some(proof), None),
             SubmitOutcome::Refused(error) => (
@@ -139,7 +95,7 @@ impl SendReport {
         };
         let receipt = proof.map(|proof| ReceiptReport {
             signature_count: count_signatures(&proof),
-            receipt_file: outbox.get_receipt_path(&header),
+            receipt_file: send_log.get_receipt_path(&header),
             receipt: match proof {
                 AdmissionProof::Receipt(receipt) => Evidence::Receipt(receipt),
                 AdmissionProof::Inclusion(inclusion) => Evidence::Inclusion(inclusion),
@@ -150,7 +106,7 @@ impl SendReport {
             outcome,
             round: header.round,
             submission_id: header.compute_id(),
-            submission_file: outbox.get_transaction_path(&header),
+            submission_file: send_log.get_transaction_path(&header),
             receipt,
             error_code,
             message,
@@ -168,14 +124,9 @@ impl SendReport {
     pub fn is_late(&self) -> bool {
         self.error_code == Some(FailureCode::Refusal(ErrorCode::Late))
     }
-
-    /// Prints the report, and returns success only if the transaction is saved.
-    pub fn print_outcome(&self, output: Output) -> anyhow::Result<ExitCode> {
-        output.print_report(self)?;
-        Ok(get_exit_code(self.outcome == OutcomeName::Saved))
-    }
 }
 
+/// Returns the number of validators that signed `proof`.
 pub fn count_signatures(proof: &AdmissionProof) -> usize {
     match proof {
         AdmissionProof::Receipt(receipt) => receipt.certificate.signatures.len(),
@@ -200,7 +151,7 @@ impl fmt::Display for SendReport {
 }
 
 /// The report of a model that the round would refuse, so that it was not proved.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub struct ModelRefusal {
     outcome: OutcomeName,
     round: Round,
@@ -209,8 +160,14 @@ pub struct ModelRefusal {
 }
 
 impl ModelRefusal {
-    pub fn new(round: Round, ApiError { code, message, .. }: ApiError) -> Self {
-        Self { outcome: OutcomeName::Refused, round, error_code: code, message }
+    /// Returns the refusal that `error` stands for, if validators have a code for it.
+    pub fn from_error(error: &BankError) -> Option<Self> {
+        let (round, error_code) = match *error {
+            BankError::UnknownBank { round, .. } => (round, ErrorCode::UnknownBank),
+            BankError::ModelTooLarge { round, .. } => (round, ErrorCode::TooLarge),
+            _ => return None,
+        };
+        Some(Self { outcome: OutcomeName::Refused, round, error_code, message: error.to_string() })
     }
 }
 

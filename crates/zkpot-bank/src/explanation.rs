@@ -10,20 +10,26 @@ use zkpot_ledger::{
 };
 use zkpot_model::ConfusionMatrix;
 
-use crate::format::format_score;
+use crate::submission_report::format_score;
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+/// Whether the final record contains a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     /// The round is not final yet.
     Pending,
+    /// The record contains it.
     Included,
+    /// The record lacks it. With a receipt, this is a broken promise.
     Absent,
+    /// It has no receipt, and the record lacks it.
+    Refused,
 }
 
 /// What became of one transaction.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub struct Explanation {
+    /// Whether the record contains it.
     pub status: Status,
     round: Round,
     submission_id: TransactionId,
@@ -35,11 +41,19 @@ pub struct Explanation {
     explanation: String,
 }
 
+impl Explanation {
+    /// Returns the explanation of an absent transaction that has no receipt.
+    pub(crate) fn into_refused(self) -> Self {
+        let explanation = "It has no receipt, and the final record does not contain it.".to_owned();
+        Self { status: Status::Refused, explanation, ..self }
+    }
+}
+
 /// Looks `header` up in its round's verified record.
 pub async fn explain_transaction(
     session: &Session,
     header: &Header,
-) -> anyhow::Result<Explanation> {
+) -> Result<Explanation, ReadError> {
     let (client, round, submission_id) = (session.get_client(), header.round, header.compute_id());
     let deadline = format_time(client.get_configuration(round).timing.get_deadline_ms(round));
     let pending = Explanation {

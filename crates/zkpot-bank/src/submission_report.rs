@@ -2,17 +2,16 @@
 
 use std::fmt;
 
-use anyhow::Context;
 use serde::Serialize;
 use zkpot_client::Session;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{Commitment, Round, Transaction, TransactionId};
 use zkpot_model::ConfusionMatrix;
 
-use crate::format::format_score;
+use crate::BankError;
 
 /// What a submission states.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub struct SubmissionReport {
     round: Round,
     deadline: String,
@@ -26,9 +25,10 @@ pub struct SubmissionReport {
 }
 
 impl SubmissionReport {
-    pub fn new(session: &Session, transaction: &Transaction) -> anyhow::Result<Self> {
+    /// Describes `transaction`, without checking it.
+    pub fn new(session: &Session, transaction: &Transaction) -> Result<Self, BankError> {
         let header = transaction.get_header();
-        let submission = header.get_submission().context("the transaction is not a submission")?;
+        let submission = header.get_submission().ok_or(BankError::NotSubmission)?;
         let configuration = session.get_client().get_configuration(header.round);
         let bank_id = configuration.find_bank_id(&header.sender);
         Ok(Self {
@@ -52,4 +52,20 @@ impl fmt::Display for SubmissionReport {
         writeln!(formatter, "Score:      {}", format_score(&self.score))?;
         writeln!(formatter, "Proof:      {} bytes", self.proof_bytes)
     }
+}
+
+/// Returns the accuracy of `score` as a percentage.
+pub fn format_accuracy(score: &ConfusionMatrix) -> String {
+    format!("{:.3}%", 100.0 * score.compute_accuracy())
+}
+
+pub(crate) fn format_score(score: &ConfusionMatrix) -> String {
+    format!(
+        "{} accuracy ({} of {} positive rows, {} of {} negative rows)",
+        format_accuracy(score),
+        score.true_positives,
+        score.get_positive_count(),
+        score.true_negatives,
+        score.get_negative_count()
+    )
 }

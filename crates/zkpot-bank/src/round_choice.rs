@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
 use zkpot_client::get_time_ms;
 use zkpot_ledger::{Round, Timing};
+
+use crate::{BankError, Progress};
 
 const MAX_PROOF_COUNT: usize = 4;
 
 /// Runs `prove` for the round that is open `margin_ms` from now. If less than `margin_ms` of that
 /// round remains afterwards, it proves again for a round that allows for the measured duration,
 /// which can exceed that of a round. It then returns at most `margin_ms` before the round opens.
-pub async fn prove_before_deadline<T>(
+pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankError>>>(
     timing: Timing,
     margin_ms: u64,
-    mut prove: impl AsyncFnMut(Round) -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
+    report_progress: &(dyn Fn(Progress) + Sync),
+    prove: impl Fn(Round) -> F,
+) -> Result<T, BankError> {
     let mut expected_duration_ms = 0;
     for _ in 0..MAX_PROOF_COUNT {
         let start_time_ms = get_time_ms();
@@ -31,10 +33,10 @@ pub async fn prove_before_deadline<T>(
             tokio::time::sleep(delay).await;
             return Ok(result);
         }
-        eprintln!("The proof is too late for round {round}");
+        report_progress(Progress::ProofTooLate { round });
         expected_duration_ms = end_time_ms.saturating_sub(start_time_ms) * 3 / 2;
     }
-    bail!("{MAX_PROOF_COUNT} proofs in a row were too late for their rounds")
+    Err(BankError::ProofsTooSlow(MAX_PROOF_COUNT))
 }
 
 #[cfg(test)]
@@ -43,11 +45,11 @@ mod tests {
 
     /// Returns the chosen round, with proofs that take `duration_ms`.
     async fn choose_round(timing: Timing, margin_ms: u64, duration_ms: u64) -> Round {
-        let prove = async |round| {
+        let prove = |round| async move {
             tokio::time::sleep(Duration::from_millis(duration_ms)).await;
             Ok(round)
         };
-        prove_before_deadline(timing, margin_ms, prove).await.unwrap()
+        prove_before_deadline(timing, margin_ms, &drop, prove).await.unwrap()
     }
 
     #[tokio::test]

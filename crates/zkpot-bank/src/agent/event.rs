@@ -1,0 +1,66 @@
+//! What the agent reports.
+
+use std::fmt;
+
+use serde::Serialize;
+use zkpot_ledger::Round;
+
+use crate::{Explanation, SendReport};
+
+/// One of the agent's recurring tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Step {
+    /// Reads the key file.
+    ReadKey,
+    /// Reads the model file.
+    ReadModel,
+    /// Learns the configuration changes.
+    Synchronize,
+    /// Registers the model for the next holdout.
+    Register,
+    /// Proves and submits the model.
+    Submit,
+    /// Looks the submissions of a closed round up in its record.
+    CheckInclusion,
+}
+
+/// One line of the agent's JSON output.
+#[derive(Debug, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// A registration was sent.
+    Registration(SendReport),
+    /// A submission was sent.
+    Submission(SendReport),
+    /// The round of a submission is final.
+    Result(Explanation),
+    /// The final record lacks a submission that has a receipt.
+    BrokenPromise(Explanation),
+    /// A step failed, and will be repeated.
+    Error {
+        /// The round that the step is for.
+        round: Round,
+        /// The step.
+        step: Step,
+        /// The cause.
+        message: String,
+    },
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Registration(report) => write!(formatter, "[registration]\n{report}"),
+            Self::Submission(report) => write!(formatter, "[submission]\n{report}"),
+            Self::Result(explanation) => write!(formatter, "[result]\n{explanation}"),
+            Self::BrokenPromise(explanation) => {
+                write!(formatter, "[broken promise: keep the receipt as evidence]\n{explanation}")
+            }
+            Self::Error { round, step, message } => {
+                write!(formatter, "[error] round {round}, step {step}: {message}")
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Registers, proves, submits and checks inclusion in every round, unattended.
+//!
+//! The steps run concurrently, so one that waits for the validators delays no other round.
+
+mod event;
+mod steps;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::resume_unwind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_ledger::{ConfigurationHash, Round, TransactionId};
+
+pub use self::event::{Event, Step};
+use self::steps::{StepContext, StepReport};
+use crate::{Bank, BankError, OutcomeName, read_model_file};
+
+/// How often the key and model files are read, and incomplete steps are repeated.
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Counts the changes of the key, the model and the configuration.
+type InputVersion = u64;
+
+/// A finished step.
+struct Completion {
+    step: Step,
+    round: Round,
+    input_version: InputVersion,
+    result: Result<StepReport, BankError>,
+}
+
+/// What the agent has done in the open round.
+#[derive(Default)]
+struct OpenRound {
+    round: Round,
+    /// Whether a synchronization has ended, successfully or not.
+    has_tried_synchronization: bool,
+    /// The inputs with which each step was last completed.
+    completed_steps: BTreeMap<Step, InputVersion>,
+    /// The submissions that were saved or refused.
+    reported_ids: BTreeSet<TransactionId>,
+    /// A failure that repeats is reported once per round.
+    last_errors: BTreeMap<Step, String>,
+}
+
+/// Takes part in every round with the model in one file.
+pub struct Agent {
+    context: StepContext,
+    model_path: PathBuf,
+    configuration_hash: ConfigurationHash,
+    input_version: InputVersion,
+    open_round: OpenRound,
+    unchecked_rounds: BTreeSet<Round>,
+    running_steps: BTreeSet<(Step, Round)>,
+    tasks: JoinSet<Completion>,
+    unreported_events: Vec<Event>,
+}
+
+impl Agent {
+    /// Reads the model at `model_path`, and checks the configuration, without connecting.
+    pub fn new(bank: Bank, model_path: &Path) -> Result<Self, BankError> {
+        let (model_file, session) = (Arc::new(read_model_file(model_path)?), &bank.session);
+        session.find_preferred_gateway(session.get_next_round())?;
+        // The last two rounds of an earlier run may not have been checked.
+        let mut stored_rounds = session.get_send_log().list_rounds(TransactionKind::Submission)?;
+        let chain = session.get_client().get_chain();
+        stored_rounds.retain(|round| chain.get_committee(*round).is_ok());
+        Ok(Self {
+            context: StepContext { bank, model_file, preparation_lock: Arc::default() },
+            model_path: model_path.to_owned(),
+            configuration_hash: chain.get_newest().get_hash(),
+            input_version: 0,
+            open_round: OpenRound::default(),
+            unchecked_rounds: stored_rounds.into_iter().rev().take(2).collect(),
+            running_steps: BTreeSet::new(),
+            tasks: JoinSet::new(),
+            unreported_events: Vec::new(),
+        })
+    }
+
+    /// Runs until `last_round` is final and checked. A failed step is reported and repeated, so only
+    /// a failure of `report_event` ends it earlier.
+    pub async fn run_rounds<E>(
+        mut self,
+        last_round: Round,
+        mut report_event: impl FnMut(Event) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut next_step_time = Instant::now();
+        while self.open_round.round <= last_round
+            || self.unchecked_rounds.range(..=last_round).next().is_some()
+        {
+            tokio::select! {
+                () = sleep_until(next_step_time) => next_step_time = self.start_steps(last_round),
+                Some(result) = self.tasks.join_next() => {
+                    self.finish_step(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
+                }
+            }
+            self.unreported_events.drain(..).try_for_each(&mut report_event)?;
+        }
+        Ok(())
+    }
+
+    /// Starts the steps that are due, and returns when to do so again.
+    fn start_steps(&mut self, last_round: Round) -> Instant {
+        let round = self.context.bank.session.get_next_round();
+        if round != self.open_round.round {
+            self.open_round = OpenRound { round, ..OpenRound::default() };
+        }
+        self.reload_key().unwrap_or_else(|error| self.report_error(Step::ReadKey, round, error));
+        if round <= last_round {
+            self.reload_model()
+                .unwrap_or_else(|error| self.report_error(Step::ReadModel, round, error));
+            if !self.open_round.completed_steps.contains_key(&Step::Synchronize) {
+                self.start_step(
+                    Step::Synchronize,
+                    round,
+                    self.context.clone().synchronize_configuration(),
+                );
+            }
+            self.start_sending();
+        }
+        if let Some(&closed_round) = self.unchecked_rounds.range(..round).next()
+            && !self.running_steps.contains(&(Step::Submit, closed_round))
+        {
+            let check = self.context.clone().check_inclusion(closed_round);
+            self.start_step(Step::CheckInclusion, closed_round, check);
+        }
+        let timing = self.context.bank.get_client().get_configuration(round).timing;
+        let remaining_ms = timing.get_deadline_ms(round).saturating_sub(get_time_ms());
+        Instant::now() + STEP_INTERVAL.min(Duration::from_millis(remaining_ms))
+    }
+
+    /// Starts the open round's registration and submission, unless they are complete.
+    fn start_sending(&mut self) {
+        let OpenRound { round, has_tried_synchronization, ref completed_steps, .. } =
+            self.open_round;
+        let [needs_registration, needs_submission] = [Step::Register, Step::Submit].map(|step| {
+            has_tried_synchronization && completed_steps.get(&step) != Some(&self.input_version)
+        });
+        // A registration that misses its round is sent again in the next one.
+        if needs_registration && self.running_steps.iter().all(|(step, _)| *step != Step::Register)
+        {
+            self.start_step(Step::Register, round, self.context.clone().register_model(round));
+        }
+        if needs_submission {
+            let reported_ids = self.open_round.reported_ids.clone();
+            self.start_step(
+                Step::Submit,
+                round,
+                self.context.clone().submit_model(round, reported_ids),
+            );
+            self.unchecked_rounds.insert(round);
+        }
+    }
+
+    /// Spawns `future`, unless `step` is already running for `round`.
+    fn start_step(
+        &mut self,
+        step: Step,
+        round: Round,
+        future: impl Future<Output = Result<StepReport, BankError>> + Send + 'static,
+    ) {
+        let input_version = self.input_version;
+        if self.running_steps.insert((step, round)) {
+            self.tasks.spawn(async move {
+                Completion { step, round, input_version, result: future.await }
+            });
+        }
+    }
+
+    fn finish_step(&mut self, Completion { step, round, input_version, result }: Completion) {
+        self.running_steps.remove(&(step, round));
+        let StepReport { is_complete, events } = result.unwrap_or_else(|error| {
+            self.report_error(step, round, error);
+            StepReport::default()
+        });
+        for event in events {
+            if let Event::Submission(report) = &event
+                && report.outcome != OutcomeName::Unknown
+            {
+                self.open_round.reported_ids.insert(report.header.compute_id());
+            }
+            self.unreported_events.push(event);
+        }
+        // Any request may have learned a configuration.
+        let hash = self.context.bank.get_client().get_chain().get_newest().get_hash();
+        self.input_version +=
+            u64::from(std::mem::replace(&mut self.configuration_hash, hash) != hash);
+
+        let is_open = round == self.open_round.round;
+        if is_complete && step == Step::CheckInclusion {
+            self.unchecked_rounds.remove(&round);
+        } else if is_complete && is_open {
+            self.open_round.completed_steps.insert(step, input_version);
+        }
+        if step == Step::Synchronize && is_open && !self.open_round.has_tried_synchronization {
+            self.open_round.has_tried_synchronization = true;
+            self.start_sending();
+        }
+    }
+
+    fn report_error(&mut self, step: Step, round: Round, error: BankError) {
+        let message = error.to_string();
+        if self.open_round.last_errors.insert(step, message.clone()).as_ref() != Some(&message) {
+            self.unreported_events.push(Event::Error { round, step, message });
+        }
+    }
+
+    fn reload_key(&mut self) -> Result<(), BankError> {
+        if let Some(session) = self.context.bank.session.reopen_if_key_changed()? {
+            self.context.bank.session = Arc::new(session);
+            self.input_version += 1;
+        }
+        Ok(())
+    }
+
+    fn reload_model(&mut self) -> Result<(), BankError> {
+        let model_file = read_model_file(&self.model_path)?;
+        if model_file.get_private_model() != self.context.model_file.get_private_model() {
+            self.context.model_file = Arc::new(model_file);
+            self.input_version += 1;
+        }
+        Ok(())
+    }
+}

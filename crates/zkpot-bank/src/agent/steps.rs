@@ -1,0 +1,122 @@
+//! The agent's steps that use the network. Each derives what is left to do from the state
+//! directory, so a restart neither loses a receipt nor sends a second submission of one model.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+use zkpot_client::TransactionKind;
+use zkpot_ledger::{Round, TransactionId};
+use zkpot_model::PrivateModel;
+use zkpot_train::ModelFile;
+
+use super::Event;
+use crate::{
+    Bank, BankError, OutcomeName, SendOptions, SendReport, Status, explain_transaction,
+    read_model_file,
+};
+
+/// What a step has done.
+#[derive(Debug, Default)]
+pub(super) struct StepReport {
+    /// Whether the round needs this step again only after the key, the model or the configuration
+    /// has changed.
+    pub is_complete: bool,
+    pub events: Vec<Event>,
+}
+
+impl StepReport {
+    const COMPLETE: Self = Self { is_complete: true, events: Vec::new() };
+
+    fn from_send_report(report: SendReport, create_event: fn(SendReport) -> Event) -> Self {
+        let is_complete = report.outcome != OutcomeName::Unknown;
+        Self { is_complete, events: vec![create_event(report)] }
+    }
+}
+
+/// The bank and the model at the start of a step.
+#[derive(Clone)]
+pub(super) struct StepContext {
+    pub bank: Bank,
+    pub model_file: Arc<ModelFile>,
+    /// Held from a submission's start until it is proved, so that slow rounds do not accumulate.
+    pub preparation_lock: Arc<Mutex<()>>,
+}
+
+impl StepContext {
+    /// A change is final at least one round before it takes effect, so once per round suffices.
+    pub async fn synchronize_configuration(self) -> Result<StepReport, BankError> {
+        let is_complete = self.bank.session.synchronize().await?.has_quorum();
+        Ok(StepReport { is_complete, events: Vec::new() })
+    }
+
+    pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
+        let Self { bank, model_file, .. } = self;
+        if bank.find_next_holdout(round).is_none() {
+            return Ok(StepReport::COMPLETE);
+        }
+        let commitment = bank.compute_commitment(round, model_file.get_private_model())?;
+        if bank.find_registration(round).await? == Some(commitment) {
+            return Ok(StepReport::COMPLETE);
+        }
+        let report = bank.send_registration(&model_file, &SendOptions::default()).await?;
+        Ok(StepReport::from_send_report(report, Event::Registration))
+    }
+
+    /// Submits the model for `round`, unless its submission is among `reported_ids`.
+    pub async fn submit_model(
+        self,
+        round: Round,
+        reported_ids: BTreeSet<TransactionId>,
+    ) -> Result<StepReport, BankError> {
+        let (bank, options) = (&self.bank, SendOptions::default());
+        let preparation = self.preparation_lock.lock().await;
+        if bank.get_client().get_open_round() != round {
+            return Ok(StepReport::default());
+        }
+        let benchmark = match bank.fetch_round_benchmark(round).await {
+            Err(BankError::NoBenchmark(_)) => return Ok(StepReport::COMPLETE),
+            result => result?,
+        };
+        let model = self.select_model(benchmark.scheduled.get_cutoff_round()).await?;
+        let transaction = bank.load_submission(round, benchmark, &model).await?;
+        drop(preparation);
+        if reported_ids.contains(&transaction.get_header().compute_id()) {
+            return Ok(StepReport::COMPLETE);
+        }
+        let report = options.send_transaction(&bank.session, &transaction).await?;
+        Ok(StepReport::from_send_report(report, Event::Submission))
+    }
+
+    pub async fn check_inclusion(self, round: Round) -> Result<StepReport, BankError> {
+        let (session, mut events) = (&self.bank.session, Vec::new());
+        let send_log = session.get_send_log();
+        for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
+            let header = transaction.get_header();
+            let explanation = explain_transaction(session, header).await?;
+            if explanation.status == Status::Pending {
+                return Ok(StepReport::default());
+            }
+            if send_log.is_unanswered(header)? {
+                send_log.settle_transaction(header).await?;
+            }
+            events.push(match (explanation.status, send_log.find_receipt(header)) {
+                (Status::Absent, Some(_)) => Event::BrokenPromise(explanation),
+                (Status::Absent, None) => Event::Result(explanation.into_refused()),
+                _ => Event::Result(explanation),
+            });
+        }
+        Ok(StepReport { is_complete: true, events })
+    }
+
+    /// Returns the model that was registered by `cutoff_round`. Without a stored registration, the
+    /// current model may have been registered elsewhere.
+    async fn select_model(&self, cutoff_round: Option<Round>) -> Result<PrivateModel, BankError> {
+        if let Some(cutoff_round) = cutoff_round
+            && let Some(commitment) = self.bank.find_registration(cutoff_round).await?
+        {
+            return Ok(read_model_file(&self.bank.get_model_path(commitment))?.into_private_model());
+        }
+        Ok(self.model_file.get_private_model().clone())
+    }
+}

@@ -1,0 +1,100 @@
+//! The state that a bank's operations share.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use zkpot_client::{Client, Session, SessionError};
+use zkpot_ledger::{Commitment, Round, Signer};
+use zkpot_model::PrivateModel;
+use zkpot_proof::compute_commitment;
+
+use crate::BankError;
+
+/// A step of a long operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum Progress {
+    #[strum(to_string = "Proving the score on {row_count} rows for round {round}")]
+    Proving { round: Round, row_count: usize },
+    #[strum(to_string = "Proved in {duration:.2?}")]
+    Proved { duration: Duration },
+    #[strum(to_string = "The proof is too late for round {round}")]
+    ProofTooLate { round: Round },
+    #[strum(to_string = "Round {round} closed before the submission arrived")]
+    SubmissionTooLate { round: Round },
+}
+
+/// One bank, with its key, state directory and connections. Clones share them.
+#[derive(Clone)]
+pub struct Bank {
+    pub(crate) session: Arc<Session>,
+    pub(crate) report_progress: Arc<dyn Fn(Progress) + Send + Sync>,
+    /// Held by the running proof, which continues even if its future is dropped.
+    pub(crate) prover_lock: Arc<Mutex<()>>,
+}
+
+impl Bank {
+    /// Reads the configuration file at `path` and the files that it names, without connecting.
+    pub fn open(path: &Path) -> Result<Self, BankError> {
+        let session = Arc::new(Session::open(path)?);
+        session.get_key()?;
+        Ok(Self { session, report_progress: Arc::new(drop), prover_lock: Arc::default() })
+    }
+
+    /// Returns this bank, calling `report_progress` at each step of a long operation.
+    pub fn with_progress(self, report_progress: impl Fn(Progress) + Send + Sync + 'static) -> Self {
+        Self { report_progress: Arc::new(report_progress), ..self }
+    }
+
+    /// Returns the session, which reads the ledger and holds the sent transactions.
+    pub fn get_session(&self) -> &Session {
+        &self.session
+    }
+
+    /// Returns the session's client.
+    pub fn get_client(&self) -> &Client {
+        self.session.get_client()
+    }
+
+    /// Learns the configuration changes. If no validator answers, the stored ones apply, and the
+    /// next request reports the failure.
+    pub(crate) async fn try_synchronize(&self) -> Result<(), BankError> {
+        match self.session.synchronize().await {
+            Ok(_) | Err(SessionError::Read(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns this bank's commitment to `model`, which depends on its id in `round`.
+    pub(crate) fn compute_commitment(
+        &self,
+        round: Round,
+        model: &PrivateModel,
+    ) -> Result<Commitment, BankError> {
+        let key = self.session.get_key()?.get_public_key();
+        let bank_id = self.get_client().get_configuration(round).find_bank_id(&key);
+        Ok(Commitment(compute_commitment(
+            model,
+            bank_id.ok_or(BankError::UnknownBank { key, round })?,
+        )))
+    }
+
+    pub(crate) fn check_model_size(
+        &self,
+        round: Round,
+        model: &PrivateModel,
+    ) -> Result<(), BankError> {
+        let shape = model.model.get_architecture().clone().into();
+        let result = self.get_client().get_configuration(round).check_model_size(&shape);
+        result.map_err(|cause| BankError::ModelTooLarge { round, cause })
+    }
+}
+
+impl fmt::Debug for Bank {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Bank").field(&self.session).finish()
+    }
+}

@@ -1,0 +1,59 @@
+//! Why a bank's operation failed. A validators' refusal is no error, but a [`SendReport`].
+//!
+//! [`SendReport`]: crate::SendReport
+
+use zkpot_client::{ReadError, SessionError};
+use zkpot_files::FileError;
+use zkpot_ledger::{Digest, HeaderError, PublicKey, Round};
+use zkpot_proof::ProveError;
+
+/// Why an operation of a [`Bank`](crate::Bank) failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum BankError {
+    #[error(
+        "key {key} is not a member bank's in round {round}; it has been rotated or removed, or has \
+         not been added yet"
+    )]
+    UnknownBank { key: PublicKey, round: Round },
+    #[error("{cause}")]
+    ModelTooLarge { round: Round, cause: HeaderError },
+    #[error("{0}; expected the output of `zkpot model train` or `zkpot model import`")]
+    NotModel(FileError),
+    #[error("the transaction is not a submission")]
+    NotSubmission,
+    #[error("the model is for feature schema {actual}, but the consortium uses {expected}")]
+    WrongSchema { expected: Digest, actual: Digest },
+    #[error("no benchmark is scheduled for round {0}")]
+    NoBenchmark(Round),
+    #[error(
+        "{0}; list the file under `benchmarks` in the configuration, or have it uploaded with \
+         `zkpot benchmark release`"
+    )]
+    BenchmarkAbsent(ReadError),
+    #[error(
+        "a proof of this model on {row_count} rows needs about {} MiB of memory, but {} MiB is \
+         available to this process; use a smaller model or a larger machine",
+        required_bytes.div_ceil(1 << 20),
+        available_bytes >> 20
+    )]
+    OutOfMemory { row_count: usize, required_bytes: u64, available_bytes: u64 },
+    #[error("{0} proofs in a row were too late for their rounds")]
+    ProofsTooSlow(usize),
+    #[error(transparent)]
+    Prove(#[from] ProveError),
+    #[error(transparent)]
+    Session(#[from] SessionError),
+}
+
+impl From<FileError> for BankError {
+    fn from(error: FileError) -> Self {
+        Self::Session(error.into())
+    }
+}
+
+impl From<ReadError> for BankError {
+    fn from(error: ReadError) -> Self {
+        Self::Session(error.into())
+    }
+}

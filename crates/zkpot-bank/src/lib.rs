@@ -1,0 +1,39 @@
+//! A bank's part in a round: register a model, prove its score, submit the proof, and check the
+//! record. The `zkpot` commands print these results, which serialize to their JSON output.
+//!
+//! ```no_run
+//! use zkpot_bank::{Bank, OutcomeName, SendOptions, read_model_file};
+//!
+//! # async fn submit() -> Result<(), zkpot_bank::BankError> {
+//! let bank = Bank::open("bank.toml".as_ref())?;
+//! let model = read_model_file("model.zkm".as_ref())?.into_private_model();
+//! let report = bank.submit_model(&model, &SendOptions::default()).await?;
+//! assert_eq!(report.outcome, OutcomeName::Saved);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! An [`Agent`] does the same in every round.
+
+mod agent;
+mod bank;
+mod error;
+mod explanation;
+mod memory;
+mod model;
+mod proving;
+mod registration;
+mod round_choice;
+mod send;
+mod send_report;
+mod submission;
+mod submission_report;
+
+pub use agent::{Agent, Event, Step};
+pub use bank::{Bank, Progress};
+pub use error::BankError;
+pub use explanation::{Explanation, Status, explain_transaction};
+pub use model::read_model_file;
+pub use send::SendOptions;
+pub use send_report::{ModelRefusal, OutcomeName, SendReport, count_signatures};
+pub use submission_report::{SubmissionReport, format_accuracy};

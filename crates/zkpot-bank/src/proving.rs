@@ -1,0 +1,191 @@
+//! Obtains a round's submission, from the state directory or from the prover.
+
+use std::panic::resume_unwind;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::task::spawn_blocking;
+use zkpot_api::ErrorCode;
+use zkpot_client::{ReadError, SessionError, TransactionKind, prove_submission};
+use zkpot_ledger::{
+    BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
+    Submission, Transaction,
+};
+use zkpot_model::{Benchmark, PrivateModel, ProofVersion};
+use zkpot_proof::Prover;
+
+use crate::memory::check_prover_memory;
+use crate::round_choice::prove_before_deadline;
+use crate::{Bank, BankError, Progress};
+
+/// The time that the default round of [`Bank::prove_model`] leaves for sending the submission.
+const SUBMIT_MARGIN_MS: u64 = 1_000;
+
+/// The inputs of a submission that can change within one round. A stored submission can stand in
+/// for a new proof only if all of them are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Binding {
+    sender: PublicKey,
+    commitment: Commitment,
+    benchmark_digest: BenchmarkDigest,
+    cutoff_record_hash: Option<RecordHash>,
+    proof_version: ProofVersion,
+}
+
+impl Binding {
+    fn from_header(header: &Header) -> Option<Self> {
+        // The pattern has no `..`, so that a new field must be classified here. `shape`, `score` and
+        // `proof_hash` follow from the others.
+        let &Submission {
+            commitment,
+            benchmark_digest,
+            cutoff_record_hash,
+            proof_version,
+            shape: _,
+            score: _,
+            proof_hash: _,
+        } = header.get_submission()?;
+        let sender = header.sender;
+        Some(Self { sender, commitment, benchmark_digest, cutoff_record_hash, proof_version })
+    }
+}
+
+impl Bank {
+    /// Proves the score of `model` and signs the submission, without storing or sending it. The
+    /// default `round` is the open one, or the next one if less than a second would remain.
+    pub async fn prove_model(
+        &self,
+        model: &PrivateModel,
+        round: Option<Round>,
+    ) -> Result<Transaction, BankError> {
+        self.try_synchronize().await?;
+        let prove = |round| async move {
+            self.create_submission(round, self.fetch_round_benchmark(round).await?, model).await
+        };
+        let Some(round) = round else {
+            let timing = self.get_client().get_chain().get_newest().timing;
+            return prove_before_deadline(timing, SUBMIT_MARGIN_MS, &*self.report_progress, prove)
+                .await;
+        };
+        prove(round).await
+    }
+
+    /// Returns the stored submission of `model` that `round` admits, or else proves one. Proofs are
+    /// randomized, so a second proof would be a second submission, and count against the limit.
+    pub(crate) async fn load_submission(
+        &self,
+        round: Round,
+        benchmark: RoundBenchmark,
+        model: &PrivateModel,
+    ) -> Result<Transaction, BankError> {
+        self.check_model_size(round, model)?;
+        let expected = Binding {
+            sender: self.session.get_key()?.get_public_key(),
+            commitment: self.compute_commitment(round, model)?,
+            benchmark_digest: benchmark.scheduled.digest,
+            cutoff_record_hash: benchmark.cutoff_record_hash,
+            proof_version: self.get_client().get_configuration(round).get_proof_version(),
+        };
+        let send_log = self.session.get_send_log();
+        let mut stored =
+            send_log.list_transactions(TransactionKind::Submission, round)?.into_iter();
+        match stored.find(|stored| Binding::from_header(stored.get_header()) == Some(expected)) {
+            Some(transaction) => Ok(transaction),
+            None => self.create_submission(round, benchmark, model).await,
+        }
+    }
+
+    pub(crate) async fn fetch_round_benchmark(
+        &self,
+        round: Round,
+    ) -> Result<RoundBenchmark, BankError> {
+        let result = self.get_client().fetch_round_benchmark(round).await;
+        result
+            .map_err(|error| self.explain_read_error(error, round))?
+            .ok_or(BankError::NoBenchmark(round))
+    }
+
+    async fn create_submission(
+        &self,
+        round: Round,
+        RoundBenchmark { scheduled, cutoff_record_hash }: RoundBenchmark,
+        model: &PrivateModel,
+    ) -> Result<Transaction, BankError> {
+        let benchmark = self.session.load_benchmark(scheduled.digest).await;
+        let benchmark = benchmark.map_err(|error| match error {
+            SessionError::Read(error @ ReadError::Absent { .. }) => {
+                BankError::BenchmarkAbsent(error)
+            }
+            SessionError::Read(error) => self.explain_read_error(error, round),
+            error => error.into(),
+        })?;
+        let guard = Arc::clone(&self.prover_lock).lock_owned().await;
+        let (bank, model) = (self.clone(), model.clone());
+        let proof = spawn_blocking(move || {
+            let _guard = guard;
+            bank.run_prover(round, benchmark, &model)
+        });
+        let transaction = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
+        Ok(transaction.bind_to_cutoff(self.session.get_key()?, cutoff_record_hash))
+    }
+
+    fn run_prover(
+        &self,
+        round: Round,
+        benchmark: Benchmark,
+        model: &PrivateModel,
+    ) -> Result<Transaction, BankError> {
+        let (key, row_count) = (self.session.get_key()?, benchmark.get_row_count());
+        check_prover_memory(model.model.get_architecture(), row_count)?;
+        (self.report_progress)(Progress::Proving { round, row_count });
+        let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
+        let configuration = self.get_client().get_configuration(round);
+        let transaction = prove_submission(&prover, key, &configuration, round, model)?;
+        (self.report_progress)(Progress::Proved { duration: start_time.elapsed() });
+        Ok(transaction)
+    }
+
+    /// Names the key as the cause, if validators denied a read. The stored configuration may still
+    /// list that key, because they also deny it the change that removed it.
+    fn explain_read_error(&self, error: ReadError, round: Round) -> BankError {
+        if let ReadError::Denied(cause) | ReadError::Failed { cause, .. } = &error
+            && cause.get_code() == Some(ErrorCode::Unauthorized)
+            && let Ok(key) = self.session.get_key().map(Signer::get_public_key)
+        {
+            return BankError::UnknownBank { key, round };
+        }
+        error.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::Body;
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn another_key_model_benchmark_cutoff_or_proof_version_makes_a_submission_stale() {
+        let transaction =
+            TestConsortium::new(1, 1, 1).sign_submission(0, 1, 90, Default::default());
+        let header = transaction.get_header();
+        let binding = Binding::from_header(header);
+        assert_ne!(
+            Binding::from_header(&Header { sender: [9; 32].into(), ..header.clone() }),
+            binding
+        );
+        let edits: [fn(&mut Submission); 4] = [
+            |submission| submission.commitment = [9; 32].into(),
+            |submission| submission.benchmark_digest = [9; 32].into(),
+            |submission| submission.cutoff_record_hash = Some([9; 32].into()),
+            |submission| submission.proof_version = ProofVersion::V1,
+        ];
+        for edit in edits {
+            let mut submission = header.get_submission().unwrap().clone();
+            edit(&mut submission);
+            let edited = Header { body: Body::Submission(submission), ..header.clone() };
+            assert_ne!(Binding::from_header(&edited), binding);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Registers the model that holdout rounds will score, and finds it again.
+
+use std::cmp::Reverse;
+use std::path::PathBuf;
+
+use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_ledger::{Body, Commitment, Digest, Registration, Round, ScheduledBenchmark};
+use zkpot_train::ModelFile;
+
+use crate::{Bank, BankError, SendOptions, SendReport};
+
+impl Bank {
+    /// Stores a copy of the model, which a later round needs even if the file has been replaced by
+    /// then, and registers its commitment.
+    pub async fn register_model(
+        &self,
+        model_file: &ModelFile,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        self.try_synchronize().await?;
+        self.send_registration(model_file, options).await
+    }
+
+    pub(crate) async fn send_registration(
+        &self,
+        model_file: &ModelFile,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let (round, model) = (self.session.get_next_round(), model_file.get_private_model());
+        let expected = self.get_client().get_configuration(round).schema_digest;
+        let actual = Digest(model.schema_digest);
+        if actual != expected {
+            return Err(BankError::WrongSchema { expected, actual });
+        }
+        self.check_model_size(round, model)?;
+        let commitment = self.compute_commitment(round, model)?;
+        self.session.store_file(&self.get_model_path(commitment), model_file)?;
+        // The clock orders registrations even after the state directory is lost.
+        let registration = Registration { sequence_number: get_time_ms(), commitment };
+        Ok(options.send_body(&self.session, Body::Registration(registration)).await?)
+    }
+
+    /// Returns where the copy of a registered model is stored.
+    pub(crate) fn get_model_path(&self, commitment: Commitment) -> PathBuf {
+        self.session.get_state_path(format!("models/{commitment}.zkm"))
+    }
+
+    /// Returns the commitment that stood at the end of `last_round`, among those registered from this
+    /// state directory.
+    pub(crate) async fn find_registration(
+        &self,
+        last_round: Round,
+    ) -> Result<Option<Commitment>, BankError> {
+        let send_log = self.session.get_send_log();
+        let rounds = send_log.list_rounds(TransactionKind::Registration)?;
+        for round in rounds.into_iter().rev().filter(|round| *round <= last_round) {
+            let mut saved = Vec::new();
+            for transaction in send_log.list_transactions(TransactionKind::Registration, round)? {
+                let header = transaction.get_header();
+                if send_log.is_unanswered(header)? && round < self.session.get_next_round() {
+                    send_log.settle_transaction(header).await?;
+                }
+                // The receipt was verified when it was stored, and may precede the trusted checkpoint.
+                if let Body::Registration(body) = &header.body
+                    && send_log.get_receipt_path(header).exists()
+                {
+                    saved.push((
+                        body.sequence_number,
+                        Reverse(header.compute_id()),
+                        body.commitment,
+                    ));
+                }
+            }
+            if let Some((_, _, commitment)) = saved.into_iter().max() {
+                return Ok(Some(commitment));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the first holdout benchmark whose cut-off is in `round` or later.
+    pub fn find_next_holdout(&self, round: Round) -> Option<ScheduledBenchmark> {
+        let chain = self.session.get_client().get_chain();
+        chain
+            .get_newest()
+            .schedule
+            .iter()
+            .copied()
+            .find(|entry| entry.get_cutoff_round() >= Some(round))
+    }
+}

@@ -1,0 +1,55 @@
+//! Proves and submits a model in the open round.
+
+use zkpot_ledger::{Round, Transaction};
+use zkpot_model::PrivateModel;
+
+use crate::round_choice::prove_before_deadline;
+use crate::{Bank, BankError, OutcomeName, Progress, SendOptions, SendReport};
+
+/// The most submissions that one call sends.
+const MAX_SUBMISSION_COUNT: usize = 3;
+
+impl Bank {
+    /// Proves `model` for the open round, or takes its stored submission, and sends it. It proves
+    /// again if the round closes first, or turns out to have another configuration.
+    pub async fn submit_model(
+        &self,
+        model: &PrivateModel,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let (mut first_round, mut remaining_count) = (1, MAX_SUBMISSION_COUNT);
+        loop {
+            let transaction = self.prepare_submission(first_round, model).await?;
+            let round = transaction.get_header().round;
+            let get_configuration_hash = || self.get_client().get_configuration(round).get_hash();
+            let configuration_hash = get_configuration_hash();
+            let report = options.send_transaction(&self.session, &transaction).await?;
+            remaining_count -= 1;
+            if remaining_count == 0 || report.outcome != OutcomeName::Refused {
+                return Ok(report);
+            }
+            if report.is_late() {
+                // A round can close at the validators before it does by the local clock.
+                (self.report_progress)(Progress::SubmissionTooLate { round });
+                first_round = round + 1;
+            } else if get_configuration_hash() == configuration_hash {
+                return Ok(report);
+            }
+        }
+    }
+
+    /// Returns the submission for the open round, or for `first_round` if that is later.
+    async fn prepare_submission(
+        &self,
+        first_round: Round,
+        model: &PrivateModel,
+    ) -> Result<Transaction, BankError> {
+        self.try_synchronize().await?;
+        let load_submission = |round: Round| async move {
+            let round = round.max(first_round);
+            self.load_submission(round, self.fetch_round_benchmark(round).await?, model).await
+        };
+        let timing = self.get_client().get_chain().get_newest().timing;
+        prove_before_deadline(timing, 0, &*self.report_progress, load_submission).await
+    }
+}
