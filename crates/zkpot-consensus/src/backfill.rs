@@ -116,6 +116,15 @@ impl Backfill {
         missing.queue.push_back((due_at, id));
     }
 
+    /// Fetches the transaction `id` again after `request_timeout`, if it is missing.
+    pub fn retry_transaction(&mut self, round: Round, id: TransactionId, context: &Context) {
+        if let Some(missing) = self.rounds.get_mut(&round) {
+            missing
+                .queue
+                .push_back((context.clock.get_time() + context.parameters.request_timeout, id));
+        }
+    }
+
     /// Returns whether the transaction was missing.
     pub fn remove_missing_id(&mut self, round: Round, id: &TransactionId) -> bool {
         self.rounds.get_mut(&round).is_some_and(|missing| missing.ids.remove(id).is_some())
@@ -146,16 +155,14 @@ impl Backfill {
         &mut self,
         peer: PublicKey,
         round: Round,
-        transactions: Vec<Transaction>,
+        authentic_transactions: Vec<(TransactionId, Transaction)>,
         context: &mut Context,
     ) {
-        for transaction in transactions.into_iter().take(MAX_TRANSACTIONS_PER_REQUEST) {
-            let id = transaction.get_header().compute_id();
+        for (id, transaction) in authentic_transactions {
             if let Some(bank_id) = self.rounds.get(&round).and_then(|missing| missing.ids.get(&id))
-                && transaction.is_authentic(id, context.identity.scheme)
             {
-                let outbox = &mut context.outbox;
-                context.verifications.start_job(transaction, *bank_id, Priority::Backfill, outbox);
+                let effects = &mut context.effects;
+                context.verifications.start_job(transaction, *bank_id, Priority::Backfill, effects);
             }
         }
         self.end_request(peer, context);
@@ -172,7 +179,7 @@ impl Backfill {
         {
             self.is_scanning = true;
             let query = Query::MissingTransactions { first_round, last_round: stored_round };
-            context.outbox.emit_effect(Effect::Read(Read(query)));
+            context.effects.emit_effect(Effect::Read(Read(query)));
         }
 
         let timeout = context.get_request_timeout().get_duration();
@@ -205,7 +212,7 @@ impl Backfill {
             .filter_map(|(round, missing)| missing.peek_due_id(context).map(|_| (*round, missing)))
             .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
         let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
-        if context.verifications.count_running_backfill_jobs() >= MAX_UNVERIFIED_COUNT
+        if context.verifications.get_running_backfill_count() >= MAX_UNVERIFIED_COUNT
             || !context.has_proof_capacity(0, Priority::Backfill)
         {
             return None;
@@ -214,7 +221,7 @@ impl Backfill {
         let ids: Vec<_> = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
         let sent_at = context.clock.get_time();
         context.clock.wake_at(sent_at + context.get_request_timeout().get_duration());
-        context.outbox.send_message([peer], Message::TransactionRequest(round, ids.clone()));
+        context.effects.send_message([peer], Message::TransactionRequest(round, ids.clone()));
         self.requests.insert(peer, Request { round, ids, sent_at });
         self.last_peer = Some(peer);
         Some(())

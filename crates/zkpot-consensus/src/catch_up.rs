@@ -39,7 +39,7 @@ impl CatchUp {
         let (now, retry_interval) =
             (context.clock.get_time(), context.get_retry_interval().get_duration());
         let request_timeout = context.get_request_timeout();
-        let Context { peers, clock, outbox, .. } = context;
+        let Context { peers, clock, effects, .. } = context;
         let peers_ahead = peers
             .iter()
             .filter(|(_, peer)| peer.is_reachable() && peer.get_final_round() > final_round);
@@ -72,7 +72,7 @@ impl CatchUp {
             self.sources.insert(key, source);
             self.last_request_at = Some(now);
             clock.wake_at(now + retry_interval);
-            outbox.send_message([key], Message::RecordRequest(final_round + 1));
+            effects.send_message([key], Message::RecordRequest(final_round + 1));
         }
     }
 }

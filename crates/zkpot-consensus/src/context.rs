@@ -9,10 +9,10 @@ use zkpot_ledger::{
 };
 
 use crate::clock::{Clock, Timeout};
-use crate::outbox::Outbox;
+use crate::effects::EffectQueue;
 use crate::peers::Peers;
 use crate::verification::Verifications;
-use crate::{Parameters, Priority, Timestamp};
+use crate::{Checker, Parameters, Priority, Timestamp};
 
 /// Who a replica is during one run of its process.
 #[derive(Clone)]
@@ -36,6 +36,8 @@ pub(crate) enum InvalidMessage {
     Record(#[from] RecordError),
     #[error("the message is that of {actual}, but it came from {expected}")]
     WrongSender { expected: PublicKey, actual: PublicKey },
+    #[error("the sender is not in the round's committee")]
+    NotInCommittee,
     #[error("the certificate is not about the {0} that it accompanies")]
     MismatchedCertificate(&'static str),
     #[error("the message has {actual} ids, over the limit of {max}")]
@@ -58,8 +60,9 @@ pub(crate) struct Context {
     pub identity: Identity,
     pub own_key: PublicKey,
     pub parameters: Parameters,
+    pub checker: Checker,
     pub clock: Clock,
-    pub outbox: Outbox,
+    pub effects: EffectQueue,
     pub peers: Peers,
     pub verifications: Verifications,
     pub is_recovering: bool,
@@ -72,8 +75,9 @@ impl Context {
         let own_key = identity.signer.get_public_key();
         Self {
             own_key,
+            checker: Checker::new(identity.scheme, parameters.max_transactions_per_sender),
             clock: Clock::new(now, &parameters),
-            outbox: Outbox::new(own_key),
+            effects: EffectQueue::new(own_key),
             peers: Peers::new(own_key, identity.boot_id, &parameters),
             verifications: Verifications::default(),
             is_recovering: true,
@@ -83,24 +87,32 @@ impl Context {
         }
     }
 
-    /// Signs `claim`, unless this validator is recovering (rule R3) or is not a member (rule V2).
+    /// Signs `claim`, unless this validator is recovering (rule R3) or outside `committee` (V2).
     pub fn sign_claim<C: Claim>(&self, committee: &Committee, claim: C) -> Option<Signed<C>> {
         if self.is_recovering {
             return None;
         }
-        Some(committee.sign_claim(self.identity.signer.as_ref(), claim)?.into_inner())
+        let signed = committee.sign_claim(self.identity.signer.as_ref(), claim)?.into_inner();
+        self.checker.add_own_signature(committee.extract_signature(&signed).ok()?);
+        Some(signed)
+    }
+
+    /// Returns whether `key` is unsuspected, or was suspected less than `quorum_grace_period` ago.
+    pub fn may_answer(&self, key: &PublicKey) -> bool {
+        let is_recent = |start| self.clock.get_time() < start + self.parameters.quorum_grace_period;
+        self.peers.get_suspicion_start(key).is_none_or(is_recent)
     }
 
     /// Returns whether a write has exceeded its timeout (rule F1). Heartbeats bound the time until
     /// the next evaluation.
     pub fn is_disk_stalled(&self) -> bool {
         let is_overdue = |start| self.clock.get_time() >= start + self.parameters.write_timeout;
-        self.outbox.get_write_start().is_some_and(is_overdue)
+        self.effects.get_write_start().is_some_and(is_overdue)
     }
 
     /// Returns how long a quorum takes to answer with a signature, if its disks are like this one's.
     pub fn get_step_latency(&self) -> Duration {
-        self.peers.get_quorum_round_trip() + self.outbox.get_write_latency()
+        self.peers.get_quorum_round_trip() + self.effects.get_write_latency()
     }
 
     /// Returns how long to wait for something that peers send unasked.
@@ -113,12 +125,15 @@ impl Context {
         Timeout { constant: self.parameters.request_timeout, latency: 8 * self.get_step_latency() }
     }
 
-    /// Returns whether `length` more bytes of proofs may await a verdict. The lower priorities get
-    /// half of the limit, so that their backlog cannot get a first submission declined (rule A11).
+    /// Returns the limit on held proofs for one of `priority`. The lower priorities get half, so
+    /// that their backlog cannot get a first submission declined (rule A11).
+    pub fn get_max_proof_bytes(&self, priority: Priority) -> usize {
+        self.parameters.max_pending_proof_bytes / if priority == Priority::Receipt { 1 } else { 2 }
+    }
+
+    /// Returns whether `length` more bytes of proofs may await a verdict.
     pub fn has_proof_capacity(&self, length: usize, priority: Priority) -> bool {
-        let divisor = if priority == Priority::Receipt { 1 } else { 2 };
-        self.verifications.get_proof_bytes() + length
-            <= self.parameters.max_pending_proof_bytes / divisor
+        self.verifications.get_proof_bytes() + length <= self.get_max_proof_bytes(priority)
     }
 
     /// Charges `peer` for a request with a large reply, and returns whether to serve it (rule R7).

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    BenchmarkDigest, BootId, Certificate, CertificateError, DirectRequest, HeaderError, Progress,
-    PublicKey, Round, SignedAttempt, Transaction, TransactionId, Validator,
+    BenchmarkDigest, Certificate, DirectRequest, Progress, PublicKey, Round, SignedAttempt,
+    Transaction, TransactionId, Validator,
 };
 use zkpot_model::Statement;
 
-use crate::{Message, Read, ReadResult, RoundMessage, Write};
+use crate::{Message, Read, ReadResult, Refusal, RoundMessage, Write};
 
 /// The host's handle of one client request.
 pub type RequestId = u64;
@@ -52,6 +52,16 @@ pub enum Event {
 }
 
 impl Event {
+    /// Returns the round whose rules check it, if it is a request or a message about an open round.
+    pub(crate) fn get_round(&self) -> Option<Round> {
+        match self {
+            Self::Submit { transaction, .. } => Some(transaction.get_header().round),
+            Self::Direct { request, .. } => Some(request.get_round()),
+            Self::Message(_, Message::Round(round, _)) => Some(*round),
+            _ => None,
+        }
+    }
+
     /// Returns whether the [`Checker`](crate::Checker) may have signatures to verify in it.
     pub fn has_signatures(&self) -> bool {
         match self {
@@ -111,8 +121,7 @@ pub struct VerificationJob {
 pub enum Priority {
     /// A client waits for a receipt.
     Receipt,
-    /// A client waits, but a quorum of other validators verifies this proof first (rule A12). The
-    /// host bounds the delay, because some of that quorum may fail.
+    /// No longer used.
     Redundant,
     /// A client waits, but its bank has sent an invalid proof or several proofs in this round.
     Demoted,
@@ -149,46 +158,4 @@ pub enum Response {
     RoundFinal(Round),
     /// A step toward a receipt, in answer to an [`Event::Direct`] only.
     Progress(Progress),
-}
-
-/// Why a gateway refused an attempt.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum Refusal {
-    #[error("the validator is recovering after a start")]
-    Recovering,
-    #[error("the attempt names gateway {actual}, but this is {expected}")]
-    WrongGateway { expected: PublicKey, actual: PublicKey },
-    #[error("the attempt names an earlier boot of this gateway; the current boot id is {current}")]
-    StaleBootId { current: BootId },
-    #[error("this attempt has already been refused; send a new one with a fresh nonce")]
-    ReplayedAttempt,
-    #[error("this validator is not a member in round {round}")]
-    NotMember { round: Round },
-    #[error("round {round} is not open at this validator")]
-    RoundNotOpen { round: Round },
-    #[error("round {round} closed at Unix time {deadline_ms} ms")]
-    Late { round: Round, deadline_ms: u64 },
-    #[error("{actual} validators are reachable, expected at least {expected}")]
-    NoQuorum { expected: usize, actual: usize },
-    #[error(transparent)]
-    InvalidHeader(#[from] HeaderError),
-    #[error("the proof does not prove the stated score for this key, commitment and round")]
-    InvalidProof,
-    #[error("this validator does not hold the round's benchmark yet")]
-    BenchmarkUnavailable,
-    #[error("the sender has reached its limit of transactions in this round")]
-    SubmissionLimit,
-    #[error("this gateway has forwarded {max} attempts of the sender in this round; use another")]
-    AttemptLimit { max: usize },
-    #[error("the validators are overloaded")]
-    Overloaded,
-    #[error("the attempt was on time, but round {round} was sealed before a quorum voted for it")]
-    Sealed { round: Round },
-    #[error("this validator's verifier failed on the proof")]
-    VerifierFailed,
-    #[error("the attempt's boot id is not the hash of the request's token")]
-    WrongToken,
-    #[error("the admission certificate is invalid: {0}")]
-    InvalidCertificate(#[from] CertificateError),
 }

@@ -6,29 +6,32 @@
 //!
 //! | Module | Rules |
 //! | --- | --- |
-//! | `round::gateway`, `round::voter` | A: admission, from a transaction to its receipt |
+//! | [`Checker`] | verifying signatures in batches, before the replica and on any thread |
+//! | `requests`, `round::admission` | A: admission, from a transaction to its receipt |
 //! | `round::sealing` | S: closing a round and fixing each validator's manifest |
-//! | [`Agreement`], `round::voting`, `round::proposals` | C: deciding the record |
-//! | `catch_up`, `recovery`, `backfill`, `round::contents` | R: obtaining what was missed |
-//! | `checkpoint` | P: reporting, and V: changes of the validator set |
-//! | `outbox` | D: nothing signed leaves before the writes that precede it are durable |
+//! | [`Agreement`], `round::decision` | C: deciding the record |
+//! | `catch_up`, `recovery`, `backfill`, `round::store` | R: obtaining what was missed |
+//! | `reporting` | P: reporting, and V: changes of the validator set |
+//! | `effects` | D: nothing signed leaves before the writes that precede it are durable |
+//! | `peers`, `clock` | F: failure detection, and W: jumps of the wall clock |
 
 mod agreement;
 mod backfill;
 mod catch_up;
 mod checker;
-mod checkpoint;
 mod clock;
 mod context;
+mod effects;
 mod event;
 mod id_set;
 mod message;
-mod outbox;
 mod parameters;
 mod peers;
 mod recovery;
-mod refusals;
+mod refusal;
 mod replica;
+mod reporting;
+mod requests;
 mod round;
 mod status;
 mod storage;
@@ -39,7 +42,7 @@ pub use agreement::{Agreement, Ballot, Justification};
 pub use checker::{CheckedEvent, Checker};
 pub use clock::Timestamp;
 pub use context::Identity;
-pub use event::{Effect, Event, Priority, Refusal, RequestId, Response, Verdict, VerificationJob};
+pub use event::{Effect, Event, Priority, RequestId, Response, Verdict, VerificationJob};
 pub use id_set::IdSet;
 pub use message::{
     BallotCertificate, DeclineReason, Heartbeat, Message, NEWEST_WIRE_VERSION, Proposal,
@@ -47,6 +50,7 @@ pub use message::{
     WIRE_VERSION,
 };
 pub use parameters::Parameters;
+pub use refusal::Refusal;
 pub use replica::Replica;
 pub use status::{PeerStatus, Phase, RoundStatus, Status};
 pub use storage::{

@@ -32,7 +32,7 @@ impl TrafficClass {
     pub const ALL: [Self; 3] = [Self::Control, Self::Bulk, Self::CatchUp];
 
     /// Returns the length in bytes that no correct validator's encoded message exceeds.
-    pub fn get_max_message_length(self) -> usize {
+    pub const fn get_max_message_length(self) -> usize {
         match self {
             Self::Control => 256 << 10,
             Self::Bulk => 64 << 20,
@@ -67,7 +67,7 @@ impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Round(_, RoundMessage::Announcement(_)) => 3,
+            Self::Round(_, RoundMessage::Announcement(_) | RoundMessage::Pending(_)) => 3,
             _ => WIRE_VERSION,
         }
     }
@@ -160,6 +160,8 @@ pub enum RoundMessage {
     Admissions(Vec<Admission>),
     /// Admitted transactions that the recipient should fetch before it seals. It precedes `Closed`.
     Announcement(IdSet),
+    /// The transactions of the sender's own attempts at the deadline, which it may forward later.
+    Pending(IdSet),
 }
 
 impl RoundMessage {

@@ -6,7 +6,7 @@ use std::time::Duration;
 /// which the replica adds a multiple of the measured round trip and write latency.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parameters {
-    /// How long after its own deadline a validator still votes for a newly seen attempt.
+    /// How long after its own deadline a validator still votes for a newly seen transaction.
     pub max_clock_skew: Duration,
     /// How long a jump of the wall clock by more than `max_clock_skew` must last to be adopted.
     pub clock_jump_delay: Duration,
@@ -18,10 +18,14 @@ pub struct Parameters {
     /// How long a gateway keeps counting on a suspected validator before it refuses attempts for
     /// lack of a quorum. With exactly q validators up, a short stall of one must refuse nothing.
     pub quorum_grace_period: Duration,
+    /// A standby is forwarded between one and two times this long after its verdict.
+    pub standby_delay: Duration,
+    /// The most standbys that collect votes at once. The longest proof counts as all of them.
+    pub max_forwarded_standbys: usize,
     /// How long a validator that holds a quorum of `Closed` waits for unsuspected peers.
     pub seal_delay: Duration,
-    /// The lower bound of the drain timeout, which is a tenth of the round: how long an attempt
-    /// may last, and how long after the deadline attempts may delay `Closed`.
+    /// The lower bound of the drain timeout, which is a tenth of the round: how long after the
+    /// deadline attempts may delay `Closed`, unless a backlog is shrinking.
     pub min_drain_timeout: Duration,
     /// The timeout of the first f + 1 views. It doubles every f + 1 views.
     pub view_timeout: Duration,
@@ -35,13 +39,8 @@ pub struct Parameters {
     pub write_timeout: Duration,
     /// The most distinct transactions of one sender that a validator examines in one round.
     pub max_transactions_per_sender: usize,
-    /// The most bytes of proofs that await a verdict.
+    /// The most bytes of proofs that await a verdict, and of those in one round's own attempts.
     pub max_pending_proof_bytes: usize,
-    /// Makes a gateway verify every proof before it forwards it, as it does for a demoted bank.
-    /// That spares the other validators one invalid proof per bank and round, but adds a
-    /// verification (12 ms measured) to every receipt's latency, so it is off. Turn it on if
-    /// validators are short of CPU and many banks misbehave. See `journal/receipt-latency.md`.
-    pub verify_before_forwarding: bool,
 }
 
 impl Default for Parameters {
@@ -52,6 +51,8 @@ impl Default for Parameters {
             heartbeat_interval: Duration::from_millis(250),
             missed_heartbeat_limit: 3,
             quorum_grace_period: Duration::from_secs(2),
+            standby_delay: Duration::from_millis(500),
+            max_forwarded_standbys: 16,
             seal_delay: Duration::from_secs(2),
             min_drain_timeout: Duration::from_secs(10),
             view_timeout: Duration::from_secs(1),
@@ -61,7 +62,6 @@ impl Default for Parameters {
             write_timeout: Duration::from_secs(10),
             max_transactions_per_sender: 8,
             max_pending_proof_bytes: 512 << 20,
-            verify_before_forwarding: false,
         }
     }
 }

@@ -8,17 +8,11 @@ use std::time::Duration;
 use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
 
 use crate::clock::{Clock, LatencyEstimate, convert_to_ms};
-use crate::outbox::Outbox;
+use crate::effects::EffectQueue;
 use crate::{Heartbeat, Message, Parameters, PeerStatus, TokenBucket};
 
 /// Above this many peers, the heartbeat interval grows in proportion.
 const FULL_RATE_PEER_COUNT: u32 = 50;
-/// Validators send at this many moments of the wall clock per interval, so that a recipient wakes
-/// for groups of heartbeats. With one, a partition could go unnoticed for a whole interval (rule
-/// F4). See `journal/idle-cost.md`.
-const HEARTBEAT_SLOT_COUNT: u64 = 4;
-/// A heartbeat is overdue once it is late by the interval divided by this.
-const OVERDUE_MARGIN_DIVISOR: u32 = 8;
 /// A peer may make one costly request per this interval, and this burst of them.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const REQUEST_BURST: u32 = 64;
@@ -26,7 +20,7 @@ const MAX_PENDING_READS: usize = 4;
 
 /// The part of a heartbeat that is the same for every peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Announcement {
+pub(crate) struct OwnState {
     pub final_round: Round,
     pub backfilled_round: Round,
     pub is_recovering: bool,
@@ -84,7 +78,7 @@ pub(crate) struct Peers {
     peers: BTreeMap<PublicKey, Peer>,
     /// The source of both sequence numbers and link epochs, so that neither ever repeats.
     counter: u64,
-    announcement: Option<Announcement>,
+    last_sent_state: Option<OwnState>,
     next_heartbeat_at: Duration,
     quorum_round_trip: Duration,
 }
@@ -98,7 +92,7 @@ impl Peers {
             missed_heartbeat_limit: parameters.missed_heartbeat_limit,
             peers: BTreeMap::new(),
             counter: 0,
-            announcement: None,
+            last_sent_state: None,
             next_heartbeat_at: Duration::ZERO,
             quorum_round_trip: Duration::ZERO,
         }
@@ -120,18 +114,6 @@ impl Peers {
 
     pub fn is_suspected(&self, key: &PublicKey) -> bool {
         self.get_suspicion_start(key).is_some()
-    }
-
-    /// Returns the time after which the next heartbeat of `key` is overdue (rule F4).
-    pub fn get_overdue_time(&self, key: &PublicKey) -> Duration {
-        let interval = self.get_heartbeat_interval();
-        match self.get(key) {
-            Some(Peer { heartbeat: Some((_, arrived_at)), suspected_since: None, .. }) => {
-                *arrived_at + interval + interval / OVERDUE_MARGIN_DIVISOR
-            }
-            None if *key == self.own_key => Duration::MAX,
-            _ => Duration::ZERO,
-        }
     }
 
     pub fn is_reachable(&self, key: &PublicKey) -> bool {
@@ -298,9 +280,14 @@ impl Peers {
     }
 
     /// Sends the heartbeats that are due: periodically, and at once after a change (rule F1).
-    pub fn send_heartbeats(&mut self, news: Announcement, clock: &mut Clock, outbox: &mut Outbox) {
+    pub fn send_heartbeats(
+        &mut self,
+        state: OwnState,
+        clock: &mut Clock,
+        effects: &mut EffectQueue,
+    ) {
         let now = clock.get_time();
-        let has_changed = self.announcement.replace(news) != Some(news);
+        let has_changed = self.last_sent_state.replace(state) != Some(state);
         let is_due_for_all = has_changed || now >= self.next_heartbeat_at;
         if is_due_for_all {
             self.next_heartbeat_at = now + self.compute_time_to_slot(clock.get_wall_ms());
@@ -317,16 +304,16 @@ impl Peers {
                 boot_id: self.boot_id,
                 sequence_number: self.counter,
                 link_epoch: peer.link_epoch,
-                final_round: news.final_round,
-                backfilled_round: news.backfilled_round,
-                is_recovering: news.is_recovering,
+                final_round: state.final_round,
+                backfilled_round: state.backfilled_round,
+                is_recovering: state.is_recovering,
                 is_receiving: peer.last_heard_at.is_some(),
                 sent_at_us: convert_to_us(now),
                 echo: peer.heartbeat.map(|(last, arrived_at)| {
                     (last.boot_id, last.sent_at_us.saturating_add(convert_to_us(now - arrived_at)))
                 }),
             };
-            outbox.send_message([*key], Message::Heartbeat(heartbeat));
+            effects.send_message([*key], Message::Heartbeat(heartbeat));
         }
     }
 
@@ -335,12 +322,11 @@ impl Peers {
         self.base_interval * peer_count.max(FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT
     }
 
-    /// Returns the time until the wall clock next reaches this validator's slot: at most an interval.
+    /// Returns the time until the wall clock next reaches a multiple of the interval. All validators
+    /// send then, so that a recipient wakes once for all of them. See `journal/idle-cost.md`.
     fn compute_time_to_slot(&self, wall_ms: u64) -> Duration {
         let interval_ms = convert_to_ms(self.get_heartbeat_interval()).max(1);
-        let slot = u64::from(self.own_key.0[0]) % HEARTBEAT_SLOT_COUNT;
-        let offset_ms = interval_ms * slot / HEARTBEAT_SLOT_COUNT;
-        Duration::from_millis(interval_ms - (wall_ms % interval_ms + offset_ms) % interval_ms)
+        Duration::from_millis(interval_ms - wall_ms % interval_ms)
     }
 
     /// Returns the round trip to the slowest of the fastest quorum, so that f slow or faulty peers

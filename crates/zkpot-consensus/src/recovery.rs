@@ -70,11 +70,12 @@ impl ReceivedAnswer {
     /// becomes complete, so it does not count, and blocks nothing.
     fn is_complete(&self, rounds: &OpenRounds) -> bool {
         let has_contents = |round: &OpenRound| {
-            let hashes = self.content_hashes.get(&round.get_round());
+            let hashes = self.content_hashes.get(&round.scope.get_round());
             hashes.is_some_and(|hashes| hashes.iter().all(|hash| round.has_content(hash)))
         };
         self.answer.iterate_summaries().all(|(round, _)| {
-            round < rounds.get_next().get_round() || rounds.get(round).is_some_and(has_contents)
+            round < rounds.get_next().scope.get_round()
+                || rounds.get(round).is_some_and(has_contents)
         })
     }
 }
@@ -137,7 +138,7 @@ impl Recovery {
             self.answers.iter().filter(|(_, received)| received.is_complete(rounds)).collect();
         let has_answered = |key: &PublicKey| complete_answers.contains_key(key);
         let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
-        if rounds.iter().all(|round| round.is_quorum(is_counted)) {
+        if rounds.iter().all(|round| round.scope.is_quorum(is_counted)) {
             for ReceivedAnswer { answer, .. } in complete_answers.values() {
                 for (number, summary) in answer.iterate_summaries() {
                     if let Some((round, manifest)) =
@@ -168,7 +169,7 @@ impl Recovery {
 fn send_request(recipient: PublicKey, responder: PublicKey, context: &mut Context) {
     let (requester, boot_id) = (context.own_key, context.identity.boot_id);
     let request = RecoveryRequest { requester, boot_id, responder };
-    context.outbox.send_message([recipient], Message::RecoveryRequest(request));
+    context.effects.send_message([recipient], Message::RecoveryRequest(request));
 }
 
 /// Answers or relays a request. A validator does so even while it recovers itself, or a restart of
@@ -182,17 +183,19 @@ pub(crate) fn serve_request(
     if request.responder == context.own_key && context.charge_request(peer) {
         let answer = RecoveryAnswer {
             request,
-            final_round: rounds.get_next().get_round() - 1,
+            final_round: rounds.get_next().scope.get_round() - 1,
             open_rounds: rounds.build_summaries(&request.requester),
         };
         let digest = answer.compute_digest(rounds.get_chain_id());
         let signature = context.identity.signer.sign_digest(&digest);
-        context.outbox.send_when_durable([peer], Message::RecoveryAnswer(answer.into(), signature));
+        context
+            .effects
+            .send_when_durable([peer], Message::RecoveryAnswer(answer.into(), signature));
     } else if request.requester == peer
         && context.peers.is_reachable(&request.responder)
         && context.charge_request(peer)
     {
-        context.outbox.send_message([request.responder], Message::RecoveryRequest(request));
+        context.effects.send_message([request.responder], Message::RecoveryRequest(request));
     }
 }
 
@@ -209,10 +212,12 @@ pub(crate) fn relay_answer(
     if context.peers.is_reachable(&requester) && context.charge_request(peer) {
         for (number, summary) in answer.iterate_summaries() {
             if let Some(round) = rounds.get_mut(number) {
-                round.handle_inventory(peer, summary.admitted_ids.clone())?;
+                round.fetch_admissions(peer, summary.admitted_ids.clone())?;
             }
         }
-        context.outbox.send_message([requester], Message::RecoveryAnswer(answer.into(), signature));
+        context
+            .effects
+            .send_message([requester], Message::RecoveryAnswer(answer.into(), signature));
     }
     Ok(())
 }

@@ -3,23 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{
-    FinalRecord, LedgerState, PublicKey, Round, SignedAttempt, Transaction, TransactionId,
-};
+use zkpot_ledger::{FinalRecord, LedgerState, PublicKey, Round, TransactionId};
 
 use crate::backfill::{Backfill, MAX_TRANSACTIONS_PER_REQUEST, list_missing_ids};
 use crate::catch_up::CatchUp;
-use crate::checkpoint::Checkpointer;
+use crate::checker::Input;
 use crate::context::{Context, InvalidMessage};
-use crate::outbox::LocalEvent;
-use crate::peers::Announcement;
+use crate::effects::LocalEvent;
+use crate::peers::OwnState;
 use crate::recovery::{self, Recovery};
-use crate::refusals::RefusedAttempts;
-use crate::round::{OpenRounds, Request};
+use crate::reporting::Reporter;
+use crate::requests::{RequestHeader, RequestRouter};
+use crate::round::OpenRounds;
 use crate::storage::{Query, QueryResult};
 use crate::{
     CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity, Message, Parameters, Read,
-    ReadResult, Refusal, RequestId, Response, Status, Timestamp, Verdict, Write,
+    ReadResult, Status, Timestamp, Verdict, Write,
 };
 
 /// One validator's part in the protocol.
@@ -30,15 +29,12 @@ use crate::{
 pub struct Replica {
     context: Context,
     ledger: LedgerState,
-    /// The transactions of the last final round, if it became final since the start.
-    last_recorded_ids: Option<IdSet>,
     rounds: OpenRounds,
     recovery: Option<Recovery>,
-
     catch_up: CatchUp,
     backfill: Backfill,
-    checkpointer: Checkpointer,
-    refused_attempts: RefusedAttempts,
+    reporter: Reporter,
+    requests: RequestRouter,
 }
 
 impl Replica {
@@ -54,73 +50,47 @@ impl Replica {
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
-            last_recorded_ids: None,
             recovery: Some(Recovery::default()),
-
             catch_up: CatchUp::default(),
             backfill: Backfill::new(checkpoint.backfilled_round, final_round),
-            checkpointer: Checkpointer::new(checkpoint, final_round, &journal),
-            refused_attempts: RefusedAttempts::new(context.identity.boot_id),
+            reporter: Reporter::new(checkpoint, final_round, &journal),
+            requests: RequestRouter::new(context.identity.boot_id),
             context,
             ledger,
         };
         replica.update_peers();
         if reported_round > 0 {
-            replica.context.outbox.emit_effect(Effect::Report(reported_round));
+            replica.context.effects.emit_effect(Effect::Report(reported_round));
         }
         replica.rounds.restore_rounds(journal, stored_transactions, &mut replica.context);
         replica.handle_timeout(now);
         replica
     }
 
-    /// Handles an event that arrived at the host at time `arrival`, before any queue.
-    ///
-    /// The replica takes that for the current time. If the host passes events in their order of
-    /// arrival, a backlog therefore makes no attempt late and no peer suspected.
-    pub fn handle_event(&mut self, arrival: Timestamp, event: Event) {
-        let arrival = self.set_time(arrival);
-        let (now, context) = (self.context.clock.get_time(), &mut self.context);
-        match event {
-            Event::Submit { request_id, attempt, transaction } => {
-                self.handle_submit(request_id, attempt, transaction, arrival);
-            }
-            Event::Direct { request_id, .. } => {
-                context.outbox.emit_effect(Effect::Respond(request_id, Response::Unknown));
-            }
-            Event::Message(peer, _) | Event::PeerConnected(peer) if peer == context.own_key => {}
-            Event::Message(peer, message) => {
-                context.peers.record_arrival(peer, now);
-                self.handle_message(peer, message, arrival);
-            }
-            Event::PeerConnected(peer) => {
-                context.peers.handle_connected(peer, now);
-                self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
-            }
-            Event::PeerDisconnected(peer) => context.peers.handle_disconnected(peer, now),
-            Event::WriteCompleted => context.outbox.handle_write_completed(now),
-            Event::ReadCompleted(ReadResult(QueryResult::Reply(peer, reply))) => {
-                context.peers.release_read(&peer);
-                context.outbox.send_message([peer], *reply);
-            }
-            Event::ReadCompleted(ReadResult(QueryResult::MissingTransactions(result))) => {
-                self.backfill.handle_scan(result, context);
-            }
-            Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
-            Event::BenchmarkAvailable(digest) => {
-                context.verifications.handle_benchmark_available(digest, &mut context.outbox);
-            }
-        }
-        self.run_enabled_steps(arrival);
-    }
-
     /// Returns the checker of this replica's events.
     pub fn get_checker(&self) -> Checker {
-        Checker(())
+        self.context.checker.clone()
     }
 
-    /// Like [`handle_event`](Self::handle_event), for an event that has passed the checker.
-    pub fn handle_checked_event(&mut self, arrival: Timestamp, event: CheckedEvent) {
-        self.handle_event(arrival, event.0);
+    /// Checks `event` on this thread, and handles it.
+    pub fn handle_event(&mut self, arrival: Timestamp, event: Event) {
+        self.handle_checked_event(arrival, CheckedEvent(self.context.checker.check_event(event)));
+    }
+
+    /// Handles an event that arrived at the host at time `arrival`, before any queue, so that a
+    /// backlog makes no attempt late. The latest such time is the replica's current time.
+    ///
+    /// The messages of one connection must stay in order. A host that lets anything overtake a
+    /// client's request calls [`set_request_backlog`](Self::set_request_backlog) first.
+    pub fn handle_checked_event(&mut self, arrival: Timestamp, CheckedEvent(input): CheckedEvent) {
+        let (arrival, sender) = (self.set_time(arrival), input.get_sender());
+        if sender != Some(self.context.own_key) {
+            if let Some(peer) = sender {
+                self.context.peers.record_arrival(peer, self.context.clock.get_time());
+            }
+            self.handle_input(input, arrival);
+        }
+        self.run_enabled_steps(arrival);
     }
 
     /// Sets the arrival time of the oldest client request that the host has yet to pass.
@@ -136,7 +106,7 @@ impl Replica {
 
     /// Returns the next effect that the host must perform.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.context.outbox.poll_effect(self.context.clock.get_time())
+        self.context.effects.poll_effect(self.context.clock.get_time())
     }
 
     /// Returns the monotonic time at which to call [`handle_timeout`](Self::handle_timeout).
@@ -151,25 +121,24 @@ impl Replica {
 
     /// Returns a snapshot for operators and clients.
     pub fn get_status(&self) -> Status {
-        let (context, checkpointer) = (&self.context, &self.checkpointer);
+        let (context, reporter) = (&self.context, &self.reporter);
         let is_current = |deadline_ms| context.clock.get_wall_ms() < deadline_ms;
-        let current_round = self.rounds.iter().find(|round| is_current(round.get_deadline_ms()));
+        let current_round =
+            self.rounds.iter().find(|round| is_current(round.scope.get_deadline_ms()));
         Status {
-            boot_id: self.refused_attempts.get_boot_id(),
-            is_recovering: !checkpointer.is_serving(),
+            boot_id: self.requests.get_boot_id(),
+            is_recovering: !reporter.is_serving(),
             is_disk_stalled: context.is_disk_stalled(),
-            has_quorum: checkpointer.is_serving()
+            has_quorum: reporter.is_serving()
                 && !context.is_disk_stalled()
-                && current_round.is_some_and(|r| r.has_quorum(context)),
-            quorum_overdue_at: current_round
-                .map_or(Duration::ZERO, |round| round.compute_quorum_overdue_time(context)),
+                && current_round.is_some_and(|r| r.scope.has_quorum(context)),
             quorum_round_trip: context.peers.get_quorum_round_trip(),
-            final_round: checkpointer.stored_round,
-            reported_round: checkpointer.stored.reported_round,
-            backfilled_round: checkpointer.stored.backfilled_round,
+            final_round: reporter.stored_round,
+            reported_round: reporter.stored.reported_round,
+            backfilled_round: reporter.stored.backfilled_round,
             pending_verification_count: context.verifications.get_count(),
             missing_transaction_count: self.backfill.count_missing_transactions(),
-            invalid_admission: checkpointer.get_invalid_admission(),
+            invalid_admission: reporter.get_invalid_admission(),
             open_rounds: self.rounds.iter().map(|round| round.get_status(&self.ledger)).collect(),
             peers: context.peers.get_statuses(),
         }
@@ -180,7 +149,7 @@ impl Replica {
         self.rounds.iter().map(|round| round.count_buffered_items()).sum::<usize>()
             + self.context.verifications.get_count()
             + self.backfill.count_missing_transactions()
-            + self.refused_attempts.get_count()
+            + self.requests.get_refusal_count()
     }
 
     /// Returns `now` without any jump of the wall clock that has not been adopted (rule W1).
@@ -190,92 +159,78 @@ impl Replica {
         self.context.clock.remove_jump(now)
     }
 
-    fn handle_submit(
-        &mut self,
-        request_id: RequestId,
-        attempt: SignedAttempt,
-        transaction: Transaction,
-        arrival: Timestamp,
-    ) {
-        let attempt_id = attempt.attempt.compute_id();
-        let request = Request { id: request_id, attempt, attempt_id, arrival };
-        let response = match self.route_attempt(request, transaction) {
-            Ok(None) => return,
-            Ok(Some(response)) => response,
-            Err(refusal) => {
-                self.refused_attempts.insert(attempt_id);
-                Response::Refused(refusal)
+    fn handle_input(&mut self, input: Input, arrival: Timestamp) {
+        let peer = input.get_sender();
+        if let Err(error) = self.route_input(input, arrival) {
+            tracing::debug!(?peer, %error, "discarded an invalid message");
+        }
+    }
+
+    fn route_input(&mut self, input: Input, arrival: Timestamp) -> Result<(), InvalidMessage> {
+        let context = &mut self.context;
+        match input {
+            Input::Request(request_id, round, transaction_id, request) => {
+                let header = RequestHeader { request_id, round, transaction_id, arrival };
+                let rounds = self.reporter.is_serving().then_some(&mut self.rounds);
+                self.requests.handle_request(header, request, rounds, context);
             }
-        };
-        self.context.outbox.emit_effect(Effect::Respond(request_id, response));
+            // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
+            Input::Round(peer, round, input) => {
+                if let Some((round, input)) = self.rounds.get_mut(round).zip(input) {
+                    round.handle_input(peer, input?, arrival, context)?;
+                }
+            }
+            Input::Transactions(peer, round, transactions) => {
+                self.backfill.handle_transactions(peer, round, transactions, context);
+            }
+            Input::Premature(event) => {
+                self.route_input(self.context.checker.check_event(event), arrival)?;
+            }
+            Input::Other(event) => self.route_event(event)?,
+        }
+        Ok(())
     }
 
-    /// Returns the response, or `None` if the round will respond later.
-    fn route_attempt(
-        &mut self,
-        request: Request,
-        transaction: Transaction,
-    ) -> Result<Option<Response>, Refusal> {
-        let (attempt, round) = (request.attempt.attempt, transaction.get_header().round);
-        let (own_key, current) = (self.context.own_key, self.refused_attempts.get_boot_id());
-        if !self.checkpointer.is_serving() {
-            return Err(Refusal::Recovering);
-        }
-        if attempt.gateway != own_key {
-            return Err(Refusal::WrongGateway { expected: own_key, actual: attempt.gateway });
-        }
-        // Rule A2 [M]: an earlier boot may have refused this attempt.
-        if attempt.boot_id != current {
-            return Err(Refusal::StaleBootId { current });
-        }
-        if self.refused_attempts.contains(&request.attempt_id) {
-            return Err(Refusal::ReplayedAttempt);
-        }
-        // This refusal needs no disk, and does not wait until the round is reported.
-        let is_absent = |ids: &IdSet| !ids.contains(&transaction.get_header().compute_id());
-        if round == self.ledger.get_round()
-            && self.last_recorded_ids.as_ref().is_some_and(is_absent)
-        {
-            let deadline_ms = self.ledger.get_configuration().timing.get_deadline_ms(round);
-            return Err(Refusal::Late { round, deadline_ms });
-        }
-        if (1..=self.ledger.get_round()).contains(&round) {
-            return Ok(Some(Response::RoundFinal(round)));
-        }
-        match self.rounds.get_mut(round) {
-            Some(open_round) => open_round.handle_submit(request, transaction, &mut self.context),
-            None => {
-                self.rounds.get_next().check_quorum(&self.context)?;
-                Err(Refusal::RoundNotOpen { round })
+    fn route_event(&mut self, event: Event) -> Result<(), InvalidMessage> {
+        let (now, context) = (self.context.clock.get_time(), &mut self.context);
+        match event {
+            Event::Submit { .. } | Event::Direct { .. } => {
+                unreachable!("the checker converts every request")
+            }
+            Event::Message(peer, message) => self.route_message(peer, message)?,
+            Event::PeerConnected(peer) if peer == context.own_key => {}
+            Event::PeerConnected(peer) => {
+                context.peers.handle_connected(peer, now);
+                self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
+            }
+            Event::PeerDisconnected(peer) => context.peers.handle_disconnected(peer, now),
+            Event::WriteCompleted => context.effects.handle_write_completed(now),
+            Event::ReadCompleted(ReadResult(QueryResult::Reply(peer, reply))) => {
+                context.peers.release_read(&peer);
+                context.effects.send_message([peer], *reply);
+            }
+            Event::ReadCompleted(ReadResult(QueryResult::MissingTransactions(result))) => {
+                self.backfill.handle_scan(result, context);
+            }
+            Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
+            Event::BenchmarkAvailable(digest) => {
+                context.verifications.handle_benchmark_available(digest, &mut context.effects);
             }
         }
+        Ok(())
     }
 
-    fn handle_message(&mut self, peer: PublicKey, message: Message, arrival: Timestamp) {
-        if let Err(error) = self.route_message(peer, message, arrival) {
-            tracing::debug!(%peer, %error, "discarded an invalid message");
-        }
-    }
-
-    fn route_message(
-        &mut self,
-        peer: PublicKey,
-        message: Message,
-        arrival: Timestamp,
-    ) -> Result<(), InvalidMessage> {
+    fn route_message(&mut self, peer: PublicKey, message: Message) -> Result<(), InvalidMessage> {
         let (now, context) = (self.context.clock.get_time(), &mut self.context);
         match message {
             Message::Heartbeat(heartbeat) => {
                 if context.peers.handle_heartbeat(peer, heartbeat, now) {
                     self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
                 }
-                self.rounds.iter_mut().for_each(|round| round.handle_announcement(peer, context));
+                self.rounds.iter_mut().for_each(|round| round.handle_heartbeat(peer, context));
             }
-            // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
-            Message::Round(round, message) => {
-                if let Some(round) = self.rounds.get_mut(round) {
-                    round.handle_message(peer, message, arrival, context)?;
-                }
+            Message::Round(..) | Message::Transactions(..) => {
+                unreachable!("the checker converts these messages")
             }
             Message::RecordRequest(first_round) => {
                 self.start_read(peer, Query::Records { peer, first_round });
@@ -284,9 +239,6 @@ impl Replica {
             Message::TransactionRequest(round, ids) => {
                 InvalidMessage::check_id_count(ids.len(), MAX_TRANSACTIONS_PER_REQUEST)?;
                 self.start_read(peer, Query::Transactions { peer, round, ids });
-            }
-            Message::Transactions(round, transactions) => {
-                self.backfill.handle_transactions(peer, round, transactions, context);
             }
             Message::RecoveryRequest(request) => {
                 recovery::serve_request(peer, request, &self.rounds, context);
@@ -305,7 +257,7 @@ impl Replica {
 
     fn start_read(&mut self, peer: PublicKey, query: Query) {
         if self.context.peers.reserve_read(peer, self.context.clock.get_time()) {
-            self.context.outbox.emit_effect(Effect::Read(Read(query)));
+            self.context.effects.emit_effect(Effect::Read(Read(query)));
         }
     }
 
@@ -319,7 +271,7 @@ impl Replica {
             if record.header.round <= self.ledger.get_round() {
                 continue;
             }
-            let committee = self.rounds.get_next().get_committee();
+            let committee = self.rounds.get_next().scope.get_committee();
             let certificate = committee.verify_certificate(certificate)?.into_inner();
             if certificate.claim.record_hash != record.header.compute_hash() {
                 return Err(InvalidMessage::MismatchedCertificate("record"));
@@ -332,8 +284,8 @@ impl Replica {
     }
 
     fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict) {
-        let Context { verifications, outbox, .. } = &mut self.context;
-        let Some(transaction) = verifications.handle_verdict(id, verdict, outbox) else {
+        let Context { verifications, effects, .. } = &mut self.context;
+        let Some(transaction) = verifications.handle_verdict(id, verdict, effects) else {
             return;
         };
         let round = transaction.get_header().round;
@@ -342,12 +294,13 @@ impl Replica {
             Verdict::Valid
                 if self.backfill.remove_missing_id(round, &id) || open_round.is_some() =>
             {
-                outbox.queue_write(Write::Transaction(round, id, transaction));
+                effects.queue_write(Write::Transaction(round, id, transaction));
             }
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
                 tracing::error!(round, %id, "a quorum admitted an invalid proof");
-                self.checkpointer.stop_reporting(round, id, outbox);
+                self.reporter.stop_reporting(round, id, effects);
             }
+            Verdict::Failed => self.backfill.retry_transaction(round, id, &self.context),
             _ => {}
         }
         if let Some(open_round) = open_round {
@@ -365,7 +318,7 @@ impl Replica {
         self.ledger = state.clone();
         let (round, context) = (state.get_round(), &mut self.context);
         let final_round = self.rounds.open_next_round(&state, context);
-        let committee = final_round.get_committee().clone();
+        let committee = final_round.scope.get_committee().clone();
         let ids: IdSet =
             record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
         let stored_transactions = final_round.close_round(&ids, context);
@@ -373,22 +326,22 @@ impl Replica {
 
         let discarded_transactions =
             stored_transactions.iter().copied().filter(|id| !ids.contains(id)).collect();
-        self.last_recorded_ids = Some(ids);
+        self.requests.handle_record(ids, context.clock.get_time());
         let missing_ids = list_missing_ids(&record.record, |id| stored_transactions.contains(&id));
         self.backfill.handle_record(round, missing_ids);
         context.verifications.retain_jobs(|job_round: Round, id| {
             job_round > round || self.backfill.is_missing(job_round, id)
         });
-        context.outbox.queue_write(Write::Record {
+        context.effects.queue_write(Write::Record {
             record: Arc::new(record),
             state,
             discarded_transactions,
         });
-        context.outbox.notify_when_durable(LocalEvent::RecordStored(round));
-        self.checkpointer.handle_record(
+        context.effects.notify_when_durable(LocalEvent::RecordStored(round));
+        self.reporter.handle_record(
             committee,
-            self.rounds.get_next().get_committee(),
-            &mut context.outbox,
+            self.rounds.get_next().scope.get_committee(),
+            &mut context.effects,
         );
         if is_reconfigured {
             self.update_peers();
@@ -396,39 +349,42 @@ impl Replica {
     }
 
     fn update_peers(&mut self) {
-        let validators = self.checkpointer.list_peers(&self.ledger, &self.context);
+        let validators = self.reporter.list_peers(&self.ledger, &self.context);
         let keys = validators.iter().map(|validator| validator.public_key).collect();
         self.context.peers.set_keys(&keys, self.context.clock.get_time());
-        self.context.outbox.emit_effect(Effect::SetPeers(validators));
+        self.context.effects.emit_effect(Effect::SetPeers(validators));
     }
 
     /// Takes every step that has become possible, until none is left.
     fn run_enabled_steps(&mut self, now: Timestamp) {
         loop {
-            while let Some(event) = self.context.outbox.poll_local_event() {
+            while let Some(event) = self.context.effects.poll_local_event() {
                 self.handle_local_event(event, now);
             }
-            if !self.advance_parts() && !self.context.outbox.has_local_event() {
+            if !self.advance_parts() && !self.context.effects.has_local_event() {
                 break;
             }
         }
         let is_recovering = self.context.is_recovering || self.context.is_disk_stalled();
-        let Context { peers, clock, outbox, .. } = &mut self.context;
-        let announcement = Announcement {
-            final_round: self.checkpointer.stored_round,
-            backfilled_round: self.checkpointer.stored.backfilled_round,
+        let Context { peers, clock, effects, .. } = &mut self.context;
+        let state = OwnState {
+            final_round: self.reporter.stored_round,
+            backfilled_round: self.reporter.stored.backfilled_round,
             is_recovering,
         };
-        peers.send_heartbeats(announcement, clock, outbox);
+        peers.send_heartbeats(state, clock, effects);
     }
 
     fn handle_local_event(&mut self, event: LocalEvent, now: Timestamp) {
         match event {
-            LocalEvent::Message(message) => self.handle_message(self.context.own_key, message, now),
+            LocalEvent::Message(message) => {
+                let event = Event::Message(self.context.own_key, message);
+                self.handle_input(self.context.checker.check_event(event), now);
+            }
             LocalEvent::Verdict(id, verdict) => self.handle_verdict(id, verdict),
-            LocalEvent::RecordStored(round) => self.checkpointer.stored_round = round,
+            LocalEvent::RecordStored(round) => self.reporter.stored_round = round,
             LocalEvent::CheckpointStored(checkpoint) => {
-                self.checkpointer.handle_checkpoint_stored(checkpoint, &mut self.context);
+                self.reporter.handle_checkpoint_stored(checkpoint, &mut self.context);
             }
         }
     }
@@ -445,7 +401,7 @@ impl Replica {
         }
         self.rounds.advance_rounds(&self.ledger, &mut self.backfill, context);
 
-        let (final_round, stored_round) = (self.ledger.get_round(), self.checkpointer.stored_round);
+        let (final_round, stored_round) = (self.ledger.get_round(), self.reporter.stored_round);
         // The next record waits for the last one's write, so a slow disk cannot fill the memory.
         let is_stored = stored_round == final_round;
         if is_stored && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger) {
@@ -459,15 +415,15 @@ impl Replica {
             tracing::info!(final_round, "recovered");
             context.is_recovering = false;
             context.peers.restart_grace_periods(context.clock.get_time());
-            self.checkpointer.handle_recovery_ended(final_round);
+            self.reporter.handle_recovery_ended(final_round);
         }
         let next_round = self.rounds.get_next();
         if is_stored {
             self.catch_up.request_records(final_round, next_round.is_voting(context), context);
         }
         self.backfill.request_missing_data(stored_round, context);
-        let has_dropped_peer = self.checkpointer.advance_checkpoint(
-            next_round.get_committee(),
+        let has_dropped_peer = self.reporter.advance_checkpoint(
+            next_round.scope.get_committee(),
             &self.backfill,
             context,
         );

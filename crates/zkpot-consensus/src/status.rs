@@ -1,4 +1,4 @@
-//! A snapshot of a replica, for operators, metrics and the client's choice of gateway.
+//! A snapshot of a replica, for operators and metrics.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use zkpot_ledger::{BootId, PublicKey, Round, TransactionId};
 /// The state of a replica. Building it takes time in proportion to the number of validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// The id that attempts must name.
+    /// The id that an attempt without a token must name. It can change without a restart.
     pub boot_id: BootId,
     /// Whether recovery is still under way. Until it ends the host answers no reads either.
     pub is_recovering: bool,
@@ -17,9 +17,6 @@ pub struct Status {
     /// Whether this validator has recovered, can write, is a member of the round that its clock says is
     /// open, and suspects few enough validators to obtain a receipt in it.
     pub has_quorum: bool,
-    /// The monotonic time after which too many heartbeats are overdue for a quorum, unless more
-    /// arrive. It precedes the loss of `has_quorum`, and is only a hint for clients (rule F4).
-    pub quorum_overdue_at: Duration,
     /// The round trip within which a quorum answers.
     pub quorum_round_trip: Duration,
     /// The last round whose record is stored durably.
@@ -53,7 +50,7 @@ pub struct RoundStatus {
     pub is_member: bool,
     /// The transactions whose admission certificates are held.
     pub admitted_count: usize,
-    /// The transactions for which clients wait at this gateway.
+    /// The transactions for which this validator holds an attempt or collects acks.
     pub in_flight_count: usize,
     /// What the round waits for.
     pub phase: Phase,

@@ -1,11 +1,11 @@
 //! The transactions that await a verdict. This is the only place where a validator that is not the
 //! gateway keeps a proof in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{BankId, BenchmarkDigest, Round, Transaction, TransactionId};
 
-use crate::outbox::{LocalEvent, Outbox};
+use crate::effects::{EffectQueue, LocalEvent};
 use crate::{Effect, Priority, Verdict, VerificationJob};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,16 +27,16 @@ struct Job {
 impl Job {
     /// Asks the host for a verdict, with every public input taken from the header that the bank
     /// signed (rule A5). A transaction of a kind that has no proof is valid at once.
-    fn request_verdict(&mut self, transaction_id: TransactionId, outbox: &mut Outbox) {
+    fn request_verdict(&mut self, transaction_id: TransactionId, effects: &mut EffectQueue) {
         self.state = JobState::Running;
         let header = self.transaction.get_header();
         let Some(submission) = header.get_submission() else {
-            return outbox.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Valid));
+            return effects.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Valid));
         };
         let Some(statement) = self.bank_id.and_then(|id| header.build_statement(id)) else {
-            return outbox.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Invalid));
+            return effects.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Invalid));
         };
-        outbox.emit_effect(Effect::Verify(VerificationJob {
+        effects.emit_effect(Effect::Verify(VerificationJob {
             transaction_id,
             benchmark_digest: submission.benchmark_digest,
             statement,
@@ -55,6 +55,7 @@ impl Job {
 pub(crate) struct Verifications {
     jobs: BTreeMap<TransactionId, Job>,
     proof_bytes: usize,
+    running_backfill_ids: BTreeSet<TransactionId>,
 }
 
 impl Verifications {
@@ -66,11 +67,9 @@ impl Verifications {
         self.proof_bytes
     }
 
-    /// Counts the backfill jobs that the host is working on. This visits every job.
-    pub fn count_running_backfill_jobs(&self) -> usize {
-        let running_jobs =
-            self.jobs.values().filter(|job| job.state != JobState::AwaitingBenchmark);
-        running_jobs.filter(|job| job.priority == Priority::Backfill).count()
+    /// Returns the number of backfill jobs that the host is working on.
+    pub fn get_running_backfill_count(&self) -> usize {
+        self.running_backfill_ids.len()
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {
@@ -88,13 +87,14 @@ impl Verifications {
         transaction: Transaction,
         bank_id: Option<BankId>,
         priority: Priority,
-        outbox: &mut Outbox,
+        effects: &mut EffectQueue,
     ) {
         let id = transaction.get_header().compute_id();
         if !self.is_pending(&id) {
             self.proof_bytes += transaction.proof.len();
             let job = Job { transaction, bank_id, priority, state: JobState::Running };
-            self.jobs.entry(id).or_insert(job).request_verdict(id, outbox);
+            self.running_backfill_ids.extend((priority == Priority::Backfill).then_some(id));
+            self.jobs.entry(id).or_insert(job).request_verdict(id, effects);
         }
     }
 
@@ -103,26 +103,34 @@ impl Verifications {
         &mut self,
         id: TransactionId,
         verdict: Verdict,
-        outbox: &mut Outbox,
+        effects: &mut EffectQueue,
     ) -> Option<Transaction> {
         if verdict != Verdict::BenchmarkUnavailable {
             let Job { transaction, .. } = self.jobs.remove(&id)?;
+            self.running_backfill_ids.remove(&id);
             self.proof_bytes -= transaction.proof.len();
             return Some(transaction);
         }
         let job = self.jobs.get_mut(&id)?;
         if job.state == JobState::RunningAfterRelease {
-            job.request_verdict(id, outbox);
+            job.request_verdict(id, effects);
             return None;
         }
         job.state = JobState::AwaitingBenchmark;
+        self.running_backfill_ids.remove(&id);
         Some(job.transaction.clone())
     }
 
-    pub fn handle_benchmark_available(&mut self, digest: BenchmarkDigest, outbox: &mut Outbox) {
+    pub fn handle_benchmark_available(
+        &mut self,
+        digest: BenchmarkDigest,
+        effects: &mut EffectQueue,
+    ) {
         for (id, job) in self.jobs.iter_mut().filter(|(_, job)| job.uses_benchmark(digest)) {
             if job.state == JobState::AwaitingBenchmark {
-                job.request_verdict(*id, outbox);
+                job.request_verdict(*id, effects);
+                self.running_backfill_ids
+                    .extend((job.priority == Priority::Backfill).then_some(*id));
             } else {
                 job.state = JobState::RunningAfterRelease;
             }
@@ -132,6 +140,7 @@ impl Verifications {
     /// Forgets the jobs for which `is_needed` is false. Their verdicts will be ignored.
     pub fn retain_jobs(&mut self, is_needed: impl Fn(Round, &TransactionId) -> bool) {
         self.jobs.retain(|id, job| is_needed(job.transaction.get_header().round, id));
+        self.running_backfill_ids.retain(|id| self.jobs.contains_key(id));
         self.proof_bytes = self.jobs.values().map(|job| job.transaction.proof.len()).sum();
     }
 }

@@ -57,7 +57,10 @@ impl MessageKind {
             RoundMessage::Vote(_) | RoundMessage::Decline(..) => Self::Vote,
             RoundMessage::Admission(_) => Self::Admission,
             RoundMessage::Ack(_) => Self::Ack,
-            RoundMessage::Drained | RoundMessage::Closed(_) => Self::Closed,
+            RoundMessage::Pending(_)
+            | RoundMessage::Drained
+            | RoundMessage::Announcement(_)
+            | RoundMessage::Closed(_) => Self::Closed,
             RoundMessage::ClosedCertificate(_) => Self::ClosedCertificate,
             RoundMessage::Manifest(_) => Self::Manifest,
             RoundMessage::Proposal(..) => Self::Proposal,
@@ -74,7 +77,6 @@ impl MessageKind {
             | RoundMessage::IdSetRequest(_)
             | RoundMessage::IdSet(_)
             | RoundMessage::AdmissionRequest(_)
-            | RoundMessage::Announcement(_)
             | RoundMessage::Admissions(_) => Self::RoundData,
         }
     }

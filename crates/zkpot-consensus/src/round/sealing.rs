@@ -1,33 +1,58 @@
-//! Closing a round once its on-time attempts have ended, and fixing the manifest (rules S1 to S4).
+//! Closing a round once its on-time attempts have ended, and fixing the manifest (rules S1 to S4
+//! and S6).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use zkpot_ledger::claims::{Closed, Manifest};
 use zkpot_ledger::{
-    Certificate, PublicKey, QuorumCollector, Round, Signed, ValidatorIndex, Verified,
+    Certificate, Digest, PublicKey, QuorumCollector, Round, Signed, TransactionId, ValidatorIndex,
+    Verified,
 };
 
-use super::OpenRound;
-use super::contents::Purpose;
+use super::id_sets::Purpose;
+use super::scope::{MAX_IDS_PER_MESSAGE, RoundScope, split_ids};
+use super::store::RoundStore;
+use crate::checker::SealingInput;
 use crate::clock::convert_to_ms;
 use crate::context::{Context, InvalidMessage};
 use crate::{IdSet, JournalEntry, Phase, RoundMessage};
 
+/// How far the round's attempts are from their end.
+#[derive(Debug)]
+pub(super) struct DrainStatus {
+    /// Whether a request that arrived on time has neither a certificate nor a refusal.
+    pub has_own_attempts: bool,
+    /// Whether another gateway may be about to send an admission.
+    pub has_busy_gateway: bool,
+    /// Whether an on-time proof that is not demoted is queued, here or at a quorum's validator.
+    pub has_backlog: bool,
+    /// When a transaction that is not demoted last advanced.
+    pub last_progress_at: Duration,
+    /// The ids that rule S2 has added to the announcement since the last status.
+    pub announced_ids: Vec<TransactionId>,
+}
+
 #[derive(Debug, Default)]
-pub(super) struct Sealing {
-    /// When this validator first treated the deadline as passed.
+pub(super) struct Sealer {
+    /// Since when this validator has treated the deadline as passed.
     deadline_passed_at: Option<Duration>,
     /// When it learned that f + 1 validators, so at least one correct one, have closed the round.
     closed_by_peers_at: Option<Duration>,
-    /// When each member's `Closed` first arrived, in ascending order.
-    closed_times: Vec<Duration>,
+    /// When it last had a backlog that was shrinking.
+    backlog_seen_at: Duration,
     has_sent_drained: bool,
+    announced_ids: Vec<TransactionId>,
     own_closed: Option<Signed<Closed>>,
-    /// The members that have sent `Drained` or `Closed`.
-    drained_members: BTreeSet<PublicKey>,
-    /// The members whose `Closed` came over their own link, and so after their admissions.
-    closed_members: BTreeSet<PublicKey>,
+    /// The validators that have sent `Drained` or `Closed`.
+    drained_validators: BTreeSet<PublicKey>,
+    /// For each peer, how many of its announcements named an admission that was missing.
+    announcement_counts: BTreeMap<PublicKey, usize>,
+    /// The validators whose `Closed` came over their own link, and so after their admissions.
+    closed_validators: BTreeSet<PublicKey>,
+    /// When each of those arrived, in ascending order.
+    closed_times: Vec<Duration>,
     closed_claims: QuorumCollector<Closed>,
     /// A quorum's `Closed`, and when it was obtained.
     certificate: Option<(Certificate<Closed>, Duration)>,
@@ -35,31 +60,50 @@ pub(super) struct Sealing {
     manifests: BTreeMap<ValidatorIndex, Verified<Signed<Manifest>>>,
 }
 
-impl Sealing {
-    /// Returns the ids of this validator's manifest, once it has sealed the round.
-    pub fn get_sealed_ids(&self) -> Option<&IdSet> {
-        self.own_manifest.as_ref().map(|(_, ids)| ids)
+impl Sealer {
+    pub fn is_deadline_passed(&self) -> bool {
+        self.deadline_passed_at.is_some()
+    }
+
+    /// Returns whether [`advance`](Self::advance) has a step left to take.
+    pub fn is_closing(&self) -> bool {
+        self.is_deadline_passed() && (self.own_closed.is_none() || !self.is_sealed())
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.own_manifest.is_some()
+    }
+
+    /// Returns whether the own manifest lists the admitted transaction `id`, or will (rule A8).
+    pub fn may_ack(&self, id: &TransactionId) -> bool {
+        self.own_manifest.as_ref().is_none_or(|(_, ids)| ids.contains(id))
     }
 
     /// Returns whether an attempt that arrived at `arrival` is late whatever the own clock says.
     pub fn is_closed_at(&self, arrival: Duration) -> bool {
-        self.own_manifest.is_some() || self.closed_by_peers_at.is_some_and(|time| time <= arrival)
+        self.closed_by_peers_at.is_some_and(|time| time <= arrival)
+    }
+
+    pub fn is_drained(&self, peer: &PublicKey) -> bool {
+        self.drained_validators.contains(peer)
     }
 
     pub fn has_begun(&self) -> bool {
-        self.deadline_passed_at.is_some()
-            || self.certificate.is_some()
-            || self.own_manifest.is_some()
+        self.is_deadline_passed() || self.certificate.is_some() || self.is_sealed()
     }
 
-    /// Returns whether `manifest` is one whose signature has been checked.
-    pub fn has_manifest(&self, manifest: &Signed<Manifest>) -> bool {
-        self.manifests.get(&manifest.signer).is_some_and(|held| **held == *manifest)
+    /// Returns whether `peer` has let `seal_delay` pass without sending `Closed`.
+    pub fn is_straggler(&self, peer: &PublicKey, context: &Context) -> bool {
+        let is_past_delay = |(_, certified_at): &(_, Duration)| {
+            context.clock.get_time() >= *certified_at + get_seal_delay(context)
+        };
+        !self.closed_validators.contains(peer)
+            && self.certificate.as_ref().is_some_and(is_past_delay)
     }
 
     /// Returns the phase of a round that is not sealed yet.
     pub fn get_phase(&self, quorum_size: usize) -> Option<Phase> {
-        let actual = self.closed_members.len();
+        let actual = self.closed_validators.len();
         match (&self.own_manifest, &self.own_closed, self.deadline_passed_at) {
             (Some(_), _, _) => None,
             (None, Some(_), _) => Some(Phase::Closing { expected: quorum_size, actual }),
@@ -68,218 +112,257 @@ impl Sealing {
         }
     }
 
-    /// Returns the messages to repeat until the round is final.
-    pub fn list_messages(&self) -> Vec<RoundMessage> {
-        let drained = self.has_sent_drained.then_some(RoundMessage::Drained);
-        let messages = [
-            self.own_closed.clone().map(RoundMessage::Closed).or(drained),
-            self.certificate.as_ref().map(|(c, _)| RoundMessage::ClosedCertificate(c.clone())),
-            self.own_manifest
-                .as_ref()
-                .map(|(manifest, _)| RoundMessage::Manifest(manifest.clone())),
-        ];
-        messages.into_iter().flatten().collect()
+    pub fn get_own_content_hash(&self) -> Option<Digest> {
+        self.own_manifest.as_ref().map(|(manifest, _)| manifest.claim.content_hash)
     }
 
-    /// Returns whether `member` has let the seal delay pass without sending `Closed`.
-    pub fn is_straggler(&self, member: &PublicKey, context: &Context) -> bool {
-        let is_past_delay = |(_, certified_at): &(_, Duration)| {
-            context.clock.get_time() >= *certified_at + get_seal_delay(context)
-        };
-        !self.closed_members.contains(member)
-            && self.certificate.as_ref().is_some_and(is_past_delay)
-    }
-
-    pub fn handle_drained(&mut self, peer: PublicKey) {
-        self.drained_members.insert(peer);
-    }
-}
-
-impl OpenRound {
     /// Returns the manifests that count, with their ids, in ascending order of signer.
-    pub(super) fn list_complete_manifests(
-        &self,
-    ) -> impl Iterator<Item = (&Signed<Manifest>, &IdSet)> {
-        self.sealing.manifests.values().filter_map(|manifest| {
-            Some((&**manifest, self.contents.get_complete(&manifest.claim.content_hash)?))
+    pub fn list_complete_manifests<'a>(
+        &'a self,
+        store: &'a RoundStore,
+    ) -> impl Iterator<Item = (&'a Signed<Manifest>, &'a IdSet)> {
+        self.manifests.values().filter_map(|manifest| {
+            Some((&**manifest, store.id_sets.get_complete(&manifest.claim.content_hash)?))
         })
     }
 
-    pub(super) fn handle_closed(
+    /// Returns the messages to repeat until the round is final.
+    pub fn list_messages(&self) -> impl Iterator<Item = RoundMessage> {
+        let is_draining = self.has_sent_drained && self.own_closed.is_none();
+        let certificate = self.certificate.as_ref().map(|(certificate, _)| certificate.clone());
+        let manifest = self.own_manifest.as_ref().map(|(manifest, _)| manifest.clone());
+        (is_draining.then_some(RoundMessage::Drained).into_iter())
+            .chain(self.list_closed_messages())
+            .chain(certificate.map(RoundMessage::ClosedCertificate))
+            .chain(manifest.map(RoundMessage::Manifest))
+    }
+
+    pub fn handle_input(
         &mut self,
         peer: PublicKey,
-        closed: Signed<Closed>,
+        input: SealingInput,
+        store: &mut RoundStore,
+        scope: &RoundScope,
         context: &mut Context,
     ) -> Result<(), InvalidMessage> {
-        // Once the certificate exists the signature has no use, and the link vouches for the peer.
-        if self.sealing.certificate.is_none() && !self.sealing.closed_members.contains(&peer) {
-            let closed = self.verify_signed_by(peer, closed)?;
-            let committee = self.rules.get_committee();
-            let certificate = self.sealing.closed_claims.add_claim(committee, closed);
-            self.sealing.closed_times.push(context.clock.get_time());
-            if let Some(certificate) = certificate {
-                self.store_closed_certificate(certificate, context);
+        match input {
+            SealingInput::Drained => drop(self.drained_validators.insert(peer)),
+            SealingInput::Announcement(ids) => self.handle_announcement(peer, &ids, store)?,
+            SealingInput::Closed(closed) => {
+                self.drained_validators.insert(peer);
+                if self.closed_validators.insert(peer) {
+                    self.closed_times.push(context.clock.get_time());
+                }
+                if let Some(certificate) =
+                    self.closed_claims.add_claim(scope.get_committee(), closed)
+                {
+                    self.store_certificate(certificate, scope, context);
+                }
             }
-        }
-        self.sealing.drained_members.insert(peer);
-        self.sealing.closed_members.insert(peer);
-        Ok(())
-    }
-
-    pub(super) fn handle_closed_certificate(
-        &mut self,
-        certificate: Certificate<Closed>,
-        context: &mut Context,
-    ) -> Result<(), InvalidMessage> {
-        if self.sealing.certificate.is_none() {
-            let certificate = self.get_committee().verify_certificate(certificate)?;
-            self.store_closed_certificate(certificate, context);
+            SealingInput::ClosedCertificate(certificate) => {
+                self.store_certificate(certificate, scope, context)
+            }
+            SealingInput::Manifest(manifest) => self.handle_manifest(peer, manifest, store),
         }
         Ok(())
     }
 
-    pub(super) fn handle_manifest(
+    /// Rule S1. It is evaluated afresh each time, so that a corrected clock reopens the round.
+    pub fn update_deadline(
         &mut self,
-        peer: PublicKey,
-        manifest: Signed<Manifest>,
-    ) -> Result<(), InvalidMessage> {
-        // A peer that lost its disk may replace a manifest whose content nobody can serve.
-        let held = self.sealing.manifests.get(&manifest.signer);
-        if held.is_none_or(|held| **held != manifest && !self.has_content(&held.claim.content_hash))
-        {
-            let manifest = self.verify_signed_by(peer, manifest)?;
-            let hashes = vec![manifest.claim.content_hash];
-            self.contents.claim_hashes((peer, Purpose::Manifest), peer, hashes);
-            self.sealing.manifests.insert(manifest.signer, manifest);
-        }
-        Ok(())
-    }
-
-    /// Takes back a complete manifest that this validator signed before it lost its disk (rule R5).
-    pub fn adopt_manifest(
-        &mut self,
-        (manifest, ids): (Signed<Manifest>, IdSet),
+        final_round: Round,
+        scope: &RoundScope,
         context: &mut Context,
     ) {
-        if self.sealing.own_manifest.is_none() {
-            self.store_manifest(manifest, ids, context);
+        let Context { clock, parameters, .. } = context;
+        let (now, deadline_ms) = (clock.get_time(), scope.get_deadline_ms());
+        if !self.is_sealed() {
+            // A `Closed` from before the skew shows only that one of the two clocks is wrong.
+            let earliest_ms = deadline_ms.saturating_sub(convert_to_ms(parameters.max_clock_skew));
+            let is_timely = |time: &Duration| clock.get_wall_ms_at(*time) >= earliest_ms;
+            let mut timely_times = self.closed_times.iter().copied().filter(is_timely);
+            let certified_at = self.certificate.as_ref().map(|(_, time)| *time);
+            let closed_at = timely_times.nth(scope.get_committee().get_fault_limit());
+            self.closed_by_peers_at = closed_at.into_iter().chain(certified_at).min();
         }
-    }
-
-    pub(super) fn restore_manifest(&mut self, manifest: Signed<Manifest>) {
-        let ids = self.contents.get_complete(&manifest.claim.content_hash);
-        let ids = ids.expect("the journal has a manifest's id set before the manifest").clone();
-        self.proposals
-            .add_offer(self.members[usize::from(manifest.signer)], manifest.claim.content_hash);
-        self.sealing.own_manifest = Some((manifest, ids));
-    }
-
-    pub(super) fn advance_sealing(&mut self, final_round: Round, context: &mut Context) {
-        let (now, deadline_ms) = (context.clock.get_time(), self.get_deadline_ms());
-        // Rule S1: a `Closed` from before the skew shows only that one of the two clocks is wrong.
-        let earliest_ms =
-            deadline_ms.saturating_sub(convert_to_ms(context.parameters.max_clock_skew));
-        let is_timely = |time: &Duration| context.clock.get_wall_ms_at(*time) >= earliest_ms;
-        let mut timely_times = self.sealing.closed_times.iter().copied().filter(is_timely);
-        let certified_at = self.sealing.certificate.as_ref().map(|(_, time)| *time);
-        self.sealing.closed_by_peers_at =
-            timely_times.nth(self.get_committee().get_fault_limit()).or(certified_at);
-        // A process that may have started during a jump closes only the first open round.
+        // Rule W2: a process that may have started during a jump closes only the first open round.
         let next_deadline_ms =
-            self.rules.get_configuration().timing.get_deadline_ms(final_round + 2);
-        let has_passed = self.sealing.is_closed_at(now)
-            || context.clock.has_reached_wall_time(deadline_ms)
-                && (context.clock.get_wall_ms() < next_deadline_ms || context.clock.is_settled());
-        self.sealing.deadline_passed_at =
-            has_passed.then(|| self.sealing.deadline_passed_at.unwrap_or(now));
-        let Some(passed_at) = self.sealing.deadline_passed_at else { return };
-        if self.sealing.own_closed.is_some() && self.sealing.own_manifest.is_some() {
-            return;
+            scope.rules.get_configuration().timing.get_deadline_ms(final_round + 2);
+        let has_passed = self.is_closed_at(now)
+            || clock.has_reached_wall_time(deadline_ms)
+                && (clock.get_wall_ms() < next_deadline_ms || clock.is_settled());
+        self.deadline_passed_at = has_passed.then(|| self.deadline_passed_at.unwrap_or(now));
+    }
+
+    /// Takes the steps that follow the deadline.
+    pub fn advance(
+        &mut self,
+        mut status: DrainStatus,
+        store: &mut RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        self.announced_ids.append(&mut status.announced_ids);
+        let is_overdue = self.poll_drain_timeout(&status, scope, context);
+        if self.own_closed.is_none() {
+            self.try_close(is_overdue, &status, scope, context);
         }
-        let drain_timeout = self.get_drain_timeout(context);
-        let drain_end_ms = deadline_ms.saturating_add(convert_to_ms(drain_timeout));
-        let is_overdue = context.clock.has_reached_wall_time(drain_end_ms)
-            || context.clock.has_reached(passed_at + drain_timeout);
-        if self.sealing.own_closed.is_none() {
-            self.try_close(is_overdue, context);
+        if !self.is_sealed() && self.may_seal(is_overdue, &status, store, scope, context) {
+            let ids = store.list_admitted_ids();
+            let claim = Manifest { content_hash: ids.compute_hash() };
+            if let Some(manifest) = context.sign_claim(scope.get_committee(), claim) {
+                self.store_manifest(manifest, ids, store, scope, context);
+            }
         }
-        if self.sealing.own_manifest.is_none() {
-            self.try_seal(is_overdue, context);
+    }
+
+    pub fn store_manifest(
+        &mut self,
+        manifest: Signed<Manifest>,
+        ids: IdSet,
+        store: &mut RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        store.store_id_set(ids, scope, context);
+        scope.write_journal(JournalEntry::Manifest(manifest.clone()), context);
+        self.restore_manifest(manifest.clone(), store);
+        scope.send_when_durable(&scope.validators, RoundMessage::Manifest(manifest), context);
+    }
+
+    /// Keeps the own `manifest`, whose id set `store` holds.
+    pub fn restore_manifest(&mut self, manifest: Signed<Manifest>, store: &RoundStore) {
+        let ids = store.id_sets.get_complete(&manifest.claim.content_hash);
+        let ids = ids.expect("the journal has a manifest's id set before the manifest").clone();
+        self.own_manifest = Some((manifest, ids));
+        // Without a certificate, an earlier run of the process sealed the round.
+        self.closed_by_peers_at.get_or_insert(Duration::ZERO);
+    }
+
+    /// Returns whether the drain timeout has passed, with the extension of rule S6.
+    fn poll_drain_timeout(
+        &mut self,
+        status: &DrainStatus,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) -> bool {
+        let (drain_timeout, seal_delay) =
+            (scope.get_drain_timeout(context), get_seal_delay(context));
+        let (now, clock) = (context.clock.get_time(), &mut context.clock);
+        if status.has_backlog && now < status.last_progress_at + drain_timeout {
+            self.backlog_seen_at = now;
         }
+        // Progress without an own backlog shows that a peer's backlog is shrinking.
+        let last_active_at = self.backlog_seen_at.max(status.last_progress_at);
+        let is_extended = !clock.has_reached(last_active_at + seal_delay);
+        let max_timeout = drain_timeout.max(scope.get_round_duration() / 2);
+        let timeout = if is_extended { max_timeout } else { drain_timeout };
+        clock.has_reached_wall_time(scope.get_deadline_ms().saturating_add(convert_to_ms(timeout)))
+            || self.deadline_passed_at.is_some_and(|time| clock.has_reached(time + timeout))
     }
 
     /// Rule S2. `Drained` breaks the cycle of two gateways that wait for each other's `Closed`.
-    fn try_close(&mut self, is_overdue: bool, context: &mut Context) {
-        let is_awaited = |gateway: &PublicKey| {
-            *gateway != context.own_key
-                && !self.sealing.drained_members.contains(gateway)
-                && !context.peers.is_suspected(gateway)
-        };
-        let is_drained = self.gateway.is_drained()
-            && context
-                .request_backlog
-                .is_none_or(|arrival| arrival.wall_ms >= self.get_deadline_ms());
-        let is_sealed = self.sealing.own_manifest.is_some();
-        if (is_overdue
-            || is_sealed
-            || is_drained && !self.voter.list_busy_gateways().any(is_awaited))
-            && let Some(closed) = context.sign_claim(self.get_committee(), Closed)
-        {
-            self.sealing.own_closed = Some(closed.clone());
-            context.outbox.send_message(
-                self.members.clone(),
-                self.wrap_message(RoundMessage::Closed(closed)),
-            );
-        } else if is_drained && !self.sealing.has_sent_drained {
-            self.sealing.has_sent_drained = true;
-            context.outbox.send_message(
-                self.list_other_members(context),
-                self.wrap_message(RoundMessage::Drained),
-            );
+    fn try_close(
+        &mut self,
+        is_overdue: bool,
+        status: &DrainStatus,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        if is_overdue || self.is_sealed() || !(status.has_own_attempts || status.has_busy_gateway) {
+            self.own_closed = context.sign_claim(scope.get_committee(), Closed);
+            for message in self.list_closed_messages() {
+                scope.send_message(&scope.validators, message, context);
+            }
+        } else if !status.has_own_attempts && !mem::replace(&mut self.has_sent_drained, true) {
+            scope.send_message(&scope.peers, RoundMessage::Drained, context);
         }
     }
 
     /// Rule S4.
-    fn try_seal(&mut self, is_overdue: bool, context: &mut Context) {
-        let Some((_, certified_at)) = self.sealing.certificate else { return };
-        let is_awaited = |key: &PublicKey| {
-            !self.sealing.closed_members.contains(key) && self.is_active(key, context)
+    fn may_seal(
+        &self,
+        is_overdue: bool,
+        status: &DrainStatus,
+        store: &RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) -> bool {
+        let Some((_, certified_at)) = self.certificate else { return false };
+        // Rule S4 [M]: a peer has closed only once the admissions that it announced are held.
+        let has_closed = |key: &PublicKey| {
+            self.closed_validators.contains(key)
+                && store.id_sets.is_claim_complete((*key, Purpose::Announcement))
         };
+        let timeout_at = certified_at.max(status.last_progress_at) + get_seal_delay(context);
+        is_overdue
+            || scope.validators.iter().all(|key| has_closed(key) || !scope.is_active(key, context))
+            || context.clock.has_reached(timeout_at)
+    }
 
-        if is_overdue
-            || !self.members.iter().any(is_awaited)
-            || context.clock.has_reached(certified_at + get_seal_delay(context))
+    /// Rule S2 [M]: the announcement precedes `Closed` on the same connection.
+    fn list_closed_messages(&self) -> impl Iterator<Item = RoundMessage> {
+        self.own_closed.iter().flat_map(|closed| {
+            let announcements = split_ids(&self.announced_ids).map(RoundMessage::Announcement);
+            announcements.chain([RoundMessage::Closed(closed.clone())])
+        })
+    }
+
+    /// Adds the `ids` that are not admitted to those that are being fetched from `peer`.
+    fn handle_announcement(
+        &mut self,
+        peer: PublicKey,
+        ids: &IdSet,
+        store: &mut RoundStore,
+    ) -> Result<(), InvalidMessage> {
+        if self.is_sealed() {
+            return Ok(());
+        }
+        let key = (peer, Purpose::Announcement);
+        let earlier_ids = store.id_sets.get_claimed_ids(key).cloned().unwrap_or_default();
+        let is_new = |id: &&TransactionId| !store.is_admitted(id) && !earlier_ids.contains(id);
+        let new_ids: Vec<_> = ids.as_slice().iter().filter(is_new).collect();
+        let count = self.announcement_counts.entry(peer).or_default();
+        // Rule R7: each union takes time in proportion to all of the peer's ids.
+        if !new_ids.is_empty()
+            && *count <= store.id_sets.get_max_id_count().div_ceil(MAX_IDS_PER_MESSAGE)
         {
-            let ids = self.list_admitted_ids();
-            let claim = Manifest { content_hash: ids.compute_hash() };
-            if let Some(manifest) = context.sign_claim(self.get_committee(), claim) {
-                self.store_manifest(manifest, ids, context);
-            }
+            *count += 1;
+            let ids = new_ids.into_iter().chain(earlier_ids.as_slice()).copied().collect();
+            store.id_sets.claim_id_sets(key, peer, [ids])?;
+        }
+        Ok(())
+    }
+
+    fn handle_manifest(
+        &mut self,
+        peer: PublicKey,
+        manifest: Verified<Signed<Manifest>>,
+        store: &mut RoundStore,
+    ) {
+        // A peer that lost its disk may replace a manifest whose content nobody can serve.
+        let is_replaced = |held: &Verified<Signed<Manifest>>| {
+            *held != manifest && store.id_sets.get_complete(&held.claim.content_hash).is_none()
+        };
+        if self.manifests.get(&manifest.signer).is_none_or(is_replaced) {
+            let hashes = vec![manifest.claim.content_hash];
+            store.id_sets.claim_hashes((peer, Purpose::Manifest), peer, hashes);
+            self.manifests.insert(manifest.signer, manifest);
         }
     }
 
-    fn store_manifest(&mut self, manifest: Signed<Manifest>, ids: IdSet, context: &mut Context) {
-        let content_hash = self.store_content(ids.clone(), context);
-        self.write_journal(JournalEntry::Manifest(manifest.clone()), context);
-        self.sealing.own_manifest = Some((manifest.clone(), ids));
-        let message = self.wrap_message(RoundMessage::Manifest(manifest));
-        context.outbox.send_when_durable(self.members.clone(), message);
-        // Usually all manifests are equal, so this one is also the content of the record.
-        self.proposals.add_offer(context.own_key, content_hash);
-        self.refuse_uncertified_flights(context);
-    }
-
-    fn store_closed_certificate(
+    fn store_certificate(
         &mut self,
         certificate: Verified<Certificate<Closed>>,
+        scope: &RoundScope,
         context: &mut Context,
     ) {
-        let (certificate, now) = (certificate.into_inner(), context.clock.get_time());
-        self.sealing.closed_by_peers_at.get_or_insert(now);
-        self.sealing.certificate = Some((certificate.clone(), now));
-        // Rule S3 [M]: a faulty member may have sent its `Closed` to this validator only.
-        let message = self.wrap_message(RoundMessage::ClosedCertificate(certificate));
-        context.outbox.send_message(self.list_other_members(context), message);
+        if self.certificate.is_none() && scope.is_in_committee() {
+            let certificate = certificate.into_inner();
+            self.certificate = Some((certificate.clone(), context.clock.get_time()));
+            // Rule S3 [M]: a faulty validator may have sent its `Closed` to this one only.
+            scope.send_message(&scope.peers, RoundMessage::ClosedCertificate(certificate), context);
+        }
     }
 }
 

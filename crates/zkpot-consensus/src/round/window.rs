@@ -23,11 +23,11 @@ impl OpenRounds {
     }
 
     pub fn get(&self, round: Round) -> Option<&OpenRound> {
-        self.iter().find(|open_round| open_round.get_round() == round)
+        self.iter().find(|open_round| open_round.scope.get_round() == round)
     }
 
     pub fn get_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
-        self.iter_mut().find(|open_round| open_round.get_round() == round)
+        self.iter_mut().find(|open_round| open_round.scope.get_round() == round)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &OpenRound> {
@@ -39,7 +39,7 @@ impl OpenRounds {
     }
 
     pub fn get_chain_id(&self) -> ChainId {
-        self.get_next().rules.get_configuration().chain_id
+        self.get_next().scope.rules.get_configuration().chain_id
     }
 
     pub fn build_summaries(&self, requester: &PublicKey) -> [RoundSummary; 2] {
@@ -54,22 +54,11 @@ impl OpenRounds {
         context: &mut Context,
     ) {
         for (round, id) in stored_transactions {
-            self.get_mut(round).map(|round| round.stored_transactions.insert(id));
+            self.get_mut(round).map(|round| round.store.stored_transactions.insert(id));
         }
         for (round, entry) in journal {
-            let Some(round) = self.get_mut(round) else { continue };
-            match entry {
-                JournalEntry::Admission(admission) => round.insert_admission(admission),
-                JournalEntry::IdSet(ids) => drop(round.contents.pin_id_set(ids)),
-                JournalEntry::Manifest(manifest) => round.restore_manifest(manifest),
-                JournalEntry::Candidate(record_hash, content_hash) => {
-                    round.proposals.insert_candidate(record_hash, content_hash);
-                }
-                JournalEntry::InvalidAdmission(..) => {}
-                JournalEntry::Ballot(ballot) => round.voting.insert_own_ballot(ballot),
-                JournalEntry::BallotCertificate(certificate) => {
-                    round.voting.insert_certificate(certificate);
-                }
+            if let Some(round) = self.get_mut(round) {
+                round.restore_entry(entry);
             }
         }
         // Its own manifest and ballots count again, as they do for any peer that receives them.
@@ -85,16 +74,11 @@ impl OpenRounds {
         backfill: &mut Backfill,
         context: &mut Context,
     ) {
-        self.iter_mut().for_each(|round| round.advance_admission(ledger.get_round(), context));
-        self.0[0].advance_agreement(ledger, context);
-        // The proof usually trails its certificate by no more than the time on the bulk connection.
-        let due_at = context.clock.get_time() + context.get_retry_interval().get_duration();
+        self.iter_mut().for_each(|round| round.advance_to_manifest(ledger.get_round(), context));
+        let OpenRound { scope, store, sealer, decider, .. } = &mut self.0[0];
+        decider.advance(ledger, sealer, store, scope, context);
         for round in self.iter_mut() {
-            round.contents.send_requests(round.rules.get_round(), &round.admissions, context);
-            for id in mem::take(&mut round.new_missing_ids) {
-                let bank_id = round.find_bank_id(&round.admissions[&id].header);
-                backfill.add_missing_id(round.get_round(), id, bank_id, due_at);
-            }
+            round.store.request_missing_data(backfill, &round.scope, context);
         }
     }
 
@@ -103,9 +87,8 @@ impl OpenRounds {
         &mut self,
         ledger: &LedgerState,
     ) -> Option<(FinalRecord, LedgerState)> {
-        let certificate = self.0[0].voting.find_finality_certificate()?.clone();
-        let (record, state) = self.0[0].take_record(certificate.claim.record_hash, ledger)?;
-        Some((FinalRecord { record, certificate }, state))
+        let OpenRound { store, decider, .. } = &mut self.0[0];
+        decider.take_decided_record(ledger, store)
     }
 
     /// Opens the second round after `ledger`'s, and returns the one that has become final.

@@ -28,6 +28,13 @@ fn submit_with_decline(
     cluster.wait_for_response(request_id)
 }
 
+fn sign_registration(cluster: &Cluster, sequence_number: u64) -> Transaction {
+    let body =
+        Body::Registration(Registration { sequence_number, commitment: Commitment([3; 32]) });
+    let bank = &cluster.consortium.bank_keys[0];
+    Transaction::sign(bank, cluster.genesis.chain_id, 1, body, Default::default())
+}
+
 #[test]
 fn a_receipt_takes_two_round_trips_one_verification_and_two_writes() {
     let round_trip = milliseconds(250);
@@ -47,12 +54,7 @@ fn a_single_validator_is_its_own_quorum() {
 #[test]
 fn admits_a_registration_without_a_proof() {
     let mut cluster = Cluster::start(4);
-    let body =
-        Body::Registration(Registration { sequence_number: 1, commitment: Commitment([3; 32]) });
-    let bank = &cluster.consortium.bank_keys[0];
-    let transaction =
-        Transaction::sign(bank, cluster.genesis.chain_id, 1, body, Default::default());
-    let id = cluster.save(0, &transaction);
+    let id = cluster.save(0, &sign_registration(&cluster, 1));
     assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
 }
 
@@ -160,41 +162,11 @@ fn false_declines_do_not_make_the_refusal_of_many_retries_permanent() {
 }
 
 #[test]
-fn more_than_a_quorum_verifies_first_unless_only_a_quorum_is_up() {
-    let mut cluster = Cluster::start(13);
-    let count_jobs = |cluster: &mut Cluster, bank_index| {
-        cluster.save(0, &cluster.sign_submission(bank_index, 1));
-        let priorities = std::mem::take(&mut cluster.job_priorities);
-        [Priority::Receipt, Priority::Redundant]
-            .map(|expected| priorities.iter().filter(|priority| **priority == expected).count())
-    };
-    let counts = count_jobs(&mut cluster, 0);
-    assert!(counts == [10, 3] || counts == [11, 2], "{counts:?}");
-    (9..13).for_each(|index| cluster.stop(index));
-    cluster.run_for(seconds(1));
-    assert_eq!(count_jobs(&mut cluster, 1), [9, 0]);
-}
-
-#[test]
 fn defers_only_a_verification_that_is_pending_at_admission() {
     let mut cluster = Cluster::start(4);
     cluster.nodes[3].has_benchmark = false;
     cluster.save(0, &cluster.sign_submission(0, 1));
     assert_eq!(cluster.deferring_indexes, [3]);
-}
-
-#[test]
-fn only_the_minority_side_has_an_overdue_quorum_before_any_suspicion() {
-    let mut cluster = Cluster::start(7);
-    let is_overdue =
-        |cluster: &Cluster, index| cluster.now > cluster.get_status(index).quorum_overdue_at;
-    assert!(!is_overdue(&cluster, 0));
-    cluster.partition([0, 1]);
-    for _ in 0..30 {
-        cluster.run_for(milliseconds(10));
-        assert!(!is_overdue(&cluster, 2));
-    }
-    assert!(is_overdue(&cluster, 0) && cluster.get_status(0).has_quorum);
 }
 
 #[test]
@@ -312,16 +284,15 @@ fn a_bank_has_one_proof_at_a_time_in_front_of_other_banks() {
 }
 
 #[test]
-fn verifying_before_forwarding_adds_a_verification_and_keeps_invalid_proofs_local() {
+fn a_demoted_proof_is_verified_before_it_is_forwarded() {
     let mut cluster = Cluster::start(4);
-    cluster.parameters.verify_before_forwarding = true;
-    cluster.restart(0);
+    cluster.submit(0, &cluster.consortium.sign_submission(0, 1, 98, INVALID_PROOF));
     cluster.run_for(seconds(1));
     let start = cluster.now;
     cluster.save(0, &cluster.sign_submission(0, 1));
     let network_time = 4 * cluster.one_way_delay;
     assert_eq!(cluster.now - start, network_time + 2 * VERIFICATION_TIME + 2 * WRITE_TIME);
-    cluster.send(0, &cluster.consortium.sign_submission(1, 1, 99, INVALID_PROOF));
+    cluster.send(0, &cluster.consortium.sign_submission(0, 1, 99, INVALID_PROOF));
     for _ in 0..20 {
         cluster.run_for(milliseconds(1));
         assert_eq!(cluster.get_status(1).pending_verification_count, 0);
@@ -396,4 +367,26 @@ fn a_refused_attempt_stays_refused_after_any_number_of_other_refusals() {
     assert!(matches!(cluster.wait_for_response(request_id), Response::Refused(_)));
     let id = cluster.save(0, &cluster.sign_submission(1, 2));
     assert_eq!(cluster.wait_for_report(2, 2 * ROUND_DURATION), [id]);
+}
+
+#[test]
+fn registrations_neither_use_up_nor_demote_a_banks_submissions() {
+    let mut cluster = Cluster::start(4);
+    let responses: Vec<_> =
+        (0..9).map(|number| cluster.submit(0, &sign_registration(&cluster, number))).collect();
+    assert!(responses[..8].iter().all(|response| matches!(response, Response::Saved(_))));
+    assert_eq!(responses[8], Response::Refused(Refusal::SubmissionLimit));
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    assert_eq!(cluster.job_priorities, [Priority::Receipt; 4]);
+}
+
+#[test]
+fn a_validator_whose_ledger_lags_refuses_a_later_round_by_its_clock() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Round(..)));
+    cluster.run_to(3 * ROUND_DURATION);
+    let actual = [3, 4, 5].map(|round| cluster.submit(0, &cluster.sign_submission(0, round)));
+    let late = Refusal::Late { round: 3, deadline_ms: 180_000 };
+    let expected = [late, Refusal::Recovering, Refusal::RoundNotOpen { round: 5 }];
+    assert_eq!(actual, expected.map(Response::Refused));
 }

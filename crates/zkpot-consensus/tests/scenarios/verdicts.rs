@@ -9,8 +9,9 @@ fn a_proof_that_fewer_than_a_quorum_accept_is_not_recorded() {
     let mut cluster = Cluster::start(31);
     cluster.nodes[..20].iter_mut().for_each(|node| node.wrong_verdict_count = usize::MAX);
     let transaction = cluster.consortium.sign_submission(0, 1, 50, INVALID_PROOF);
-    assert!(!matches!(cluster.submit(0, &transaction), Response::Saved(_)));
+    let request_id = cluster.send(0, &transaction);
     assert_eq!(cluster.wait_for_report(1, 2 * ROUND_DURATION), []);
+    assert!(matches!(cluster.wait_for_response(request_id), Response::Refused(_)));
 }
 
 #[test]

@@ -132,7 +132,7 @@ impl Monitor {
         if !known.holders.contains(host) {
             return Some("it has not stored the transaction");
         }
-        let is_late = self.is_late(round, vote.attempt_id) && !self.clocks.slow.contains(host);
+        let is_late = self.is_late(round, known.attempt_ids[0]) && !self.clocks.slow.contains(host);
         is_late.then_some("the attempt is late")
     }
 

@@ -77,7 +77,6 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     setup.latency_ms = draw_one(random, &[0..=1, 1..=10, 1..=10, 5..=60, 100..=125]);
     setup.max_disk_delay_ms = draw_one(random, &[0, 5, 5, 40]);
     setup.max_verification_delay_ms = draw_one(random, &[5, 50, 50, 1_500]);
-    setup.parameters.verify_before_forwarding = random.random_bool(0.1);
     setup
 }
 

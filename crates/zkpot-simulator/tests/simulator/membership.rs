@@ -69,7 +69,7 @@ fn nobody_signs_for_a_round_whose_committee_an_open_round_may_change() -> TestRe
     cluster.run_until(2 * ROUND_MS + 1_000)?;
     let request = cluster.send_submission(0, 0)?;
     let (response, _) = cluster.wait_for_response(request)?;
-    assert_eq!(response, Response::Refused(Refusal::RoundNotOpen { round: 3 }));
+    assert_eq!(response, Response::Refused(Refusal::Recovering));
     cluster.finish_without(select_host(3))
 }
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use zkpot_ledger::{Digest, PublicKey, Round, TransactionId};
 
-use super::Admissions;
+use super::store::Admissions;
 use crate::context::{Context, InvalidMessage};
 use crate::{IdSet, Message, RoundMessage};
 
-pub(super) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
+pub(crate) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
 
 /// Why a peer referred to an id set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +23,7 @@ pub(super) enum Purpose {
     Candidate,
     Inventory,
     Recovery,
+    Announcement,
 }
 
 #[derive(Debug)]
@@ -97,7 +98,7 @@ impl Entry {
 }
 
 #[derive(Debug)]
-pub(super) struct Contents {
+pub(super) struct IdSets {
     max_id_count: usize,
     entries: BTreeMap<Digest, Entry>,
     claims: BTreeMap<(PublicKey, Purpose), ContentClaim>,
@@ -105,7 +106,7 @@ pub(super) struct Contents {
     requested_ids: BTreeSet<TransactionId>,
 }
 
-impl Contents {
+impl IdSets {
     /// `max_examined_count` is the most transactions that one correct validator votes for.
     pub fn new(max_examined_count: usize) -> Self {
         Self {
@@ -124,6 +125,24 @@ impl Contents {
 
     pub fn get_complete(&self, hash: &Digest) -> Option<&IdSet> {
         self.entries.get(hash)?.get_complete()
+    }
+
+    /// Returns the union of the sets with `hashes`, if all are complete.
+    pub fn compute_union(&self, hashes: &[Digest]) -> Option<IdSet> {
+        let id_sets = hashes.iter().map(|hash| self.get_complete(hash));
+        let id_sets = id_sets.collect::<Option<Vec<_>>>()?;
+        Some(id_sets.into_iter().flat_map(IdSet::as_slice).copied().collect())
+    }
+
+    /// Returns the first set of the claim under `key`, whether or not it is complete.
+    pub fn get_claimed_ids(&self, key: (PublicKey, Purpose)) -> Option<&IdSet> {
+        self.entries.get(self.claims.get(&key)?.hashes.first()?)?.ids.as_ref()
+    }
+
+    /// Returns whether every set that is claimed under `key` is complete.
+    pub fn is_claim_complete(&self, key: (PublicKey, Purpose)) -> bool {
+        let mut hashes = self.claims.get(&key).into_iter().flat_map(|claim| &claim.hashes);
+        hashes.all(|hash| self.get_complete(hash).is_some())
     }
 
     pub fn count_buffered_items(&self) -> usize {
@@ -213,7 +232,7 @@ impl Contents {
                 self.entries.get_mut(&hash).and_then(|e| e.select_source(&sources, context))
                 && let Some(request) = self.build_request(hash, admissions)
             {
-                context.outbox.send_message([source], Message::Round(round, request));
+                context.effects.send_message([source], Message::Round(round, request));
             }
         }
     }

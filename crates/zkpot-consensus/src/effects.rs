@@ -7,7 +7,7 @@ use std::time::Duration;
 use zkpot_ledger::{PublicKey, Round, TransactionId};
 
 use crate::clock::LatencyEstimate;
-use crate::{Checkpoint, Effect, Message, Verdict, Write};
+use crate::{Checkpoint, Effect, Message, RequestId, Response, Verdict, Write};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
 const MAX_HELD_COUNT: usize = 1 << 16;
@@ -33,7 +33,7 @@ enum Output {
 }
 
 #[derive(Debug)]
-pub(crate) struct Outbox {
+pub(crate) struct EffectQueue {
     own_key: PublicKey,
     effects: VecDeque<Effect>,
     local_events: VecDeque<LocalEvent>,
@@ -45,7 +45,7 @@ pub(crate) struct Outbox {
     held_for_next_batch: Vec<Output>,
 }
 
-impl Outbox {
+impl EffectQueue {
     pub fn new(own_key: PublicKey) -> Self {
         Self {
             own_key,
@@ -82,12 +82,21 @@ impl Outbox {
         recipients: impl IntoIterator<Item = PublicKey>,
         message: Message,
     ) {
-        let current_count = self.held_for_current_batch.as_ref().map_or(0, Vec::len);
-        let has_capacity = current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT;
+        let has_capacity = self.has_capacity();
         // Nothing resends a message to this validator itself, and peers cannot multiply those.
         let is_kept = |output: &Output| has_capacity || matches!(output, Output::Local(_));
         let outputs = self.build_outputs(recipients, message).filter(is_kept);
         outputs.for_each(|output| self.hold_output(output));
+    }
+
+    /// Responds once every earlier write is durable (rule D1), or with `Unknown` if the disk has
+    /// stalled.
+    pub fn respond_when_durable(&mut self, request_id: RequestId, response: Response) {
+        if self.has_capacity() {
+            self.hold_output(Output::Effect(Effect::Respond(request_id, response)));
+        } else {
+            self.emit_effect(Effect::Respond(request_id, Response::Unknown));
+        }
     }
 
     /// Delivers `event` to the replica after the current input.
@@ -135,6 +144,11 @@ impl Outbox {
         })
     }
 
+    fn has_capacity(&self) -> bool {
+        let current_count = self.held_for_current_batch.as_ref().map_or(0, Vec::len);
+        current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT
+    }
+
     fn build_outputs<I: IntoIterator<Item = PublicKey>>(
         &self,
         recipients: I,
@@ -173,15 +187,15 @@ mod tests {
     #[test]
     fn a_full_queue_keeps_the_messages_to_the_validator_itself() {
         let (own_key, peer) = (PublicKey([0; 32]), PublicKey([1; 32]));
-        let mut outbox = Outbox::new(own_key);
-        outbox.queue_write(Write::Checkpoint(Checkpoint::default()));
+        let mut effects = EffectQueue::new(own_key);
+        effects.queue_write(Write::Checkpoint(Checkpoint::default()));
         for _ in 0..MAX_HELD_COUNT {
-            outbox.send_when_durable([peer], Message::RecordRequest(1));
+            effects.send_when_durable([peer], Message::RecordRequest(1));
         }
-        outbox.send_when_durable([own_key, peer], Message::RecordRequest(2));
-        assert!(matches!(outbox.poll_effect(Duration::ZERO), Some(Effect::Write(_))));
-        outbox.handle_write_completed(Duration::ZERO);
-        assert!(outbox.has_local_event());
-        assert_eq!(outbox.effects.len(), MAX_HELD_COUNT);
+        effects.send_when_durable([own_key, peer], Message::RecordRequest(2));
+        assert!(matches!(effects.poll_effect(Duration::ZERO), Some(Effect::Write(_))));
+        effects.handle_write_completed(Duration::ZERO);
+        assert!(effects.has_local_event());
+        assert_eq!(effects.effects.len(), MAX_HELD_COUNT);
     }
 }

@@ -7,12 +7,12 @@ use zkpot_ledger::{Committee, LedgerState, Round, TransactionId, Validator};
 
 use crate::backfill::Backfill;
 use crate::context::Context;
-use crate::outbox::{LocalEvent, Outbox};
+use crate::effects::{EffectQueue, LocalEvent};
 use crate::peers::Peer;
 use crate::{Checkpoint, Effect, JournalEntry, Write};
 
 #[derive(Debug)]
-pub(crate) struct Checkpointer {
+pub(crate) struct Reporter {
     /// The last round whose record is durable.
     pub stored_round: Round,
     /// The last checkpoint that is durable.
@@ -21,7 +21,7 @@ pub(crate) struct Checkpointer {
     invalid_admissions: BTreeMap<Round, TransactionId>,
     /// The round whose journal holds those.
     first_open_round: Round,
-    /// The last checkpoint that was handed to the outbox.
+    /// The last checkpoint that was queued for writing.
     written: Checkpoint,
     current: Checkpoint,
     /// The committee of the last round that became final since the start.
@@ -30,7 +30,7 @@ pub(crate) struct Checkpointer {
     recovered_round: Option<Round>,
 }
 
-impl Checkpointer {
+impl Reporter {
     pub fn new(
         checkpoint: Checkpoint,
         stored_round: Round,
@@ -65,10 +65,15 @@ impl Checkpointer {
     }
 
     /// Notes that the round of `committee` has become final, and that `next` follows it.
-    pub fn handle_record(&mut self, committee: Committee, next: &Committee, outbox: &mut Outbox) {
+    pub fn handle_record(
+        &mut self,
+        committee: Committee,
+        next: &Committee,
+        effects: &mut EffectQueue,
+    ) {
         self.first_open_round = next.get_round();
         for (round, id) in mem::take(&mut self.invalid_admissions) {
-            self.stop_reporting(round, id, outbox);
+            self.stop_reporting(round, id, effects);
         }
         if committee.get_configuration_hash() != next.get_configuration_hash() {
             let validators = committee.get_configuration().validators.iter();
@@ -81,10 +86,10 @@ impl Checkpointer {
 
     /// Stops reporting at `round`, because the proof of its transaction `id` is invalid (rule P2).
     /// The stop is stored, and ends only if a later run verifies every proof up to that round.
-    pub fn stop_reporting(&mut self, round: Round, id: TransactionId, outbox: &mut Outbox) {
+    pub fn stop_reporting(&mut self, round: Round, id: TransactionId, effects: &mut EffectQueue) {
         self.invalid_admissions.entry(round).or_insert_with(|| {
             let entry = JournalEntry::InvalidAdmission(round, id);
-            outbox.queue_write(Write::Journal(self.first_open_round, entry));
+            effects.queue_write(Write::Journal(self.first_open_round, entry));
             id
         });
     }
@@ -106,7 +111,7 @@ impl Checkpointer {
     pub fn handle_checkpoint_stored(&mut self, checkpoint: Checkpoint, context: &mut Context) {
         // Rule P3: a round is shown only once a restart cannot hide it again.
         if checkpoint.reported_round > self.stored.reported_round {
-            context.outbox.emit_effect(Effect::Report(checkpoint.reported_round));
+            context.effects.emit_effect(Effect::Report(checkpoint.reported_round));
         }
         self.stored = checkpoint;
     }
@@ -137,8 +142,8 @@ impl Checkpointer {
 
         if self.current != self.written {
             self.written = self.current.clone();
-            context.outbox.queue_write(Write::Checkpoint(self.current.clone()));
-            context.outbox.notify_when_durable(LocalEvent::CheckpointStored(self.current.clone()));
+            context.effects.queue_write(Write::Checkpoint(self.current.clone()));
+            context.effects.notify_when_durable(LocalEvent::CheckpointStored(self.current.clone()));
         }
         self.current.retired_validators.len() < retired_count
     }

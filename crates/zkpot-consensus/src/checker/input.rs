@@ -1,0 +1,165 @@
+//! Events after their signatures have been checked, grouped by the state machine that takes them.
+
+use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
+use zkpot_ledger::{
+    AttemptId, Certificate, Digest, Goal, Header, HeaderError, PublicKey, RecordHash, Round,
+    Signed, SignedAttempt, SignedHeader, Token, Transaction, TransactionId, Verified,
+};
+
+use crate::context::InvalidMessage;
+use crate::{BallotCertificate, Event, IdSet, Refusal, RequestId, SignedBallot};
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
+pub(crate) enum Input {
+    Request(RequestId, Round, TransactionId, Request),
+    /// A peer's message, or `None` if its round is not open.
+    Round(PublicKey, Round, Option<Result<RoundInput, InvalidMessage>>),
+    /// Fetched transactions, each with its sender's signature and the proof that its header names.
+    Transactions(PublicKey, Round, Vec<(TransactionId, Transaction)>),
+    /// An event of a round that had not opened yet. The replica has it checked again.
+    Premature(Event),
+    /// An event in which the checker has nothing to check.
+    Other(Event),
+}
+
+impl Input {
+    pub fn is_invalid(&self) -> bool {
+        match self {
+            Self::Request(
+                ..,
+                Request::Attempt(_, Err(refusal)) | Request::Admission(Err(refusal)),
+            ) => matches!(
+                refusal,
+                Refusal::InvalidCertificate(_)
+                    | Refusal::InvalidHeader(HeaderError::InvalidSignature)
+            ),
+            input => matches!(input, Self::Round(.., Some(Err(_)))),
+        }
+    }
+
+    /// Returns the peer, if this is a peer's message.
+    pub fn get_sender(&self) -> Option<PublicKey> {
+        match self {
+            Self::Round(peer, ..)
+            | Self::Transactions(peer, ..)
+            | Self::Premature(Event::Message(peer, _))
+            | Self::Other(Event::Message(peer, _)) => Some(*peer),
+            _ => None,
+        }
+    }
+}
+
+/// A client's request.
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
+pub(crate) enum Request {
+    /// If the transaction is verified, so is its sender's signature on the attempt.
+    Attempt(AttemptRequest, Result<Verified<Transaction>, Refusal>),
+    Poll(Goal, Token),
+    Admission(Result<CheckedAdmission, Refusal>),
+}
+
+/// An attempt of either route. One without a token names the validator's boot id.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AttemptRequest {
+    pub goal: Goal,
+    pub token: Option<Token>,
+    pub signed: SignedAttempt,
+}
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub(crate) enum CheckedAdmission {
+    /// The certificate is about the header.
+    New(Header, Verified<Certificate<Vote>>),
+    /// The replica already holds an admission of this transaction.
+    Held(TransactionId),
+}
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub(crate) enum RoundInput {
+    Store(StoreInput),
+    Admission(AdmissionInput),
+    Sealing(SealingInput),
+    Decision(DecisionInput),
+}
+
+#[derive(Debug)]
+pub(crate) enum StoreInput {
+    Inventory(IdSet),
+    IdSetRequest(Digest),
+    IdSet(IdSet),
+    AdmissionRequest(Vec<TransactionId>),
+    Admissions(Vec<CheckedAdmission>),
+}
+
+#[derive(Debug)]
+pub(crate) enum AdmissionInput {
+    /// The transaction's sender signed this attempt, which names the peer as its gateway.
+    Attempt(AttemptId, TransactionId, Verified<Transaction>),
+    Vote(Verified<Signed<Vote>>),
+    Decline(Vote, CheckedDecline),
+    Admission(CheckedAdmission),
+    Ack(Verified<Signed<Ack>>),
+    Pending(IdSet),
+}
+
+#[derive(Debug)]
+pub(crate) enum CheckedDecline {
+    Late,
+    /// The headers of the evidence that are valid in this round.
+    SubmissionLimit(Vec<Verified<SignedHeader>>),
+    Overloaded,
+}
+
+#[derive(Debug)]
+pub(crate) enum SealingInput {
+    Drained,
+    Announcement(IdSet),
+    Closed(Verified<Signed<Closed>>),
+    ClosedCertificate(Verified<Certificate<Closed>>),
+    Manifest(Verified<Signed<Manifest>>),
+}
+
+#[derive(Debug)]
+pub(crate) enum DecisionInput {
+    Proposal(View, CheckedProposal),
+    Ballot(VerifiedBallot),
+    Certificate(VerifiedBallotCertificate),
+    Candidate(Digest),
+}
+
+#[derive(Debug)]
+pub(crate) enum CheckedProposal {
+    /// Manifests of distinct signers.
+    Fresh(Vec<Verified<Signed<Manifest>>>),
+    Notarized(RecordHash),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum VerifiedBallot {
+    Notarize(Verified<Signed<Notarize>>),
+    Nullify(Verified<Signed<Nullify>>),
+    Finalize(Verified<Signed<Finalize>>),
+}
+
+impl From<VerifiedBallot> for SignedBallot {
+    fn from(ballot: VerifiedBallot) -> Self {
+        match ballot {
+            VerifiedBallot::Notarize(signed) => Self::Notarize(signed.into_inner()),
+            VerifiedBallot::Nullify(signed) => Self::Nullify(signed.into_inner()),
+            VerifiedBallot::Finalize(signed) => Self::Finalize(signed.into_inner()),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct VerifiedBallotCertificate(pub(super) BallotCertificate);
+
+impl VerifiedBallotCertificate {
+    pub fn into_inner(self) -> BallotCertificate {
+        self.0
+    }
+}

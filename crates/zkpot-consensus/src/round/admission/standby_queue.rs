@@ -1,0 +1,85 @@
+//! Decides when each standby is forwarded (rule A3).
+//!
+//! Every validator may hold a standby of every transaction. So that they cannot multiply an
+//! overload, only a few collect votes at once, and each validator takes them in another order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zkpot_ledger::{AttemptId, TransactionId};
+use zkpot_model::MAX_PROOF_LENGTH;
+
+use crate::Priority;
+use crate::context::Context;
+
+/// The order of the fields is the order of forwarding. The attempt id is a hash that differs
+/// between validators, and so serves as a random number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Standby {
+    pub priority: Priority,
+    pub attempt_id: AttemptId,
+    pub transaction_id: TransactionId,
+    pub proof_length: usize,
+}
+
+/// A forwarded standby's share of `max_forwarded_standbys`.
+#[derive(Debug)]
+struct Lease {
+    slot_count: usize,
+    started_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct StandbyQueue {
+    /// The standbys whose delay runs, by its end.
+    delayed: BTreeSet<(Duration, Standby)>,
+    due: BTreeSet<Standby>,
+    leases: BTreeMap<TransactionId, Lease>,
+}
+
+impl StandbyQueue {
+    /// Starts the delay of `standby`: between one and two times `standby_delay`.
+    pub fn push_standby(&mut self, standby: Standby, context: &Context) {
+        let ([.., random_byte], delay) = (standby.attempt_id.0, context.parameters.standby_delay);
+        let due_at = context.clock.get_time() + delay + delay * u32::from(random_byte) / 256;
+        self.delayed.insert((due_at, standby));
+    }
+
+    /// Frees the slots of the transaction `id`.
+    pub fn end_lease(&mut self, id: &TransactionId) {
+        self.leases.remove(id);
+    }
+
+    /// Returns the next standby to forward now, skipping those for which `is_held` is false. From
+    /// the deadline on there is no delay.
+    pub fn pop_standby(
+        &mut self,
+        is_deadline_passed: bool,
+        is_held: impl Fn(&Standby) -> bool,
+        context: &mut Context,
+    ) -> Option<TransactionId> {
+        while let Some(&(due_at, standby)) = self.delayed.first()
+            && (is_deadline_passed || !is_held(&standby) || context.clock.has_reached(due_at))
+        {
+            self.delayed.pop_first();
+            self.due.extend(is_held(&standby).then_some(standby));
+        }
+        while !is_held(self.due.first()?) {
+            self.due.pop_first();
+        }
+        // A sender can have its proof demoted at the peers, and must not block the slots with it.
+        let timeout = context.get_request_timeout().get_duration();
+        self.leases.retain(|_, lease| !context.clock.has_reached(lease.started_at + timeout));
+
+        let Standby { transaction_id, proof_length, .. } = *self.due.first()?;
+        let max_count = context.parameters.max_forwarded_standbys.max(1);
+        let slot_count = (proof_length * max_count).div_ceil(MAX_PROOF_LENGTH).max(1);
+        let used_count: usize = self.leases.values().map(|lease| lease.slot_count).sum();
+        (used_count + slot_count <= max_count).then(|| {
+            self.due.pop_first();
+            self.leases
+                .insert(transaction_id, Lease { slot_count, started_at: context.clock.get_time() });
+            transaction_id
+        })
+    }
+}

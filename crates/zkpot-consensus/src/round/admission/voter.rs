@@ -1,0 +1,293 @@
+//! The first phase of admission at every validator: examine a transaction once, and vote for each
+//! gateway's attempt of it (rules A4 to A6 and A11).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zkpot_ledger::claims::Vote;
+use zkpot_ledger::{
+    AttemptId, BodyKind, PublicKey, SignedHeader, Transaction, TransactionId, Verified,
+};
+
+use super::AdmissionContext;
+use crate::clock::convert_to_ms;
+use crate::context::Context;
+use crate::{DeclineReason, Effect, Priority, RoundMessage, Timestamp, Verdict};
+
+/// A correct gateway has one live attempt per transaction. The others allow for reordering.
+const MAX_ATTEMPTS_PER_GATEWAY: usize = 4;
+/// A sender's transactions after this many in one round are demoted.
+const UNDEMOTED_TRANSACTION_COUNT: usize = 2;
+
+/// A sender has a separate limit for each kind of transaction.
+type SenderKey = (PublicKey, BodyKind);
+
+/// What is known about an examined transaction.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Examination {
+    /// The final verdict, once there is one.
+    pub verdict: Option<Verdict>,
+    pub priority: Priority,
+}
+
+#[derive(Debug)]
+struct ExaminedTransaction {
+    sender: SenderKey,
+    examination: Examination,
+    /// The attempts, each with its gateway, oldest first.
+    attempts: Vec<(PublicKey, AttemptId)>,
+}
+
+#[derive(Debug, Default)]
+struct Sender {
+    /// Its examined transactions, whose headers prove to a gateway that it is at its limit.
+    headers: Vec<(TransactionId, SignedHeader)>,
+    has_sent_invalid_proof: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Voter {
+    transactions: BTreeMap<TransactionId, ExaminedTransaction>,
+    senders: BTreeMap<SenderKey, Sender>,
+    /// The transactions that were first seen on time without being examined.
+    on_time_ids: BTreeSet<TransactionId>,
+    /// How many of those each sender or peer has added.
+    on_time_counts: BTreeMap<PublicKey, usize>,
+    /// For each gateway, the transactions of its attempts that are neither admitted nor invalid.
+    unresolved_ids: BTreeMap<PublicKey, BTreeSet<TransactionId>>,
+    /// The queued proofs that are neither demoted nor admitted.
+    backlog_ids: BTreeSet<TransactionId>,
+    last_progress_at: Duration,
+}
+
+impl Voter {
+    /// Returns the gateways that may still be about to send an admission.
+    pub fn list_busy_gateways(&self) -> impl Iterator<Item = &PublicKey> {
+        self.unresolved_ids.iter().filter(|(_, ids)| !ids.is_empty()).map(|(gateway, _)| gateway)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog_ids.is_empty()
+    }
+
+    /// Returns when a transaction that is not demoted was last examined, verified or admitted.
+    pub fn get_last_progress_time(&self) -> Duration {
+        self.last_progress_at
+    }
+
+    /// Returns whether the transaction `id` is demoted and has no verdict yet (rule A3).
+    pub fn is_verified_first(&self, id: &TransactionId) -> bool {
+        let examination = self.transactions.get(id).map(|examined| examined.examination);
+        matches!(examination, Some(Examination { verdict: None, priority: Priority::Demoted }))
+    }
+
+    pub fn count_buffered_items(&self) -> usize {
+        let attempt_counts = self.transactions.values().map(|examined| 1 + examined.attempts.len());
+        attempt_counts.sum::<usize>() + self.on_time_ids.len()
+    }
+
+    /// Notes that `source` named the transactions `ids` at `arrival` (rule A4). It may add
+    /// `max_count` ids in one round.
+    pub fn record_first_sight(
+        &mut self,
+        ids: &[TransactionId],
+        (source, max_count): (PublicKey, usize),
+        arrival: Timestamp,
+        round: &AdmissionContext,
+    ) {
+        if !is_within_skew(arrival, round) {
+            return;
+        }
+        let count = self.on_time_counts.entry(source).or_default();
+        for id in ids.iter().filter(|id| !self.transactions.contains_key(id)) {
+            *count += usize::from(*count < max_count && self.on_time_ids.insert(*id));
+        }
+    }
+
+    /// Votes for or declines the attempt that the peer `gateway` has forwarded.
+    pub fn handle_attempt(
+        &mut self,
+        (gateway, attempt_id): (PublicKey, AttemptId),
+        id: TransactionId,
+        transaction: &Verified<Transaction>,
+        arrival: Timestamp,
+        round: &mut AdmissionContext,
+    ) {
+        if !round.scope.can_sign(round.context) {
+            return;
+        }
+        // Rule A4 [M]: the first sight of the transaction counts, not that of this attempt.
+        let is_on_time = is_within_skew(arrival, round)
+            || self.transactions.contains_key(&id)
+            || self.on_time_ids.contains(&id)
+            || round.store.stored_transactions.contains(&id);
+        let result = if is_on_time && !round.sealer.is_sealed() {
+            self.examine_transaction(id, transaction, round)
+        } else {
+            Err(DeclineReason::Late)
+        };
+        match result {
+            Ok(_) => self.add_attempt(id, (gateway, attempt_id), round),
+            Err(reason) => {
+                round.send_message(&[gateway], RoundMessage::Decline(id, attempt_id, reason))
+            }
+        }
+    }
+
+    /// Charges the sender for a new transaction and starts to verify its proof (rule A11).
+    pub fn examine_transaction(
+        &mut self,
+        id: TransactionId,
+        transaction: &Verified<Transaction>,
+        round: &mut AdmissionContext,
+    ) -> Result<Examination, DeclineReason> {
+        if let Some(examined) = self.transactions.get(&id) {
+            return Ok(examined.examination);
+        }
+        let (header, context) = (transaction.get_header(), &*round.context);
+        let sender_key = (header.sender, header.body.get_kind());
+        let sender = self.senders.entry(sender_key).or_default();
+        if sender.headers.len() >= context.parameters.max_transactions_per_sender {
+            let headers = sender.headers.iter().map(|(_, header)| header.clone());
+            return Err(DeclineReason::SubmissionLimit(headers.collect()));
+        }
+        let is_demoted = sender.has_sent_invalid_proof
+            || sender.headers.len() >= UNDEMOTED_TRANSACTION_COUNT
+            || sender.headers.iter().any(|(id, _)| context.verifications.is_pending(id));
+        let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
+        if !context.has_proof_capacity(transaction.proof.len(), priority) {
+            return Err(DeclineReason::Overloaded);
+        }
+        sender.headers.push((id, transaction.signed_header.clone()));
+        let verdict = round.store.stored_transactions.contains(&id).then_some(Verdict::Valid);
+        if verdict.is_none() {
+            start_verification(Transaction::clone(transaction), priority, round);
+            self.backlog_ids.extend((!is_demoted).then_some(id));
+        }
+        let examination = Examination { verdict, priority };
+        let examined =
+            ExaminedTransaction { sender: sender_key, examination, attempts: Vec::new() };
+        self.transactions.insert(id, examined);
+        self.record_progress(&id, round);
+        Ok(examination)
+    }
+
+    /// Verifies a proof that arrived after its admission, which spares fetching it (rule R6).
+    pub fn verify_admitted(
+        &self,
+        id: TransactionId,
+        transaction: Verified<Transaction>,
+        round: &mut AdmissionContext,
+    ) {
+        if !self.transactions.contains_key(&id)
+            && !round.store.stored_transactions.contains(&id)
+            && round.context.has_proof_capacity(transaction.proof.len(), Priority::Backfill)
+        {
+            start_verification(transaction.into_inner(), Priority::Backfill, round);
+        }
+    }
+
+    /// Notes an attempt of an examined transaction, and answers it once there is a verdict.
+    pub fn add_attempt(
+        &mut self,
+        id: TransactionId,
+        attempt @ (gateway, _): (PublicKey, AttemptId),
+        round: &mut AdmissionContext,
+    ) {
+        let Some(ExaminedTransaction { attempts, examination, .. }) =
+            self.transactions.get_mut(&id)
+        else {
+            return;
+        };
+        if !attempts.contains(&attempt) {
+            let is_same_gateway = |other: &(PublicKey, AttemptId)| other.0 == gateway;
+            if attempts.iter().filter(|a| is_same_gateway(a)).count() >= MAX_ATTEMPTS_PER_GATEWAY {
+                attempts.iter().position(is_same_gateway).map(|index| attempts.remove(index));
+            }
+            attempts.push(attempt);
+        }
+        if examination.verdict != Some(Verdict::Invalid) && !round.store.is_admitted(&id) {
+            self.unresolved_ids.entry(gateway).or_default().insert(id);
+        }
+        if let Some(verdict) = examination.verdict {
+            answer_attempt(id, attempt, verdict, round);
+        }
+    }
+
+    /// Handles a verdict. The write of a valid transaction has been issued.
+    pub fn handle_verdict(
+        &mut self,
+        id: TransactionId,
+        verdict: Verdict,
+        round: &mut AdmissionContext,
+    ) {
+        self.backlog_ids.remove(&id);
+        let Some(examined) = self.transactions.get_mut(&id) else { return };
+        if verdict == Verdict::BenchmarkUnavailable {
+            return;
+        }
+        examined.examination.verdict = Some(verdict);
+        examined.attempts.iter().for_each(|attempt| answer_attempt(id, *attempt, verdict, round));
+        if verdict == Verdict::Invalid {
+            self.senders.entry(examined.sender).or_default().has_sent_invalid_proof = true;
+            self.resolve_attempts(&id);
+        }
+        self.record_progress(&id, round);
+    }
+
+    pub fn handle_admitted(&mut self, id: TransactionId, round: &mut AdmissionContext) {
+        self.backlog_ids.remove(&id);
+        self.resolve_attempts(&id);
+        self.record_progress(&id, round);
+        if round.context.verifications.is_pending(&id) {
+            round.context.effects.emit_effect(Effect::DeferVerification(id));
+        }
+    }
+
+    fn resolve_attempts(&mut self, id: &TransactionId) {
+        for (gateway, _) in self.transactions.get(id).iter().flat_map(|entry| &entry.attempts) {
+            self.unresolved_ids.get_mut(gateway).map(|ids| ids.remove(id));
+        }
+    }
+
+    fn record_progress(&mut self, id: &TransactionId, round: &AdmissionContext) {
+        if self
+            .transactions
+            .get(id)
+            .is_some_and(|entry| entry.examination.priority == Priority::Receipt)
+        {
+            self.last_progress_at = round.context.clock.get_time();
+        }
+    }
+}
+
+fn is_within_skew(arrival: Timestamp, round: &AdmissionContext) -> bool {
+    let skew_ms = convert_to_ms(round.context.parameters.max_clock_skew);
+    arrival.wall_ms < round.scope.get_deadline_ms().saturating_add(skew_ms)
+}
+
+fn start_verification(transaction: Transaction, priority: Priority, round: &mut AdmissionContext) {
+    let bank_id =
+        round.scope.rules.get_configuration().find_bank_id(&transaction.get_header().sender);
+    let Context { verifications, effects, .. } = round.context;
+    verifications.start_job(transaction, bank_id, priority, effects);
+}
+
+/// An invalid proof gets no answer, because a correct gateway reaches that verdict itself.
+fn answer_attempt(
+    transaction_id: TransactionId,
+    (gateway, attempt_id): (PublicKey, AttemptId),
+    verdict: Verdict,
+    round: &mut AdmissionContext,
+) {
+    let (scope, claim) = (round.scope, Vote { transaction_id, attempt_id });
+    if verdict == Verdict::Failed {
+        let decline = RoundMessage::Decline(transaction_id, attempt_id, DeclineReason::Overloaded);
+        round.send_message(&[gateway], decline);
+    } else if verdict == Verdict::Valid
+        && !round.sealer.is_sealed()
+        && let Some(vote) = round.context.sign_claim(scope.get_committee(), claim)
+    {
+        scope.send_when_durable(&[gateway], RoundMessage::Vote(vote), round.context);
+    }
+}

@@ -1,0 +1,136 @@
+//! The facts of one open round that never change, and its outputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zkpot_ledger::{
+    Claim, Committee, PublicKey, QuorumCollector, Round, RoundContext, TransactionId,
+};
+
+use crate::checker::RoundChecker;
+use crate::context::Context;
+use crate::{IdSet, JournalEntry, Message, Refusal, RoundMessage, TrafficClass, Write};
+
+pub(crate) struct RoundScope {
+    pub rules: Arc<RoundContext>,
+    pub checker: Arc<RoundChecker>,
+    /// The committee's keys, by validator index.
+    pub validators: Vec<PublicKey>,
+    /// The committee's keys without this validator's.
+    pub peers: Vec<PublicKey>,
+}
+
+impl RoundScope {
+    pub fn new(rules: Arc<RoundContext>, context: &Context) -> Self {
+        let validators = rules.get_configuration().validators.iter().map(|entry| entry.public_key);
+        Self {
+            peers: validators.clone().filter(|key| *key != context.own_key).collect(),
+            validators: validators.collect(),
+            checker: context.checker.open_round(Arc::clone(&rules)),
+            rules,
+        }
+    }
+
+    pub fn get_round(&self) -> Round {
+        self.rules.get_round()
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        self.rules.get_committee()
+    }
+
+    pub fn get_quorum_size(&self) -> usize {
+        self.get_committee().get_quorum_size()
+    }
+
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.rules.get_deadline_ms()
+    }
+
+    pub fn get_round_duration(&self) -> Duration {
+        Duration::from_millis(self.rules.get_configuration().timing.round_duration_ms)
+    }
+
+    pub fn get_drain_timeout(&self, context: &Context) -> Duration {
+        context.parameters.min_drain_timeout.max(self.get_round_duration() / 10)
+    }
+
+    pub fn is_in_committee(&self) -> bool {
+        self.peers.len() < self.validators.len()
+    }
+
+    pub fn can_sign(&self, context: &Context) -> bool {
+        self.is_in_committee() && !context.is_recovering
+    }
+
+    /// Returns whether to wait for the validator `key` in this round.
+    pub fn is_active(&self, key: &PublicKey, context: &Context) -> bool {
+        !context.peers.is_suspected(key) && !context.peers.is_lagging(key, self.get_round())
+    }
+
+    /// Returns whether the validators that `is_counted` accepts are a quorum.
+    pub fn is_quorum(&self, is_counted: impl Fn(&PublicKey) -> bool) -> bool {
+        self.count_validators(is_counted) >= self.get_quorum_size()
+    }
+
+    /// Returns whether this validator is in the committee, and with those it does not suspect a
+    /// quorum.
+    pub fn has_quorum(&self, context: &Context) -> bool {
+        self.is_in_committee() && self.is_quorum(|key| !context.peers.is_suspected(key))
+    }
+
+    /// Refuses if too many validators have been suspected for longer than `quorum_grace_period`.
+    pub fn check_quorum(&self, context: &Context) -> Result<(), Refusal> {
+        if self.is_quorum(|key| context.may_answer(key)) {
+            return Ok(());
+        }
+        let actual = self.count_validators(|key| !context.peers.is_suspected(key));
+        Err(Refusal::NoQuorum { expected: self.get_quorum_size(), actual })
+    }
+
+    /// Sends a message that promises nothing about this validator's disk.
+    pub fn send_message(
+        &self,
+        recipients: &[PublicKey],
+        message: RoundMessage,
+        context: &mut Context,
+    ) {
+        let message = Message::Round(self.get_round(), message);
+        context.effects.send_message(recipients.iter().copied(), message);
+    }
+
+    /// Sends a message once every earlier write is durable (rule D1).
+    pub fn send_when_durable(
+        &self,
+        recipients: &[PublicKey],
+        message: RoundMessage,
+        context: &mut Context,
+    ) {
+        let message = Message::Round(self.get_round(), message);
+        context.effects.send_when_durable(recipients.iter().copied(), message);
+    }
+
+    pub fn write_journal(&self, entry: JournalEntry, context: &mut Context) {
+        context.effects.queue_write(Write::Journal(self.get_round(), entry));
+    }
+
+    /// Returns whether `collector` holds a claim of the validator `key`.
+    pub fn has_signed<C: Claim>(&self, collector: &QuorumCollector<C>, key: &PublicKey) -> bool {
+        self.get_committee()
+            .find_index(key)
+            .is_some_and(|index| collector.get_claim(index).is_some())
+    }
+
+    pub fn count_validators(&self, is_counted: impl Fn(&PublicKey) -> bool) -> usize {
+        self.validators.iter().filter(|key| is_counted(key)).count()
+    }
+}
+
+/// The most ids in one control message. The length of one more id is left for the message's tags.
+pub(super) const MAX_IDS_PER_MESSAGE: usize =
+    TrafficClass::Control.get_max_message_length() / size_of::<TransactionId>() - 1;
+
+/// Splits `ids` into sets that fit a control message.
+pub(super) fn split_ids(ids: &[TransactionId]) -> impl Iterator<Item = IdSet> {
+    ids.chunks(MAX_IDS_PER_MESSAGE).map(|chunk| chunk.iter().copied().collect())
+}

@@ -1,0 +1,166 @@
+//! The admissions and id sets of one open round, and their exchange with peers (rules C1 and R1).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zkpot_ledger::{Admission, Digest, PublicKey, TransactionId};
+
+use super::id_sets::{IdSets, Purpose};
+use super::scope::RoundScope;
+use crate::backfill::Backfill;
+use crate::context::{Context, InvalidMessage};
+use crate::storage::collect_reply;
+use crate::{IdSet, JournalEntry, RoundMessage};
+
+pub(super) type Admissions = BTreeMap<TransactionId, Admission>;
+
+pub(super) struct RoundStore {
+    pub id_sets: IdSets,
+    /// The transactions that are verified, and whose writes have been issued.
+    pub stored_transactions: BTreeSet<TransactionId>,
+    /// The transactions whose admission certificates are held. Each is in the journal.
+    admissions: Admissions,
+    /// Admissions whose transactions are not stored, and which the backfill has yet to hear of.
+    new_missing_ids: Vec<TransactionId>,
+    /// How many inventories have been due, and when the next one is.
+    inventory_schedule: (usize, Duration),
+    /// For each peer, the number of ids in the last inventory that it was sent.
+    inventory_sizes: BTreeMap<PublicKey, usize>,
+}
+
+impl RoundStore {
+    pub fn new(scope: &RoundScope, context: &Context) -> Self {
+        // Rule A11: a bank has one limit for submissions and one for registrations.
+        let limit_count =
+            2 * scope.rules.get_configuration().get_member_count() + scope.validators.len();
+        let own_index = scope.get_committee().find_index(&context.own_key).unwrap_or_default();
+        Self {
+            id_sets: IdSets::new(limit_count * context.parameters.max_transactions_per_sender),
+            stored_transactions: BTreeSet::new(),
+            admissions: Admissions::new(),
+            new_missing_ids: Vec::new(),
+            inventory_schedule: (own_index.into(), Duration::ZERO),
+            inventory_sizes: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_admissions(&self) -> &Admissions {
+        &self.admissions
+    }
+
+    pub fn is_admitted(&self, id: &TransactionId) -> bool {
+        self.admissions.contains_key(id)
+    }
+
+    pub fn list_admitted_ids(&self) -> IdSet {
+        self.admissions.keys().copied().collect()
+    }
+
+    pub fn count_buffered_items(&self) -> usize {
+        self.admissions.len() + self.id_sets.count_buffered_items()
+    }
+
+    /// Keeps an admission that is in the journal, or whose write has been issued.
+    pub fn insert_admission(&mut self, admission: Admission, scope: &RoundScope) {
+        let id = admission.certificate.claim.transaction_id;
+        if !self.stored_transactions.contains(&id) {
+            self.new_missing_ids.push(id);
+        }
+        self.admissions.insert(id, admission);
+        scope.checker.mark_admitted(id);
+    }
+
+    /// Keeps `ids`, all of which are admitted, in memory and in the journal. Returns their hash.
+    pub fn store_id_set(
+        &mut self,
+        ids: IdSet,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) -> Digest {
+        let (hash, is_new) = self.id_sets.pin_id_set(ids.clone());
+        if is_new {
+            scope.write_journal(JournalEntry::IdSet(ids), context);
+        }
+        hash
+    }
+
+    pub fn handle_inventory(&mut self, peer: PublicKey, ids: IdSet) -> Result<(), InvalidMessage> {
+        self.id_sets.claim_id_sets((peer, Purpose::Inventory), peer, [ids]).map(drop)
+    }
+
+    pub fn serve_id_set(
+        &self,
+        peer: PublicKey,
+        hash: &Digest,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        if let Some(ids) = self.id_sets.get_complete(hash)
+            && context.charge_request(peer)
+        {
+            scope.send_message(&[peer], RoundMessage::IdSet(ids.clone()), context);
+        }
+    }
+
+    pub fn serve_admissions(
+        &self,
+        peer: PublicKey,
+        ids: &[TransactionId],
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        if context.charge_request(peer) {
+            let reply = collect_reply(ids.iter().filter_map(|id| self.admissions.get(id).cloned()));
+            scope.send_message(&[peer], RoundMessage::Admissions(reply), context);
+        }
+    }
+
+    pub fn send_inventory(&mut self, peer: PublicKey, scope: &RoundScope, context: &mut Context) {
+        if !self.admissions.is_empty() && scope.is_in_committee() {
+            self.inventory_sizes.insert(peer, self.admissions.len());
+            scope.send_message(&[peer], RoundMessage::Inventory(self.list_admitted_ids()), context);
+        }
+    }
+
+    /// Sends the inventory to one peer per `request_timeout`, in rotation, unless it has not grown.
+    /// A validator that no bank reaches thus verifies the proofs before the deadline (rule R1).
+    pub fn rotate_inventory(&mut self, scope: &RoundScope, context: &mut Context) {
+        let (count, due_at) = self.inventory_schedule;
+        if self.admissions.is_empty()
+            || scope.peers.is_empty()
+            || !context.clock.has_reached(due_at)
+        {
+            return;
+        }
+        self.inventory_schedule =
+            (count + 1, context.clock.get_time() + context.parameters.request_timeout);
+        let peer = scope.peers[count % scope.peers.len()];
+        if scope.is_active(&peer, context)
+            && self.inventory_sizes.get(&peer) != Some(&self.admissions.len())
+        {
+            self.send_inventory(peer, scope, context);
+        }
+    }
+
+    /// Finds the id sets that have become complete.
+    pub fn update_progress(&mut self) {
+        self.id_sets.update_progress(&self.admissions);
+    }
+
+    /// Requests the id sets and admissions that are missing, and has `backfill` fetch the proofs.
+    pub fn request_missing_data(
+        &mut self,
+        backfill: &mut Backfill,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        self.id_sets.send_requests(scope.get_round(), &self.admissions, context);
+        for id in self.new_missing_ids.drain(..) {
+            // The proof usually trails its certificate by no more than the time on its connection.
+            let due_at = context.clock.get_time() + context.get_retry_interval().get_duration();
+            let sender = &self.admissions[&id].header.sender;
+            let bank_id = scope.rules.get_configuration().find_bank_id(sender);
+            backfill.add_missing_id(scope.get_round(), id, bank_id, due_at);
+        }
+    }
+}

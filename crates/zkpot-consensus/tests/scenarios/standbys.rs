@@ -1,0 +1,144 @@
+//! Standbys admit what the bank does not (rules A3, A4, A12, S2 and S4).
+
+use zkpot_consensus::{Message, NEWEST_WIRE_VERSION, Refusal, Response, RoundMessage};
+use zkpot_ledger::Goal;
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_model::MAX_PROOF_LENGTH;
+
+use crate::bank::Bank;
+use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
+
+#[test]
+fn a_bank_that_crashes_after_reaching_one_validator_is_admitted_within_a_second() {
+    let mut cluster = Cluster::start(4);
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    bank.send_standbys(&mut cluster, [0]);
+    let admitted_counts = [500, 520].map(|delay_ms| {
+        cluster.run_for(milliseconds(delay_ms));
+        cluster.get_status(1).open_rounds[0].admitted_count
+    });
+    assert_eq!(admitted_counts, [0, 1]);
+    cluster.stop(0);
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [bank.id]);
+}
+
+#[test]
+fn one_fast_clock_among_exactly_a_quorum_refuses_no_on_time_submission() {
+    // After 4 s of backlog, only the refused request makes the forwarded attempts on time.
+    for backlog in [seconds(0), seconds(4)] {
+        let mut cluster = Cluster::start(31);
+        cluster.drop_messages(|_, _, message| message.get_wire_version() == NEWEST_WIRE_VERSION);
+        (21..31).for_each(|index| cluster.stop(index));
+        cluster.nodes[20].clock_offset_ms = 1_500;
+        cluster.nodes[..20].iter_mut().for_each(|node| node.verification_cost = backlog);
+        cluster.run_to(ROUND_DURATION - seconds(1));
+        let bank = Bank::new(cluster.sign_submission(0, 1));
+        bank.send_standbys(&mut cluster, 0..20);
+        assert!(matches!(
+            bank.request_vote(&mut cluster, 20),
+            Response::Refused(Refusal::Late { .. })
+        ));
+        cluster.run_for(backlog);
+        assert!(matches!(bank.poll_validator(&mut cluster, 0, Goal::Receipt), Response::Saved(_)));
+        assert_eq!(cluster.wait_for_report(1, seconds(2)), [bank.id]);
+    }
+}
+
+#[test]
+fn a_withheld_certificate_delays_the_report_by_one_round_trip() {
+    let round_trip = milliseconds(80);
+    let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, 1), round_trip / 2);
+    cluster.run_to(ROUND_DURATION - milliseconds(10));
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    bank.collect_votes(&mut cluster, 0..7);
+    assert_eq!(cluster.wait_for_report(1, 4 * round_trip + milliseconds(30)), [bank.id]);
+}
+
+#[test]
+fn different_transactions_for_each_validator_end_in_declines() {
+    let mut cluster = Cluster::start(7);
+    cluster.run_to(ROUND_DURATION - milliseconds(100));
+    // Each validator gets eight. The first 11 transactions reach a quorum each, the last does not.
+    let banks: Vec<_> = (0..12)
+        .map(|score| Bank::new(cluster.consortium.sign_submission(0, 1, score, VALID_PROOF)))
+        .collect();
+    for slot in 0..7 * 8 {
+        banks[slot / 5].send_standbys(&mut cluster, [slot % 7]);
+    }
+    assert_eq!(
+        banks[11].poll_validator(&mut cluster, 6, Goal::Receipt),
+        Response::Refused(Refusal::SubmissionLimit)
+    );
+    assert_eq!(cluster.wait_for_report(1, milliseconds(500)).len(), 11);
+}
+
+#[test]
+fn an_admission_that_a_faulty_gateway_shows_only_to_the_on_time_validator_is_recorded() {
+    for is_admitted_first in [false, true] {
+        let mut cluster = Cluster::start(4);
+        // Validator 2 is the faulty gateway. Validator 3 is on time, and no proposal has its manifest.
+        cluster.drop_messages(|from, to, message| match message {
+            Message::Round(_, RoundMessage::Admission(_)) => to != 3,
+            Message::Round(_, RoundMessage::Inventory(_)) => true,
+            Message::Round(_, RoundMessage::Manifest(_)) | Message::RecoveryAnswer(..) => from == 3,
+            _ => false,
+        });
+        let bank = Bank::new(cluster.sign_submission(0, 1));
+        bank.send_standbys(&mut cluster, (!is_admitted_first).then_some(3));
+        cluster.send(2, &bank.transaction);
+        cluster.run_for(milliseconds(100));
+        bank.send_standbys(&mut cluster, is_admitted_first.then_some(3));
+        cluster.wipe(2);
+        assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [bank.id]);
+    }
+}
+
+#[test]
+fn peers_of_the_oldest_wire_version_admit_standbys() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|_, _, message| message.get_wire_version() == NEWEST_WIRE_VERSION);
+    let banks = [0, 1].map(|index| Bank::new(cluster.sign_submission(index, 1)));
+    banks[0].send_standbys(&mut cluster, 0..2);
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    banks[1].send_standbys(&mut cluster, 0..2);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(50)).len(), 2);
+}
+
+#[test]
+fn at_most_16_standbys_collect_votes_and_the_longest_proof_counts_as_16() {
+    for (proof_length, expected_count) in [(13_000, 16), (MAX_PROOF_LENGTH, 1)] {
+        let mut cluster = Cluster::start_with(TestConsortium::new(1, 4, 20), milliseconds(40));
+        let message_count =
+            cluster.count_messages(|message| matches!(message, RoundMessage::Attempt(..)));
+        let mut proof = VALID_PROOF.to_vec();
+        proof.resize(proof_length, 0);
+        cluster.run_to(ROUND_DURATION - milliseconds(100));
+        for index in 0..20 {
+            let transaction =
+                cluster.consortium.sign_submission(index, 1, 50, proof.clone().into());
+            Bank::new(transaction).send_standbys(&mut cluster, [0]);
+        }
+        cluster.run_to(ROUND_DURATION + milliseconds(79));
+        assert_eq!(message_count.get(), 3 * expected_count);
+        assert_eq!(cluster.wait_for_report(1, seconds(3)).len(), 20);
+    }
+}
+
+#[test]
+fn standbys_that_wait_only_for_a_silent_validator_block_no_other() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
+    // These banks reach their limit at validator 2, which then declines their standbys.
+    for (index, score) in (0..16).flat_map(|index| (0..8).map(move |score| (index, score))) {
+        let transaction = cluster.consortium.sign_submission(index, 1, score, INVALID_PROOF);
+        Bank::new(transaction).send_standbys(&mut cluster, [2]);
+    }
+    cluster.run_to(ROUND_DURATION - milliseconds(100));
+    for index in 0..16 {
+        Bank::new(cluster.sign_submission(index, 1)).send_standbys(&mut cluster, [0]);
+    }
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    Bank::new(cluster.sign_submission(16, 1)).send_standbys(&mut cluster, [0]);
+    cluster.run_for(milliseconds(30));
+    assert_eq!(cluster.get_status(1).open_rounds[0].admitted_count, 1);
+}
