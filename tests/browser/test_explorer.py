@@ -104,6 +104,10 @@ def test_leaderboard_equals_the_verified_record(page, network):
         cells = page.locator(f"#entries td:nth-child({column})").all_inner_texts()
         expected = [str(entry[field]) for entry in network.record["entries"]]
         assert [cell.replace(",", "") for cell in cells] == expected
+    expect(page.locator("#metric")).to_have_text("Accuracy")
+    expect(page.locator("#entries td:nth-child(5)")).to_have_text(
+        [f"{entry['recall']:.1%}" for entry in network.record["entries"]]
+    )
 
 
 def test_a_future_round_shows_an_error(page):

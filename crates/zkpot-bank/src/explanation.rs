@@ -8,9 +8,8 @@ use zkpot_client::{ReadError, Session};
 use zkpot_ledger::{
     ACTIVATION_DELAY, ChangeResult, Header, Outcome, Record, RecordHash, Round, TransactionId,
 };
-use zkpot_model::ConfusionMatrix;
 
-use crate::submission_report::format_score;
+use crate::ScoreReport;
 
 /// Whether the final record contains a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -34,7 +33,7 @@ pub struct Explanation {
     round: Round,
     submission_id: TransactionId,
     #[serde(flatten)]
-    score: Option<ConfusionMatrix>,
+    score: Option<ScoreReport>,
     record_hash: Option<RecordHash>,
     rank: Option<u32>,
     reward: Option<u64>,
@@ -56,11 +55,13 @@ pub async fn explain_transaction(
 ) -> Result<Explanation, ReadError> {
     let (client, round, submission_id) = (session.get_client(), header.round, header.compute_id());
     let deadline = format_time(client.get_configuration(round).timing.get_deadline_ms(round));
+    let describe_score =
+        |metric| header.get_submission().map(|s| ScoreReport::new(metric, s.score));
     let pending = Explanation {
         status: Status::Pending,
         round,
         submission_id,
-        score: header.get_submission().map(|submission| submission.score),
+        score: describe_score(client.get_configuration(round).reward_rule.metric),
         record_hash: None,
         rank: None,
         reward: None,
@@ -70,6 +71,7 @@ pub async fn explain_transaction(
         Err(ReadError::Absent { .. }) => return Ok(pending),
         result => result?.into_inner().record,
     };
+    let pending = Explanation { score: describe_score(record.header.metric), ..pending };
     let record_hash = Some(record.header.compute_hash());
     let Some(index) = record.find_entry_index(submission_id) else {
         let explanation = "The final record does not contain it.".to_owned();
@@ -127,14 +129,18 @@ fn explain_reward(record: &Record, header: &Header, rank: u32, reward: u64) -> S
         (0, true) => "no reward at that rank".to_owned(),
         _ => format!("{reward} of the pool of {pool}"),
     };
-    format!("It ranks {rank} of {} by {metric:?}{tie}, and earns {payment}.", ranks.len())
+    format!(
+        "It ranks {rank} of {} by {}{tie}, and earns {payment}.",
+        ranks.len(),
+        metric.get_label()
+    )
 }
 
 impl fmt::Display for Explanation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Id:     {} in round {}", self.submission_id, self.round)?;
         if let Some(score) = &self.score {
-            writeln!(formatter, "Score:  {}", format_score(score))?;
+            writeln!(formatter, "Score:  {score}")?;
         }
         if let Some(record_hash) = self.record_hash {
             writeln!(formatter, "Record: {record_hash}")?;

@@ -8,7 +8,7 @@ use zkpot_client::treasury::format_time;
 use zkpot_ledger::{Commitment, Round, Transaction, TransactionId};
 use zkpot_model::ConfusionMatrix;
 
-use crate::BankError;
+use crate::{BankError, ScoreReport};
 
 /// What a submission states.
 #[derive(Debug, Serialize)]
@@ -19,8 +19,7 @@ pub struct SubmissionReport {
     bank: Option<String>,
     commitment: Commitment,
     #[serde(flatten)]
-    score: ConfusionMatrix,
-    accuracy: f64,
+    score: ScoreReport,
     proof_bytes: usize,
 }
 
@@ -37,8 +36,7 @@ impl SubmissionReport {
             submission_id: header.compute_id(),
             bank: bank_id.map(|id| configuration.banks[id as usize].name.clone()),
             commitment: submission.commitment,
-            score: submission.score,
-            accuracy: submission.score.compute_accuracy(),
+            score: ScoreReport::new(configuration.reward_rule.metric, submission.score),
             proof_bytes: transaction.proof.len(),
         })
     }
@@ -49,7 +47,7 @@ impl fmt::Display for SubmissionReport {
         writeln!(formatter, "Submission: {}", self.submission_id)?;
         writeln!(formatter, "Bank:       {}", self.bank.as_deref().unwrap_or("not a member"))?;
         writeln!(formatter, "Round:      {}, with the deadline {}", self.round, self.deadline)?;
-        writeln!(formatter, "Score:      {}", format_score(&self.score))?;
+        writeln!(formatter, "Score:      {}", self.score)?;
         writeln!(formatter, "Proof:      {} bytes", self.proof_bytes)
     }
 }
@@ -57,15 +55,4 @@ impl fmt::Display for SubmissionReport {
 /// Returns the accuracy of `score` as a percentage.
 pub fn format_accuracy(score: &ConfusionMatrix) -> String {
     format!("{:.3}%", 100.0 * score.compute_accuracy())
-}
-
-pub(crate) fn format_score(score: &ConfusionMatrix) -> String {
-    format!(
-        "{} accuracy ({} of {} positive rows, {} of {} negative rows)",
-        format_accuracy(score),
-        score.true_positives,
-        score.get_positive_count(),
-        score.true_negatives,
-        score.get_negative_count()
-    )
 }

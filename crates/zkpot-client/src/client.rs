@@ -6,8 +6,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use zkpot_api::GatewayStatus;
 use zkpot_ledger::{
-    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationTransition,
-    Ed25519, FinalHeader, PublicKey, Round, SecretKey, Validator, Verified,
+    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHistory, Ed25519,
+    FinalHeader, PublicKey, Round, SecretKey, Validator, Verified,
 };
 use zkpot_tls::Identity;
 
@@ -34,8 +34,6 @@ pub struct Client {
 #[derive(Debug)]
 struct State {
     chain: Arc<ConfigurationChain>,
-    /// The evidence for each configuration of `chain` but the first.
-    transitions: Vec<ConfigurationTransition>,
     /// The latest round that a read has proven to be final.
     final_round: Round,
     /// Indexed by validator key and API URL.
@@ -48,8 +46,7 @@ impl Client {
     pub fn new(trusted: Arc<Configuration>, key: Option<&SecretKey>) -> Self {
         let links = Arc::new(Links::new(&trusted));
         let chain = Arc::new(ConfigurationChain::new(trusted, &Ed25519));
-        let state =
-            State { chain, transitions: Vec::new(), final_round: 0, endpoints: HashMap::new() };
+        let state = State { chain, final_round: 0, endpoints: HashMap::new() };
         let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
         Self {
             identity,
@@ -70,20 +67,14 @@ impl Client {
         Arc::clone(&self.lock_state().chain)
     }
 
-    /// Returns the evidence for every known configuration after the trusted one.
-    pub fn get_transitions(&self) -> Vec<ConfigurationTransition> {
-        self.lock_state().transitions.clone()
+    /// Replaces the known configurations with a `history` that this participant has stored. Any
+    /// unchecked approvals are checked before the next read of the latest round.
+    pub fn restore_history(&self, history: ConfigurationHistory) -> Result<(), ChainError> {
+        self.update_chain(|chain| chain.restore_history(history))
     }
 
-    /// Adds a `transition` that this participant has stored, after checking its certificate. Its
-    /// approvals are checked before the next read of the latest round.
-    pub fn add_transition(&self, transition: ConfigurationTransition) -> Result<(), ChainError> {
-        let State { chain, transitions, .. } = &mut *self.lock_state();
-        Arc::make_mut(chain).extend(&transition)?;
-        if chain.get_configurations().len() > transitions.len() + 1 {
-            transitions.push(transition);
-        }
-        Ok(())
+    pub(crate) fn update_chain<T>(&self, update: impl FnOnce(&mut ConfigurationChain) -> T) -> T {
+        update(Arc::make_mut(&mut self.lock_state().chain))
     }
 
     /// Returns the round that is open by the local clock, or 0 before the first one.
@@ -95,7 +86,7 @@ impl Client {
     pub fn get_configuration(&self, round: Round) -> Arc<Configuration> {
         let chain = self.get_chain();
         chain.get_committee(round).map_or_else(
-            |_| Arc::clone(&chain.get_configurations()[0]),
+            |_| Arc::clone(chain.get_trusted()),
             |committee| Arc::clone(committee.get_configuration()),
         )
     }

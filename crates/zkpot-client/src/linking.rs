@@ -32,7 +32,7 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(trusted: &Configuration) -> Self {
-        let hashes = Mutex::new(RecordHashes::new(trusted.chain_id, trusted.activation_round));
+        let hashes = Mutex::new(RecordHashes::new(trusted.chain_id));
         Self { hashes, extension_lock: Default::default(), path: OnceLock::new() }
     }
 
@@ -44,10 +44,9 @@ impl Links {
     /// another chain is replaced.
     pub fn attach_file(&self, path: PathBuf) {
         let mut hashes = self.lock_hashes();
-        if let Ok(mut stored) = RecordHashes::read_file(&path)
+        if let Ok(stored) = RecordHashes::read_file(&path)
             && stored.chain_id == hashes.chain_id
         {
-            stored.approved_round = stored.approved_round.max(hashes.approved_round);
             *hashes = stored;
         }
         self.path.get_or_init(|| path);

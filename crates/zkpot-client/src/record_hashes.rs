@@ -37,8 +37,6 @@ impl fmt::Display for RecordReference {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordHashes {
     pub chain_id: ChainId,
-    /// The activation round of the newest configuration up to which all approvals were checked.
-    pub approved_round: Round,
     /// The newest round that was learned from more than f validators. Later hashes are provisional:
     /// they are not stored, and the next read of the latest round replaces them.
     confirmed_round: Round,
@@ -52,8 +50,8 @@ impl FileFormat for RecordHashes {
 }
 
 impl RecordHashes {
-    pub fn new(chain_id: ChainId, approved_round: Round) -> Self {
-        Self { chain_id, approved_round, confirmed_round: 0, hashes: BTreeMap::new() }
+    pub fn new(chain_id: ChainId) -> Self {
+        Self { chain_id, confirmed_round: 0, hashes: BTreeMap::new() }
     }
 
     pub fn get_newest(&self) -> Option<RecordReference> {

@@ -22,7 +22,7 @@ impl Client {
         if let Some(first_round) = configuration.find_determining_round(round) {
             // A recent record is the cheapest to verify, and may be the only trusted kind.
             let is_distant = round > self.get_open_round() + 1;
-            let first_trusted_round = self.get_chain().get_configurations()[0].activation_round;
+            let first_trusted_round = self.get_chain().get_trusted().activation_round;
             let record_round = match is_distant {
                 true => first_round,
                 false => first_trusted_round.max(round - ACTIVATION_DELAY),

@@ -8,14 +8,13 @@
 //! ```
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{Access, FileError, FileFormat, IfExists};
+use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists};
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, ConfigurationTransition, PublicKey, Round, SecretKey, Signer,
-    ValidatorIndex,
+    BenchmarkDigest, Configuration, ConfigurationHistory, ConfigurationTransition, PublicKey,
+    Round, SecretKey, Signer, ValidatorIndex,
 };
 use zkpot_model::Benchmark;
 
@@ -41,12 +40,29 @@ pub enum SessionError {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct StoredTransitions(Vec<ConfigurationTransition>);
+struct StoredHistory(ConfigurationHistory);
 
-impl FileFormat for StoredTransitions {
+impl FileFormat for StoredHistory {
     const NAME: &'static str = "configuration history";
     const MAGIC: [u8; 8] = *b"ZKPOTTRN";
+    const VERSION: u32 = 2;
     const MAX_LENGTH: u64 = 4 << 30;
+
+    /// Version 1 has whole configurations, whose approvals were not checked.
+    fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
+        let mut history = ConfigurationHistory::default();
+        for transition in borsh::from_slice::<Vec<ConfigurationTransition>>(content)? {
+            history.push_configuration(transition.configuration);
+        }
+        Ok(Self(history))
+    }
+}
+
+/// Identifies a history by its length and the first round whose approvals are unchecked.
+type HistoryRevision = (usize, Option<Round>);
+
+fn get_revision(history: &ConfigurationHistory) -> HistoryRevision {
+    (history.iterate_hashes().len(), history.find_unapproved_round())
 }
 
 /// A [`Client`] with the files that a [`ClientConfig`] names.
@@ -55,7 +71,7 @@ pub struct Session {
     config: ClientConfig,
     key: Option<SecretKey>,
     client: Client,
-    stored_transition_count: AtomicUsize,
+    stored_revision: Mutex<HistoryRevision>,
 }
 
 impl Session {
@@ -80,13 +96,15 @@ impl Session {
         let key = config.key.as_deref().map(SecretKey::read_file).transpose()?;
         let client = Client::new(trusted, key.as_ref());
         client.links.attach_file(config.state_directory.join("records.zkh"));
-        let mut session = Self { config, key, client, stored_transition_count: 0.into() };
+        let session = Self { config, key, client, stored_revision: Mutex::default() };
         // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.
-        let stored = StoredTransitions::read_file(&session.get_transitions_path());
-        for transition in stored.map(|stored| stored.0).unwrap_or_default() {
-            let _ = session.client.add_transition(transition);
+        if let Ok(StoredHistory(history)) =
+            StoredHistory::read_file(&session.get_transitions_path())
+            && session.client.restore_history(history).is_ok()
+        {
+            *session.lock_stored_revision() =
+                get_revision(session.client.get_chain().get_history());
         }
-        session.stored_transition_count = session.client.get_transitions().len().into();
         Ok(session)
     }
 
@@ -125,19 +143,27 @@ impl Session {
     /// validators can still be found after those of the trusted configuration have retired.
     pub async fn synchronize(&self) -> Result<QuorumRead<()>, SessionError> {
         let read = self.client.synchronize().await;
+        if read.is_ok() {
+            // This only stores the result. After a failure, each read of the ledger checks again.
+            let _ = self.client.check_stored_approvals().await;
+        }
         self.store_transitions()?;
         Ok(read?)
     }
 
     /// Stores the configuration changes that any request has learned since the last call.
     pub(crate) fn store_transitions(&self) -> Result<(), FileError> {
-        let transitions = self.client.get_transitions();
-        let transition_count = transitions.len();
-        if transition_count > self.stored_transition_count.load(Ordering::Relaxed) {
-            self.store_file(&self.get_transitions_path(), &StoredTransitions(transitions))?;
-            self.stored_transition_count.store(transition_count, Ordering::Relaxed);
+        let (mut stored_revision, chain) = (self.lock_stored_revision(), self.client.get_chain());
+        let history = chain.get_history();
+        if *stored_revision != get_revision(history) {
+            self.store_file(&self.get_transitions_path(), &StoredHistory(history.clone()))?;
+            *stored_revision = get_revision(history);
         }
         Ok(())
+    }
+
+    fn lock_stored_revision(&self) -> MutexGuard<'_, HistoryRevision> {
+        self.stored_revision.lock().expect("the lock is never held across a panic")
     }
 
     /// Returns the index of the configured gateway in `round`, or else of the bank's delegate.
@@ -151,12 +177,12 @@ impl Session {
         };
         // A name that once was a validator's is no mistake, and must not stop a submission.
         if let Some(name) = &self.config.gateway
+            && find_index(self.client.get_chain().get_newest(), name).is_none()
             && self
                 .client
                 .get_chain()
-                .get_configurations()
-                .iter()
-                .all(|c| find_index(c, name).is_none())
+                .iterate_configurations()
+                .all(|c| find_index(&c, name).is_none())
         {
             return Err(SessionError::UnknownGateway(name.clone()));
         }

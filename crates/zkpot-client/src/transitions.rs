@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, Configuration, ConfigurationHash, ConfigurationTransition, Ed25519,
-    FinalHeader, InclusionProof, Settings,
+    ACTIVATION_DELAY, Body, Change, Configuration, ConfigurationHash, ConfigurationTransition,
+    Ed25519, FinalHeader, InclusionProof, Settings,
 };
 
 use crate::query::is_absence;
@@ -36,14 +36,11 @@ impl Client {
         Ok(())
     }
 
-    /// Checks the approvals of the configurations that [`Client::add_transition`] added, unless an
-    /// earlier process has. Release 0.1 stored configurations without that check.
+    /// Checks the approvals of the configurations that release 0.1 stored without that check.
     pub(crate) async fn check_stored_approvals(&self) -> Result<(), ReadError> {
-        for pair in self.get_chain().get_configurations().windows(2) {
-            let (parent, child) = (&pair[0], &pair[1]);
-            if child.activation_round <= self.links.lock_hashes().approved_round {
-                continue;
-            }
+        while let Some(round) = self.get_chain().get_history().find_unapproved_round() {
+            let (parent, child) =
+                &(self.get_configuration(round - 1), self.get_configuration(round));
             let fetch = |endpoint: Arc<Endpoint>| async move {
                 let mut changes = self.fetch_changes(&endpoint, parent).await?.into_iter();
                 let change = changes.find(|change| get_result(change) == Some(child.get_hash()));
@@ -51,8 +48,8 @@ impl Client {
                 self.verify_change(change)
             };
             let resource = format!("the approvals of configuration {}", child.get_hash());
-            self.query_existing(resource, HEDGE_DELAY, fetch).await?;
-            self.mark_approved(parent, child);
+            let (transition, change) = self.query_existing(resource, HEDGE_DELAY, fetch).await?;
+            self.update_chain(|chain| chain.extend_approved(&transition, change))?;
         }
         Ok(())
     }
@@ -88,18 +85,16 @@ impl Client {
         if get_result(&change).is_some_and(|hash| self.is_known_configuration(hash)) {
             return Ok(());
         }
-        let (chain, transition) = (self.get_chain(), self.verify_change(change)?);
-        let child = Arc::clone(&transition.configuration);
-        self.add_transition(transition).map_err(RequestError::from_invalid)?;
-        self.mark_approved(chain.get_newest(), &child);
-        Ok(())
+        let (transition, change) = self.verify_change(change)?;
+        self.update_chain(|chain| chain.extend_approved(&transition, change))
+            .map_err(RequestError::from_invalid)
     }
 
     /// Checks that operators approved `change`, and that its record schedules its result.
     fn verify_change(
         &self,
         change: InclusionProof,
-    ) -> Result<ConfigurationTransition, RequestError> {
+    ) -> Result<(ConfigurationTransition, Change), RequestError> {
         let scheduled_hash = get_result(&change);
         let change = self.get_chain().verify_inclusion(change);
         let InclusionProof { final_header, entry, .. } =
@@ -116,18 +111,12 @@ impl Client {
             .map_err(|error| RequestError::from_invalid(format!("round {round}: {error}")))?;
         let is_scheduled = scheduled_hash == Some(configuration.get_hash());
         check_answer(is_scheduled, "a change whose result the record does not schedule")?;
-        Ok(ConfigurationTransition { final_header, configuration: Arc::new(configuration) })
-    }
-
-    fn mark_approved(&self, parent: &Configuration, child: &Configuration) {
-        let approved_round = &mut self.links.lock_hashes().approved_round;
-        if parent.activation_round <= *approved_round {
-            *approved_round = child.activation_round.max(*approved_round);
-        }
+        let configuration = Arc::new(configuration);
+        Ok((ConfigurationTransition { final_header, configuration }, signed_change.change))
     }
 
     pub(crate) fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
-        self.get_chain().get_configurations().iter().rev().any(|known| known.get_hash() == hash)
+        self.get_chain().contains_configuration(hash)
     }
 }
 

@@ -10,9 +10,9 @@ use crate::claims::{Ack, Finalize};
 use crate::record::compute_entries_root;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    Certificate, CertificateError, Committee, Configuration, FinalHeader, FinalRecord, Header,
-    InclusionProof, RecordError, RecordHeader, Round, Settings, SignatureScheme, UnsupportedRules,
-    Verified, merkle,
+    Certificate, CertificateError, Change, Committee, Configuration, ConfigurationHash,
+    ConfigurationHistory, FinalHeader, FinalRecord, Header, InclusionProof, RecordError,
+    RecordHeader, Round, Settings, SignatureScheme, UnsupportedRules, Verified, merkle,
 };
 
 /// A quorum's promise that a transaction is in its round's record.
@@ -56,40 +56,79 @@ pub enum ChainError {
 /// The configurations from the genesis, or from a trusted checkpoint, to the newest known one.
 #[derive(Clone, Debug)]
 pub struct ConfigurationChain {
-    /// Never empty; in ascending order of activation round.
-    configurations: Vec<Arc<Configuration>>,
+    trusted: Arc<Configuration>,
+    /// The descendants of `trusted`.
+    history: ConfigurationHistory,
     scheme: &'static dyn SignatureScheme,
 }
 
 impl ConfigurationChain {
     /// Starts a chain at a configuration that the caller trusts.
     pub fn new(trusted: Arc<Configuration>, scheme: &'static dyn SignatureScheme) -> Self {
-        Self { configurations: vec![trusted], scheme }
+        Self { trusted, history: ConfigurationHistory::default(), scheme }
     }
 
-    /// Returns the known configurations, oldest first.
-    pub fn get_configurations(&self) -> &[Arc<Configuration>] {
-        &self.configurations
+    /// Returns the genesis or checkpoint.
+    pub fn get_trusted(&self) -> &Arc<Configuration> {
+        &self.trusted
+    }
+
+    /// Returns the configurations after the trusted one.
+    pub fn get_history(&self) -> &ConfigurationHistory {
+        &self.history
+    }
+
+    /// Replaces them with those of `history`, which the caller has verified before. Configurations
+    /// that do not descend from the trusted one are left out.
+    pub fn restore_history(&mut self, history: ConfigurationHistory) -> Result<(), ChainError> {
+        self.history = history.select_descendants(&self.trusted)?;
+        Ok(())
+    }
+
+    /// Returns whether `hash` is that of a known configuration.
+    pub fn contains_configuration(&self, hash: ConfigurationHash) -> bool {
+        self.trusted.get_hash() == hash
+            || self.history.iterate_hashes().rev().any(|(_, known)| known == hash)
+    }
+
+    /// Rebuilds the known configurations, oldest first.
+    pub fn iterate_configurations(&self) -> impl Iterator<Item = Arc<Configuration>> {
+        let rounds = self.history.iterate_hashes().map(|(round, _)| round);
+        (std::iter::once(self.trusted.activation_round).chain(rounds))
+            .map_while(|round| self.history.load_configuration(&self.trusted, round).ok())
     }
 
     /// Returns the newest known configuration, which may not be active yet.
     pub fn get_newest(&self) -> &Arc<Configuration> {
-        self.configurations.last().expect("a chain starts with the trusted configuration")
+        self.history.get_newest().unwrap_or(&self.trusted)
     }
 
     /// Returns the committee of `round`, as far as this chain knows.
     pub fn get_committee(&self, round: Round) -> Result<Committee, ChainError> {
-        let first_round = self.configurations[0].activation_round;
-        let configuration = self.configurations.iter().rfind(|c| c.activation_round <= round);
-        let configuration =
-            configuration.ok_or(ChainError::BeforeCheckpoint { round, first_round })?;
-        Ok(Committee::new(round, Arc::clone(configuration), self.scheme))
+        let first_round = self.trusted.activation_round;
+        if round < first_round {
+            return Err(ChainError::BeforeCheckpoint { round, first_round });
+        }
+        Ok(Committee::new(
+            round,
+            self.history.load_configuration(&self.trusted, round)?,
+            self.scheme,
+        ))
+    }
+
+    /// Like [`Self::extend`], for the result of a `change` whose approvals the caller has checked.
+    pub fn extend_approved(
+        &mut self,
+        transition: &ConfigurationTransition,
+        change: Change,
+    ) -> Result<(), ChainError> {
+        self.extend(transition).map(|()| self.history.attach_change(change))
     }
 
     /// Appends the successor of the newest configuration. A known configuration changes nothing.
     pub fn extend(&mut self, transition: &ConfigurationTransition) -> Result<(), ChainError> {
         let ConfigurationTransition { final_header, configuration } = transition;
-        if self.configurations.iter().any(|known| known.get_hash() == configuration.get_hash()) {
+        if self.contains_configuration(configuration.get_hash()) {
             return Ok(());
         }
         let FinalHeader { header, certificate } = final_header;
@@ -99,7 +138,7 @@ impl ConfigurationChain {
             && header.scheduled_configuration_hash == Some(configuration.get_hash())
             && header.round.checked_add(ACTIVATION_DELAY) == Some(configuration.activation_round);
         check_hash(is_successor, "scheduled configuration", header.round)?;
-        self.configurations.push(Arc::clone(configuration));
+        self.history.push_configuration(Arc::clone(configuration));
         Ok(())
     }
 

@@ -8,9 +8,10 @@ use utoipa::ToSchema;
 use zkpot_files::FileFormat;
 
 use crate::{
-    Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain, EditList,
-    MAX_HEADER_LENGTH, ModelLimit, Participant, PublicKey, RewardRule, Round, ScheduledBenchmark,
-    Settings, Signature, SignatureScheme, Signer, Validator, compute_hash, get_quorum_size,
+    ACTIVATION_DELAY, Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain,
+    EditList, MAX_HEADER_LENGTH, ModelLimit, Participant, PublicKey, RewardRule, Round,
+    ScheduledBenchmark, Settings, Signature, SignatureScheme, Signer, Validator, compute_hash,
+    get_quorum_size,
 };
 
 /// One step of a [`Change`]. Banks, validators and auditors are referred to by name.
@@ -144,6 +145,11 @@ impl Change {
             activation_round,
             ..Settings::clone(parent)
         };
+        if parent.has_version_2_rules() {
+            // Otherwise every configuration would repeat all past benchmarks.
+            let recorded_round = activation_round.saturating_sub(ACTIVATION_DELAY);
+            settings.schedule = parent.get_benchmarks_from(recorded_round).to_vec();
+        }
         for edit in self.edits.iter() {
             edit.check_available(parent)?;
             apply_edit(&mut settings, edit)?;

@@ -23,6 +23,7 @@ mod context;
 mod direct;
 mod edit_list;
 mod hash;
+mod history;
 mod keys;
 mod merkle;
 mod metric;
@@ -56,6 +57,7 @@ pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
     TransactionId, compute_hash,
 };
+pub use history::ConfigurationHistory;
 pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, SignedDigest, Signer};
 pub use metric::{Metric, MetricValue};
 pub use record::{

@@ -26,5 +26,5 @@ pub fn format_benchmark(benchmark: &ScheduledBenchmark) -> String {
 
 pub fn format_reward_rule(RewardRule { metric, reward_pool, rank_weights }: &RewardRule) -> String {
     let weights = rank_weights.as_ref().map_or("default".to_owned(), |w| format!("{w:?}"));
-    format!("{reward_pool} per round, ranked by {metric:?}, with {weights} rank weights")
+    format!("{reward_pool} per round, ranked by {metric}, with {weights} rank weights")
 }

@@ -3,12 +3,12 @@
 use std::fmt;
 
 use serde::Serialize;
+use zkpot_bank::ScoreReport;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
     BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Outcome,
     RecordHash, RecordHeader, TransactionId,
 };
-use zkpot_model::ConfusionMatrix;
 
 use crate::format::{format_benchmark, format_table};
 
@@ -32,10 +32,7 @@ struct SubmissionRow {
     bank_id: BankId,
     commitment: Commitment,
     #[serde(flatten)]
-    score: ConfusionMatrix,
-    accuracy: f64,
-    /// The value of the round's metric.
-    ranking_score: f64,
+    score: ScoreReport,
     rank: Option<u32>,
     reward: u64,
 }
@@ -71,9 +68,7 @@ impl RecordReport {
                         bank: get_name(bank),
                         bank_id: bank,
                         commitment: body.commitment,
-                        score: body.score,
-                        accuracy: body.score.compute_accuracy(),
-                        ranking_score: record.header.metric.compute_display_value(&body.score),
+                        score: ScoreReport::new(record.header.metric, body.score),
                         rank,
                         reward,
                     });
@@ -124,12 +119,13 @@ impl fmt::Display for RecordReport {
             "Rewards:   {paid} of {reward_pool}, for {submission_count} submissions"
         )?;
         let rows = self.entries.iter().map(|row| {
+            let [ranking_score, precision, recall] = row.score.format_values();
             [
                 row.rank.map_or("-".to_owned(), |rank| rank.to_string()),
                 row.bank.clone(),
-                self.header.metric.format_score(&row.score),
-                row.score.true_positives.to_string(),
-                row.score.true_negatives.to_string(),
+                ranking_score,
+                precision,
+                recall,
                 row.reward.to_string(),
                 format!("{:.16}", row.submission_id),
             ]
@@ -139,8 +135,8 @@ impl fmt::Display for RecordReport {
                 "Rank",
                 "Bank",
                 self.header.metric.get_label(),
-                "True positives",
-                "True negatives",
+                "Precision",
+                "Recall",
                 "Reward",
                 "Submission",
             ];
@@ -175,6 +171,7 @@ mod tests {
         let report = RecordReport::new(&genesis, consortium.finalize_record(&committee, record));
         let text = report.to_string();
         assert!(text.contains("Balanced accuracy") && text.contains("75.000%"), "{text}");
+        assert!(text.contains("100.0%") && text.contains("50.0%"), "{text}");
         let entry = &serde_json::to_value(&report).unwrap()["entries"][0];
         assert_eq!((&entry["ranking_score"], &entry["accuracy"]), (&0.75.into(), &0.95.into()));
     }

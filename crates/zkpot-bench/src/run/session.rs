@@ -128,9 +128,9 @@ impl Session {
             let link = BankLink::new(TcpConnector, round_trip, uplink_mbit_s);
             client = client.with_connector(Arc::new(link));
         }
-        for transition in self.auditor.get_transitions().into_iter().take(max_count) {
-            client.add_transition(transition).expect("the auditor verified it");
-        }
+        let mut history = self.auditor.get_chain().get_history().clone();
+        history.truncate(max_count);
+        client.restore_history(history).expect("the auditor verified it");
         client
     }
 

@@ -95,10 +95,11 @@ impl Evidence {
             self.add_fact(record.round, Fact::Record(record.hash));
         }
         drop(hashes);
-        for configuration in client.get_chain().get_configurations() {
-            let round = configuration.activation_round;
+        let chain = client.get_chain();
+        let trusted = (chain.get_trusted().activation_round, chain.get_trusted().get_hash());
+        for (round, hash) in chain.get_history().iterate_hashes().chain([trusted]) {
             if round <= last_round {
-                self.add_fact(round, Fact::Configuration(configuration.get_hash()));
+                self.add_fact(round, Fact::Configuration(hash));
             }
         }
     }

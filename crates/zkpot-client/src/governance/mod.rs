@@ -18,7 +18,7 @@ use zkpot_model::Benchmark;
 
 use self::members::check_new_members;
 use self::readiness::check_change_length;
-pub use self::readiness::check_rules_support;
+pub use self::readiness::{check_rules_support, check_unused_holdouts};
 use crate::config::get_directory;
 use crate::get_time_ms;
 
@@ -79,6 +79,8 @@ pub enum GovernanceError {
     TooManyExceptions { actual: usize, fault_limit: usize },
     #[error("--except {0:?} is not the name of a validator")]
     UnknownException(String),
+    #[error("benchmark {digest} was used from round {first_round} on, so its rows are no holdout")]
+    ReusedHoldout { digest: BenchmarkDigest, first_round: Round },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]

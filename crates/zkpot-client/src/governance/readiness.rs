@@ -1,11 +1,12 @@
 //! What the `change` commands check before a change is sent.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use zkpot_ledger::{
-    Approval, Body, Change, Configuration, Edit, Header, MAX_HEADER_LENGTH, Signature,
-    SignedChange, Validator, get_fault_limit,
+    Approval, Body, Change, Configuration, ConfigurationChain, Edit, Header, MAX_HEADER_LENGTH,
+    ScheduledBenchmark, Signature, SignedChange, Validator, get_fault_limit,
 };
 
 use super::GovernanceError;
@@ -26,6 +27,29 @@ pub(super) fn check_change_length(
     let length = borsh::object_length(&header).unwrap_or(usize::MAX);
     if length > MAX_HEADER_LENGTH {
         return Err(GovernanceError::ChangeTooLarge { length });
+    }
+    Ok(())
+}
+
+/// Checks that `change` schedules no benchmark of a past round as a holdout. The ledger's rules
+/// cannot, because a configuration does not list past benchmarks.
+pub fn check_unused_holdouts(
+    chain: &ConfigurationChain,
+    change: &Change,
+) -> Result<(), GovernanceError> {
+    let digests: BTreeSet<_> = (change.edits.iter())
+        .filter_map(|edit| match edit {
+            Edit::ScheduleBenchmark(entry) => entry.get_cutoff_round().map(|_| entry.digest),
+            _ => None,
+        })
+        .collect();
+    let end_rounds = chain.get_history().iterate_hashes().map(|(round, _)| round);
+    for (configuration, end_round) in chain.iterate_configurations().zip(end_rounds) {
+        for &ScheduledBenchmark { digest, first_round, .. } in &configuration.schedule {
+            if first_round < end_round && digests.contains(&digest) {
+                return Err(GovernanceError::ReusedHoldout { digest, first_round });
+            }
+        }
     }
     Ok(())
 }

@@ -11,10 +11,11 @@ use zkpot_client::audit::{
 };
 use zkpot_client::treasury::{ReportKind, write_report};
 use zkpot_client::{ReadError, SubmitOptions, SubmitOutcome, prove_submission};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    BenchmarkDigest, Body, Commitment, Committee, Configuration, ConfigurationTransition, Digest,
+    BenchmarkDigest, Body, Commitment, Committee, Configuration, ConfigurationHistory, Digest,
     Ed25519, Edit, Receipt, Registration, RewardRule, Round, SecretKey, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
@@ -188,18 +189,19 @@ async fn clients_and_range_audits_refuse_a_change_that_lacks_one_approval() {
         let rule = RewardRule { reward_pool: 1_000_000_000, ..RewardRule::default() };
         let edits = vec![Edit::SetRewardRule(rule)];
         let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
-        let transition = {
+        let configuration = {
             let mut ledger = cluster.lock_ledger();
             ledger.has_batch_routes = has_change_route;
             ledger.append_round(&[change]);
             ledger.append_round(&[]);
-            let configuration = Arc::clone(ledger.states[2].get_configuration());
-            let final_header = ledger.records[0].to_final_header();
-            ConfigurationTransition { final_header, configuration }
+            Arc::clone(ledger.states[2].get_configuration())
         };
         let (client, is_approved) = (cluster.create_client(), approval_count == 5);
         client.synchronize().await.unwrap();
-        assert_eq!(client.get_transitions().len(), usize::from(is_approved));
+        assert_eq!(
+            client.get_chain().get_history().iterate_hashes().len(),
+            usize::from(is_approved)
+        );
         let result = run_audit(&cluster, 2..=2, &Evidence::default()).await;
         let failure = result.err().map(|error| (error.round, error.is_incomplete()));
         assert_eq!(failure, (!is_approved).then_some((1, false)));
@@ -207,7 +209,9 @@ async fn clients_and_range_audits_refuse_a_change_that_lacks_one_approval() {
         // Release 0.1 stored such a transition without checking its approvals.
         cluster.lock_ledger().append_round(&[]);
         let client = cluster.create_client();
-        client.add_transition(transition).unwrap();
+        let mut history = ConfigurationHistory::default();
+        history.push_configuration(configuration);
+        client.restore_history(history).unwrap();
         assert_eq!(client.fetch_record(3).await.is_ok(), is_approved);
     }
 }
@@ -301,4 +305,36 @@ async fn an_audit_refuses_a_proof_on_a_benchmark_with_another_schema() {
     cluster.lock_ledger().append_round(&[submission]);
     let error = run_audit(&cluster, 1..=1, &Evidence::default()).await.unwrap_err();
     assert!(error.to_string().contains("feature schema"), "{error}");
+}
+
+#[tokio::test]
+async fn a_configuration_history_of_format_1_opens_and_is_rewritten_once_it_is_approved() {
+    #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+    struct Format1(Vec<zkpot_ledger::ConfigurationTransition>);
+    impl FileFormat for Format1 {
+        const NAME: &'static str = "configuration history";
+        const MAGIC: [u8; 8] = *b"ZKPOTTRN";
+        const MAX_LENGTH: u64 = 1 << 20;
+    }
+    let (cluster, directory) = (MockCluster::start(4).await, tempfile::tempdir().unwrap());
+    let operators = &cluster.get_consortium().validator_keys;
+    let edits = vec![Edit::SetMaxHiddenUnits(7)];
+    let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
+    cluster.lock_ledger().append_round(&[change]);
+    let configuration = Arc::clone(cluster.lock_ledger().states[1].get_newest_configuration());
+    let final_header = cluster.lock_ledger().records[0].to_final_header();
+    let stored =
+        Format1(vec![zkpot_ledger::ConfigurationTransition { final_header, configuration }]);
+    let get_path = |name| directory.path().join(name);
+    stored.write_file(&get_path("configurations.zkt"), IfExists::Fail).unwrap();
+    cluster.genesis.write_file(&get_path("genesis"), IfExists::Fail).unwrap();
+    std::fs::write(get_path("client.toml"), "genesis = 'genesis'\nstate_directory = '.'").unwrap();
+
+    for unapproved_round in [Some(3), None] {
+        let session = zkpot_client::Session::open(&get_path("client.toml")).unwrap();
+        let chain = session.get_client().get_chain();
+        assert_eq!(*chain.get_newest(), stored.0[0].configuration);
+        assert_eq!(chain.get_history().find_unapproved_round(), unapproved_round);
+        session.synchronize().await.unwrap();
+    }
 }

@@ -1,12 +1,18 @@
 //! The TOML descriptions of a genesis and of a change.
 
 use std::fs;
+use std::sync::Arc;
 
 use tempfile::TempDir;
-use zkpot_client::governance::{GovernanceError, create_change, create_genesis};
+use zkpot_client::governance::{
+    GovernanceError, check_unused_holdouts, create_change, create_genesis,
+};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
-use zkpot_ledger::{Configuration, Settings, Signer};
+use zkpot_ledger::{
+    Change, Configuration, ConfigurationChain, ConfigurationHistory, Ed25519, Edit,
+    ScheduledBenchmark, Settings, Signer,
+};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
@@ -150,4 +156,25 @@ fn refuses_a_change_that_its_approvals_would_make_too_large() {
         read_change(26_173),
         Err(GovernanceError::ChangeTooLarge { length: 131_074 })
     ));
+}
+
+#[test]
+fn refuses_a_past_benchmark_as_a_holdout_after_it_has_left_the_schedule() {
+    let entries = format!("{PUBLIC_ENTRY}\n[[benchmarks]]\n{HOLDOUT_ENTRY}");
+    let genesis = Arc::new(read_genesis(&format!("{GENESIS}{entries}")).unwrap());
+    let build_change =
+        |edits: Vec<Edit>| Change { parent_hash: genesis.get_hash(), edits: edits.into() };
+    let child = build_change(vec![]).apply_to(&genesis, 9).unwrap();
+    assert_eq!(child.schedule, genesis.schedule[1..]);
+    let (mut chain, mut history) =
+        (ConfigurationChain::new(genesis.clone(), &Ed25519), ConfigurationHistory::default());
+    history.push_configuration(child.into());
+    chain.restore_history(history).unwrap();
+    let check_digest = |digest| {
+        let entry = ScheduledBenchmark { digest, first_round: 20, ..genesis.schedule[1] };
+        check_unused_holdouts(&chain, &build_change(vec![Edit::ScheduleBenchmark(entry)]))
+    };
+    check_digest([7; 32].into()).unwrap();
+    let result = check_digest(genesis.schedule[0].digest);
+    assert!(matches!(result, Err(GovernanceError::ReusedHoldout { first_round: 1, .. })));
 }

@@ -172,3 +172,67 @@ fn audit_record(record: &Record, configuration: &Configuration) -> Vec<String> {
     }
     findings
 }
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::TestConsortium;
+    use zkpot_ledger::{Header, LedgerState};
+
+    use super::*;
+
+    /// Has the validators' code settle a round in which bank i has `predictions[i]` as its true and
+    /// false positives, and returns the findings about that record.
+    fn audit_scores(
+        metric: Metric,
+        class_counts: (u32, u32),
+        predictions: &[(u32, u32)],
+    ) -> Vec<String> {
+        let mut consortium = TestConsortium::new(1, 4, predictions.len());
+        let rank_weights = Some((1..=predictions.len() as u32).rev().collect());
+        consortium.settings.reward_rule =
+            RewardRule { metric, reward_pool: u64::MAX, rank_weights };
+        let build_header = |(bank, &(true_positives, false_positives)): (usize, &(u32, u32))| {
+            let mut header =
+                consortium.sign_submission(bank, 1, 0, Default::default()).signed_header.header;
+            let Body::Submission(Submission { score, .. }) = &mut header.body else {
+                unreachable!()
+            };
+            (score.true_positives, score.false_negatives) =
+                (true_positives, class_counts.0 - true_positives);
+            (score.false_positives, score.true_negatives) =
+                (false_positives, class_counts.1 - false_positives);
+            header
+        };
+        let headers: Vec<Header> = predictions.iter().enumerate().map(build_header).collect();
+        let genesis = consortium.build_genesis();
+        let (record, _) =
+            LedgerState::from_genesis(genesis.clone()).build_record(&headers).unwrap();
+        assert!(is_proposer_order_correct(&record, &genesis), "{metric} {class_counts:?}");
+        audit_record(&record, &genesis)
+    }
+
+    /// Small benchmarks get every possible score. On the large ones, neighbouring scores differ by
+    /// less than the precision of `f64`.
+    #[test]
+    fn agrees_with_the_validators_on_every_metric() {
+        let metrics =
+            ["accuracy", "balanced_accuracy", "f1", "mcc", "cost:2:3", "cost:1:4294967295"];
+        let list_counts = |total: u32| {
+            let neighbours = [1, total / 2, total.saturating_sub(1)]
+                .into_iter()
+                .flat_map(|count| count.saturating_sub(1)..=count + 1);
+            std::collections::BTreeSet::from_iter(neighbours.filter(|count| *count <= total))
+        };
+        for class_counts in
+            [(0, 4), (4, 0), (3, 7), (6, 6), (8, 2), (492, 1_048_084), (u32::MAX, u32::MAX - 2)]
+        {
+            let predictions: Vec<_> = (list_counts(class_counts.0).into_iter())
+                .flat_map(|count| std::iter::repeat(count).zip(list_counts(class_counts.1)))
+                .collect();
+            for metric in metrics {
+                let findings = audit_scores(metric.parse().unwrap(), class_counts, &predictions);
+                assert!(findings.is_empty(), "{metric} {class_counts:?}: {findings:?}");
+            }
+        }
+    }
+}

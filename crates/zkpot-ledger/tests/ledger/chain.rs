@@ -127,7 +127,7 @@ fn follows_a_transition_and_then_refuses_the_retired_keys() {
 
     chain.extend(&transition).unwrap();
     chain.extend(&transition).unwrap();
-    assert_eq!(chain.get_configurations().len(), 2);
+    assert_eq!(chain.iterate_configurations().count(), 2);
     assert!(chain.verify_header(transition.final_header).is_ok());
     assert!(chain.verify_record(record.clone()).is_ok());
     let forged = ledger.consortium.finalize_record(&retired_committee, record.record);
@@ -201,4 +201,39 @@ fn a_checkpoint_verifies_nothing_before_it() {
     assert!(chain.verify_record(ledger.settle_round(&[])).is_ok());
     let expected = ChainError::BeforeCheckpoint { round: 1, first_round: 3 };
     assert_eq!(chain.verify_header(transition.final_header), Err(expected));
+}
+
+#[test]
+fn a_stored_history_grows_by_its_edits_and_rebuilds_every_configuration() {
+    let mut ledger = TestLedger::new(4, 100);
+    let mut expected = vec![ledger.state.get_configuration().clone()];
+    let (mut chain, mut lengths) =
+        (ConfigurationChain::new(expected[0].clone(), &Ed25519), Vec::new());
+    for limit in 0..70 {
+        let signed_change = ledger.approve_edits(vec![Edit::SetMaxHiddenUnits(limit)], 3);
+        let final_header =
+            ledger.settle_round(&[ledger.sign_change(signed_change.clone())]).to_final_header();
+        ledger.settle_round(&[]);
+        let configuration = ledger.state.get_configuration().clone();
+        expected.push(configuration.clone());
+        let transition = ConfigurationTransition { final_header, configuration };
+        chain.extend_approved(&transition, signed_change.change).unwrap();
+        lengths.push(borsh::object_length(chain.get_history()).unwrap());
+    }
+    assert_eq!(lengths[69] - lengths[68], 116);
+
+    let bytes = borsh::to_vec(chain.get_history()).unwrap();
+    for trusted_index in [0, 40] {
+        let mut restored = ConfigurationChain::new(expected[trusted_index].clone(), &Ed25519);
+        restored.restore_history(borsh::from_slice(&bytes).unwrap()).unwrap();
+        for configuration in expected[trusted_index..].iter().rev() {
+            let committee = restored.get_committee(configuration.activation_round + 1).unwrap();
+            assert_eq!(committee.get_configuration(), configuration);
+        }
+        assert_eq!(Vec::from_iter(restored.iterate_configurations()), expected[trusted_index..]);
+    }
+    let mut foreign =
+        ConfigurationChain::new(TestLedger::new(4, 1).consortium.build_genesis(), &Ed25519);
+    foreign.restore_history(chain.get_history().clone()).unwrap();
+    assert_eq!(foreign.get_newest(), foreign.get_trusted());
 }

@@ -213,3 +213,33 @@ fn a_record_is_checked_against_its_configuration_alone() {
         assert!(configuration.check_record(&altered).is_err(), "alteration {index}");
     }
 }
+
+/// The expected texts are scikit-learn's values.
+#[test]
+fn the_fraud_metrics_prefer_a_precise_model_that_balanced_accuracy_ranks_second() {
+    let [precise, noisy] =
+        [(80, 11), (92, 1_100)].map(|(true_positives, false_positives)| ConfusionMatrix {
+            true_positives,
+            false_positives,
+            true_negatives: 49_900 - false_positives,
+            false_negatives: 100 - true_positives,
+        });
+    for (name, is_precise_better, expected) in [
+        ("balanced_accuracy", false, "89.989%"),
+        ("f1", true, "0.83770"),
+        ("mcc", true, "0.83832"),
+        ("cost:5:200", true, "4055"),
+        ("cost:1:200", false, "4011"),
+    ] {
+        let metric: Metric = name.parse().unwrap();
+        assert_eq!(
+            (metric.to_string(), metric.format_score(&precise)),
+            (name.into(), expected.into())
+        );
+        assert_eq!(
+            metric.compute_value(&precise) > metric.compute_value(&noisy),
+            is_precise_better
+        );
+    }
+    assert!("cost:0:1".parse::<Metric>().is_err());
+}

@@ -32,7 +32,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let session = self.config.open_session()?;
-        let genesis = Arc::clone(&session.get_client().get_chain().get_configurations()[0]);
+        let genesis = Arc::clone(session.get_client().get_chain().get_trusted());
         let mut evidence = self.evidence.load_evidence()?;
         let report = block_on(async {
             let (rounds, source) = match self.export.as_deref().map(Export::open).transpose()? {

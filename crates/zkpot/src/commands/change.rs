@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use zkpot_bank::{OutcomeName, SendReport};
-use zkpot_client::governance::{check_rules_support, create_change};
+use zkpot_client::governance::{check_rules_support, check_unused_holdouts, create_change};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
@@ -91,6 +91,7 @@ impl Arguments {
                 let parent = chain.get_newest();
                 let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
                 let change = create_change(&edits, parent, activation_round)?;
+                check_unused_holdouts(&chain, &change)?;
                 check_rules_support(session.get_client(), &change, &exceptions.names).await?;
                 let signed_change = SignedChange { change, approvals: Vec::new() };
                 let readiness = Readiness::new(&signed_change, &session);

@@ -209,6 +209,22 @@ fn replaces_a_validator_and_rotates_a_bank_key() {
 }
 
 #[test]
+fn a_change_of_the_metric_ranks_later_rounds_by_cost() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let metric = "{ cost = { false_alarm_price = 2, miss_price = 50 } }";
+    let edit = format!("[[edits]]\nset_reward_rule = {{ metric = {metric}, reward_pool = 600 }}");
+    approve_change(&cluster, "change", &edit, 1);
+    let applied = cluster.run_command(format!("change submit change {OPERATOR} --wait")).unwrap();
+    cluster.wait_until_open(applied["activation_round"].as_u64().unwrap());
+    let submitted =
+        cluster.run_command(format!("submit {} --model model-0", select_bank(0))).unwrap();
+    let record = cluster.read_record(&submitted["round"]);
+    let get_field = |name| find_entry(&record, &submitted).unwrap()[name].as_f64().unwrap();
+    let expected = 2.0 * get_field("false_positives") + 50.0 * get_field("false_negatives");
+    assert_eq!((get_field("ranking_score"), get_field("reward")), (expected, 300.0));
+}
+
+#[test]
 fn an_approval_by_another_key_is_dropped() {
     let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
     approve_change(&cluster, "change", "[[edits]]\nset_max_hidden_units = 64", 1);

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Mutex;
+use zkpot_bank::ScoreReport;
 use zkpot_client::{Client, ReadError};
-use zkpot_ledger::{BankId, Entry, Outcome, Round};
+use zkpot_ledger::{BankId, Entry, Metric, Outcome, Round};
 
 /// The length of a bank's chart: a day of ten-minute rounds.
 const HISTORY_ROUND_COUNT: Round = 144;
@@ -16,7 +17,8 @@ const CONCURRENT_READ_COUNT: usize = 8;
 #[derive(Clone, Copy, Serialize)]
 pub struct Standing {
     round: Round,
-    accuracy: f64,
+    #[serde(flatten)]
+    score: ScoreReport,
     rank: u32,
     reward: u64,
 }
@@ -43,7 +45,7 @@ impl HistoryCache {
         // A checkpoint verifies no earlier record.
         let first_round = (final_round + 1)
             .saturating_sub(HISTORY_ROUND_COUNT)
-            .max(client.get_chain().get_configurations()[0].activation_round);
+            .max(client.get_chain().get_trusted().activation_round);
         rounds.retain(|round, _| *round >= first_round);
         let missing_rounds: Vec<_> =
             (first_round..=final_round).filter(|round| !rounds.contains_key(round)).collect();
@@ -51,7 +53,9 @@ impl HistoryCache {
             .map(|round| client.fetch_record(round))
             .buffer_unordered(CONCURRENT_READ_COUNT);
         while let Some(final_record) = records.try_next().await? {
-            let standings = final_record.record.entries.iter().filter_map(find_standing);
+            let (metric, entries) =
+                (final_record.record.header.metric, &final_record.record.entries);
+            let standings = entries.iter().filter_map(|entry| find_standing(metric, entry));
             rounds.insert(final_record.record.header.round, standings.collect());
         }
         let standings = rounds.values().filter_map(|round| round.get(&bank_id).copied()).collect();
@@ -59,8 +63,8 @@ impl HistoryCache {
     }
 }
 
-fn find_standing(Entry { header, outcome }: &Entry) -> Option<(BankId, Standing)> {
+fn find_standing(metric: Metric, Entry { header, outcome }: &Entry) -> Option<(BankId, Standing)> {
     let Outcome::Scored { bank, rank, reward } = *outcome else { return None };
-    let accuracy = header.get_submission()?.score.compute_accuracy();
-    Some((bank, Standing { round: header.round, accuracy, rank: rank?, reward }))
+    let score = ScoreReport::new(metric, header.get_submission()?.score);
+    Some((bank, Standing { round: header.round, score, rank: rank?, reward }))
 }

@@ -12,6 +12,17 @@ const requestNumbers = new Map();
 const getElement = (id) => document.getElementById(id);
 const formatAccuracy = (accuracy) => `${(100 * accuracy).toFixed(3)}%`;
 const formatAmount = (amount) => amount.toLocaleString("en");
+const formatShare = (share) => (share === null ? "undefined" : `${(100 * share).toFixed(1)}%`);
+const formatCoefficient = (coefficient) => coefficient.toFixed(5);
+
+const METRICS = {
+  accuracy: { title: "Accuracy", formatValue: formatAccuracy },
+  balanced_accuracy: { title: "Balanced accuracy", formatValue: formatAccuracy },
+  f1: { title: "F1", formatValue: formatCoefficient },
+  mcc: { title: "MCC", formatValue: formatCoefficient },
+  cost: { title: "Cost", formatValue: formatAmount },
+};
+const describeMetric = (metric) => METRICS[metric.cost ? "cost" : metric];
 
 function createElement(name, properties, ...children) {
   const element = Object.assign(document.createElement(name), properties);
@@ -80,6 +91,8 @@ function renderStatus({ validators, ready_count, quorum_size, final_round, stall
 }
 
 function renderLeaderboard(record) {
+  const metric = describeMetric(record.metric);
+  getElement("metric").textContent = metric.title;
   const rankedEntries = record.entries.filter((entry) => entry.rank !== null);
   const rows = rankedEntries.map((entry) => {
     const selectBank = () => {
@@ -89,9 +102,9 @@ function renderLeaderboard(record) {
     const cells = [
       entry.rank,
       createElement("button", { onclick: selectBank }, entry.bank),
-      formatAccuracy(entry.accuracy),
-      formatAmount(entry.true_positives),
-      formatAmount(entry.false_positives),
+      metric.formatValue(entry.ranking_score),
+      formatShare(entry.precision),
+      formatShare(entry.recall),
       formatAmount(entry.reward),
     ];
     const row = createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
@@ -103,7 +116,7 @@ function renderLeaderboard(record) {
   const evaluation = record.benchmark?.evaluation;
   const benchmark = evaluation ? (evaluation === "public" ? "a public benchmark" : "a holdout benchmark") : "no benchmark";
   return (
-    `Round ${record.round}: ${formatAmount(rows.length)} banks ranked by ${record.metric.replace("_", " ")} on ${benchmark}. ` +
+    `Round ${record.round}: ${formatAmount(rows.length)} banks ranked by ${metric.title.toLowerCase()} on ${benchmark}. ` +
     `Record ${record.record_hash.slice(0, 16)}, signed by ${record.signature_count} validators.`
   );
 }
@@ -119,13 +132,14 @@ function renderHistory({ first_round: firstRound, last_round: lastRound, standin
     charts.replaceChildren();
     return "This bank has no ranked submission in the recent rounds.";
   }
-  const drawField = (field, options) => {
-    const points = standings.map((standing) => ({ round: standing.round, value: Number(standing[field]) }));
+  const drawField = (selection, field, options) => {
+    const points = selection.map((standing) => ({ round: standing.round, value: Number(standing[field]) }));
     return drawChart({ points, firstRound, lastRound, ...options });
   };
+  const standingsByMetric = Map.groupBy(standings, (standing) => describeMetric(standing.metric));
   charts.replaceChildren(
-    drawField("accuracy", { title: "Accuracy", formatValue: formatAccuracy }),
-    drawField("reward", { title: "Reward", formatValue: formatAmount, hasBars: true }),
+    ...Array.from(standingsByMetric, ([metric, selection]) => drawField(selection, "ranking_score", metric)),
+    drawField(standings, "reward", { title: "Reward", formatValue: formatAmount, hasBars: true }),
   );
   const total = standings.reduce((sum, standing) => sum + BigInt(standing.reward), 0n);
   return `Ranked in ${standings.length} of rounds ${firstRound} to ${lastRound}, with total rewards of ${formatAmount(total)}.`;
