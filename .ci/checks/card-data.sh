@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
-# Trains on the ULB card data, and imports and proves the ONNX models that were trained on it.
+# Trains on the ULB card data, imports and proves the ONNX models that were trained on it, and runs a
+# public and a holdout round on it.
 # The data is not in the repository, so the check is skipped where it is absent.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 export ZKPOT_CARD_DATA_DIRECTORY=${ZKPOT_CARD_DATA_DIRECTORY:-$PWD/../shared}
 if [[ ! -d $ZKPOT_CARD_DATA_DIRECTORY/data ]]; then
-  echo "skipped: $ZKPOT_CARD_DATA_DIRECTORY/data does not exist"
-  exit 0
+  echo "$ZKPOT_CARD_DATA_DIRECTORY/data does not exist"
+  exit 77
 fi
 cargo test --release --workspace --test model_commands -- --ignored --nocapture
+cargo test --release --workspace --test client_commands card_data -- --ignored

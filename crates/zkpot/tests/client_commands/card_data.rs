@@ -3,7 +3,7 @@
 use crate::cluster::{AUDITOR, Cluster, Workspace, find_entry, select_bank};
 
 #[test]
-#[ignore = "needs the card data; see .ci/checks/client-commands.sh"]
+#[ignore = "needs the card data; see .ci/checks/card-data.sh"]
 fn a_trained_model_is_recorded_with_its_evaluated_score() {
     let workspace = Workspace::with_card_data();
     for command in [

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Builds release 0.1 from the git history, as target/release-0.1/zkpot. Exits with status 77 if the
+# history lacks it.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+commit=9688a88
+directory=$PWD/target/release-0.1
+mkdir -p "$directory"
+# A second call waits for the build of the first.
+exec {lock_descriptor}>"$directory/lock"
+flock "$lock_descriptor"
+[[ ! -x $directory/zkpot ]] || exit 0
+if ! git cat-file -e "$commit^{commit}" 2>/dev/null; then
+  echo "the git history does not have commit $commit"
+  exit 77
+fi
+mkdir -p "$directory/source"
+git archive "$commit" | tar --extract --directory "$directory/source"
+(cd "$directory/source" && cargo build --quiet --release --locked --target-dir target --bin zkpot)
+mv "$directory/source/target/release/zkpot" "$directory/zkpot"
+rm -r "$directory/source"

@@ -1,0 +1,259 @@
+#!/usr/bin/env python3
+"""Upgrades a running consortium from release 0.1, and checks that no bank loses a round.
+
+Release 0.1 creates all files and runs the validators and one agent per bank. The validators are
+upgraded one at a time while others are down, then all banks but one, and then the operators
+activate rules version 2.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from local_consortium import AUDITOR, LocalConsortium, write_rows
+
+FEATURE_COUNT = 8
+ROW_COUNT = 500
+OPERATOR = "--config operator-0.toml"
+# The rounds from a holdout's cut-off to its first use, in which the curator releases it.
+RELEASE_ROUND_COUNT = 3
+
+
+class Upgrade:
+    def __init__(self, consortium: LocalConsortium, arguments: argparse.Namespace) -> None:
+        self.consortium = consortium
+        self.old_program: Path = arguments.old.resolve()
+        self.new_program: Path = arguments.new.resolve()
+        self.down_count: int = arguments.down
+        self.generator = random.Random(arguments.seed)
+        self.bank_names = [f"bank-{index}" for index in range(consortium.bank_count)]
+        self.curator_key = ""
+        self.failures: list[str] = []
+
+    def check_condition(self, is_met: bool, failure: str) -> None:
+        if not is_met:
+            self.failures.append(failure)
+
+    def report_progress(self, message: str) -> None:
+        print(f"round {self.consortium.get_open_round()}: {message}", flush=True)
+
+    def describe_holdout(self, name: str, cutoff_round: int) -> str:
+        return (
+            f'[[benchmarks]]\nevaluation = "holdout"\nfile = "{name}.zkb"\n'
+            f"cutoff_round = {cutoff_round}\nfirst_round = {cutoff_round + RELEASE_ROUND_COUNT}\n"
+            f'curator = "{self.curator_key}"'
+        )
+
+    def start_agent(self, program: Path, name: str) -> None:
+        arguments = f"agent --config {name}.toml --model {name}.zkm"
+        self.consortium.start_process(name, program, arguments)
+
+    def start_old_release(self, round_seconds: int) -> None:
+        consortium, program = self.consortium, self.old_program
+        holdout_options = "--schema-from public.zkb --holdout"
+        commands = {
+            "public.zkb": "benchmark create --label-column label",
+            "old-holdout.zkb": f"benchmark create {holdout_options}",
+            "new-holdout.zkb": f"benchmark create {holdout_options}",
+        }
+        for index, name in enumerate(self.bank_names):
+            commands[f"{name}.zkm"] = (
+                "model train --benchmark public.zkb" + index % 2 * " --hidden 4"
+            )
+        for seed, (output, command) in enumerate(commands.items()):
+            write_rows(consortium.directory / "rows.csv", ROW_COUNT, FEATURE_COUNT, seed)
+            consortium.run_command(program, f"{command} rows.csv --output {output}")
+        report = consortium.run_command(program, "key generate --output curator.key")
+        self.curator_key = report["public_key"]
+        consortium.write_file("curator.toml", 'genesis = "genesis.zkc"\nkey = "curator.key"')
+        schedule = '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1\n'
+        schedule += self.describe_holdout("old-holdout", 1)
+        consortium.create_genesis(program, round_seconds, schedule)
+        for index in range(consortium.validator_count):
+            consortium.start_validator(program, index)
+        for index in range(consortium.validator_count):
+            consortium.wait_until_ready(index)
+        consortium.sleep_until_open(1)
+        for name in self.bank_names:
+            self.start_agent(program, name)
+        self.release_holdout(program, "old-holdout")
+
+    def release_holdout(self, program: Path, name: str) -> None:
+        command = f"benchmark release {name}.zkb --config curator.toml --wait"
+        self.consortium.run_command(program, command)
+        self.report_progress(f"released {name}")
+
+    def upgrade_validator(self, index: int) -> None:
+        """Stops the validators around a deadline, when one round is sealed and all agents submit.
+
+        The others stay down until the upgraded validator is ready and that round is final.
+        """
+        consortium = self.consortium
+        others = [other for other in range(consortium.validator_count) if other != index]
+        down_indexes = sorted(self.generator.sample(others, self.down_count))
+        closing_round = consortium.get_open_round()
+        consortium.sleep_until_open(closing_round + 1, self.generator.uniform(-0.2, 0.2))
+        for other in down_indexes:
+            consortium.stop_process(f"validator-{other}", signal.SIGKILL)
+        consortium.stop_process(f"validator-{index}", signal.SIGTERM)
+        consortium.sleep_until_open(closing_round + 1, consortium.round_seconds / 5)
+        consortium.start_validator(self.new_program, index)
+        consortium.wait_until_ready(index)
+        self.read_record(closing_round)
+        for other in down_indexes:
+            consortium.start_validator(
+                self.new_program if other < index else self.old_program, other
+            )
+        for other in down_indexes:
+            consortium.wait_until_ready(other)
+        self.report_progress(f"upgraded validator {index} while {down_indexes} were down")
+
+    def check_early_activation(self, old_index: int) -> None:
+        self.consortium.write_file("early.toml", "[[edits]]\nset_rules_version = 2")
+        command = f"change propose early.toml {OPERATOR} --output early.change"
+        exit_status, report = self.consortium.try_command(self.new_program, command)
+        self.check_condition(
+            exit_status != 0 and f"validator-{old_index}" in str(report),
+            f"`change propose` did not name validator {old_index}, which runs 0.1: {report}",
+        )
+
+    def upgrade_banks(self) -> None:
+        self.consortium.sleep_until_open(self.consortium.get_open_round() + 1)
+        for name in self.bank_names[:-1]:
+            self.consortium.stop_process(name, signal.SIGTERM)
+            self.start_agent(self.new_program, name)
+        self.report_progress(f"upgraded all banks but {self.bank_names[-1]}")
+
+    def submit_change(self, name: str, edits: str) -> int:
+        """Returns the round in which the change takes effect."""
+        consortium, program = self.consortium, self.new_program
+        consortium.write_file(f"{name}.toml", edits)
+        consortium.run_command(program, f"change propose {name}.toml {OPERATOR} --output {name}.0")
+        count = consortium.validator_count
+        for index in range(count):
+            options = f"--key operator-{index}.key --output {name}.{index + 1}"
+            consortium.run_command(program, f"change sign {name}.{index} {options}")
+        report = consortium.run_command(program, f"change submit {name}.{count} {OPERATOR} --wait")
+        self.report_progress(f"change {name} takes effect in round {report['activation_round']}")
+        return int(report["activation_round"])
+
+    def read_record(self, round_number: int) -> Any:
+        command = f"ledger show {AUDITOR} --round {round_number} --wait"
+        return self.consortium.run_command(self.new_program, command)
+
+    def check_bank(self, name: str, records: list[Any], activation_round: int) -> None:
+        lines = (self.consortium.directory / f"{name}.out").read_text().splitlines()
+        events = [json.loads(line) for line in lines]
+        registrations = [
+            (record["round"], row["commitment"])
+            for record in records
+            for row in record["registrations"]
+            if row["bank"] == name
+        ]
+        self.check_condition(
+            [round_number for round_number, _ in registrations] == [1],
+            f"{name} has the registrations {registrations}, expected one in round 1",
+        )
+        for record in records:
+            prefix = f"round {record['round']}, {name}"
+            entries = [entry for entry in record["entries"] if entry["bank"] == name]
+            round_events = [event for event in events if event.get("round") == record["round"]]
+            saved_ids = {
+                event["submission_id"]
+                for event in round_events
+                if event["event"] == "submission" and event["outcome"] == "saved"
+            }
+            missing_ids = saved_ids - {entry["submission_id"] for entry in entries}
+            self.check_condition(not missing_ids, f"{prefix}: saved but missing: {missing_ids}")
+            errors = [event["message"] for event in round_events if event.get("message")]
+            is_scored = any(
+                entry["rank"] is not None and (1, entry["commitment"]) in registrations
+                for entry in entries
+            )
+            may_fail = name == self.bank_names[-1] and record["round"] >= activation_round
+            self.check_condition(
+                is_scored or (may_fail and bool(errors)),
+                f"{prefix}: the registered model is not scored; the agent's errors: {errors}",
+            )
+
+    def check_reads(self, last_round: int, records: list[Any]) -> None:
+        consortium, selection = self.consortium, f"{AUDITOR} --last-round {last_round}"
+        audit = consortium.run_command(self.new_program, f"audit {selection}")
+        proof_count = sum(len(record["entries"]) for record in records)
+        expected = ("passed", 1, proof_count, records[-1]["record_hash"])
+        actual = (audit["result"], audit["first_round"], audit["proof_count"], audit["record_hash"])
+        self.check_condition(actual == expected, f"the audit gave {actual}, expected {expected}")
+        print(f"one audit verified {audit['proof_count']} proofs in rounds 1 to {last_round}")
+
+        rewards = audit["total_rewards"]
+        # Without a range, an answer that silently ends at the activation has too low a value.
+        for command, field, minimum in [
+            ("ledger show", "round", last_round),
+            ("ledger balances", "total", rewards),
+            ("ledger payouts --output old-payouts.csv", "total_rewards", rewards),
+            ("audit", "total_rewards", rewards),
+        ]:
+            arguments = f"{command} --config {self.bank_names[-1]}.toml"
+            exit_status, report = consortium.try_command(self.old_program, arguments)
+            has_error = exit_status == 1 and "error" in report and report.get("result") != "failed"
+            self.check_condition(
+                has_error or (exit_status == 0 and report[field] >= minimum),
+                f"0.1's `{command}` exited with {exit_status}: {report}",
+            )
+            print(f"0.1's `{command}`: {report.get('error', 'works')}")
+
+    def run_steps(self, round_seconds: int) -> None:
+        consortium = self.consortium
+        self.start_old_release(round_seconds)
+        for index in range(consortium.validator_count):
+            if index == consortium.validator_count - 1:
+                self.check_early_activation(index)
+            self.upgrade_validator(index)
+        self.upgrade_banks()
+        activation_round = self.submit_change("rules", "[[edits]]\nset_rules_version = 2")
+        consortium.sleep_until_open(activation_round)
+        cutoff_round = consortium.get_open_round() + 3
+        self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
+        self.release_holdout(self.new_program, "new-holdout")
+        last_round = cutoff_round + RELEASE_ROUND_COUNT
+        # An agent may report a round's failure only after its deadline.
+        self.read_record(last_round + 1)
+        for name, process in consortium.processes.items():
+            self.check_condition(process.poll() is None, f"{name} exited by itself")
+        for name in self.bank_names:
+            consortium.stop_process(name, signal.SIGTERM)
+        records = [self.read_record(number) for number in range(1, last_round + 1)]
+        for name in self.bank_names:
+            self.check_bank(name, records, activation_round)
+        self.check_reads(last_round, records)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--old", type=Path, required=True, help="the zkpot binary of release 0.1")
+    parser.add_argument("--new", type=Path, default=Path("target/release/zkpot"))
+    parser.add_argument("--validators", type=int, default=31)
+    parser.add_argument("--down", type=int, default=5, help="other validators down in each step")
+    parser.add_argument("--banks", type=int, default=40)
+    parser.add_argument("--round-seconds", type=int, default=8)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    directory = Path(tempfile.mkdtemp(prefix="zkpot-upgrade-"))
+    print(f"the logs are in {directory}, which is removed if all checks pass", flush=True)
+    with LocalConsortium(directory, arguments.validators, arguments.banks) as consortium:
+        upgrade = Upgrade(consortium, arguments)
+        upgrade.run_steps(arguments.round_seconds)
+    if upgrade.failures:
+        sys.exit("\n".join(upgrade.failures))
+    shutil.rmtree(directory)
+    print("all checks passed")
+
+
+if __name__ == "__main__":
+    main()
