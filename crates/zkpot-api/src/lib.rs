@@ -5,12 +5,14 @@
 
 mod admission;
 mod error;
+mod former_members;
 pub mod paths;
 mod reads;
 mod status;
 
 pub use admission::{AdmissionProof, AttemptRequest, BenchmarkRelease};
 pub use error::{ApiError, ErrorCode};
+pub use former_members::{FormerMember, FormerMembers};
 pub use reads::{
     BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS,
     PageQuery, WaitQuery, get_max_configuration_page_length, prove_applied_change,

@@ -64,7 +64,8 @@ pub async fn write_report(
     output: impl Write,
     report_progress: impl Fn(Round),
 ) -> Result<Totals, TreasuryError> {
-    let mut writer = ReportWriter::new(kind, selected_bank, output)?;
+    let mut writer = ReportWriter::new(kind, None, output)?;
+    writer.selection = selected_bank.map(BankSelection::Id);
     let mut records = stream::iter(rounds)
         .map(|round| client.fetch_record(round))
         .buffered(CONCURRENT_DOWNLOAD_COUNT);
@@ -76,11 +77,18 @@ pub async fn write_report(
     writer.finish_report()
 }
 
+#[derive(Debug)]
+enum BankSelection {
+    Id(BankId),
+    /// An offline report learns the id only when the bank joins.
+    Name(String),
+}
+
 /// Turns the verified records of consecutive rounds into a report.
 #[derive(Debug)]
 pub struct ReportWriter<W: Write> {
     kind: ReportKind,
-    selected_bank: Option<BankId>,
+    selection: Option<BankSelection>,
     writer: csv::Writer<W>,
     totals: Totals,
     /// Indexed by bank id.
@@ -92,7 +100,7 @@ impl<W: Write> ReportWriter<W> {
     /// Writes the CSV header of a report on one bank or all.
     pub fn new(
         kind: ReportKind,
-        selected_bank: Option<BankId>,
+        bank_name: Option<String>,
         output: W,
     ) -> Result<Self, TreasuryError> {
         let mut writer = csv::Writer::from_writer(output);
@@ -101,7 +109,8 @@ impl<W: Write> ReportWriter<W> {
             ReportKind::Payouts => &PAYOUT_COLUMNS[..],
         })?;
         let (totals, payouts, last_configuration) = Default::default();
-        Ok(Self { kind, selected_bank, writer, totals, payouts, last_configuration })
+        let selection = bank_name.map(BankSelection::Name);
+        Ok(Self { kind, selection, writer, totals, payouts, last_configuration })
     }
 
     /// Adds the next round, which `configuration` governs.
@@ -119,7 +128,7 @@ impl<W: Write> ReportWriter<W> {
         entries.sort_by_key(|entry| entry.outcome);
         for entry in entries {
             if let Outcome::Scored { bank, rank: Some(rank), reward } = entry.outcome
-                && self.is_selected(bank)
+                && self.is_selected(bank, &configuration.banks[bank as usize].name)
             {
                 self.payouts[bank as usize] += u128::from(reward);
                 if self.kind == ReportKind::Statement {
@@ -139,7 +148,7 @@ impl<W: Write> ReportWriter<W> {
         self.totals.total_reported = self.payouts.iter().sum();
         let banks = self.last_configuration.iter().flat_map(|configuration| &configuration.banks);
         for ((id, bank), payout) in (0..).zip(banks).zip(&self.payouts) {
-            if self.kind == ReportKind::Payouts && self.is_selected(id) {
+            if self.kind == ReportKind::Payouts && self.is_selected(id, &bank.name) {
                 self.writer.serialize((id, escape_text(&bank.name), payout))?;
                 self.totals.row_count += 1;
             }
@@ -148,8 +157,11 @@ impl<W: Write> ReportWriter<W> {
         Ok(self.totals)
     }
 
-    fn is_selected(&self, bank: BankId) -> bool {
-        self.selected_bank.is_none_or(|selected| selected == bank)
+    fn is_selected(&self, bank_id: BankId, bank_name: &str) -> bool {
+        self.selection.as_ref().is_none_or(|selection| match selection {
+            BankSelection::Id(id) => *id == bank_id,
+            BankSelection::Name(name) => name == bank_name,
+        })
     }
 }
 

@@ -180,6 +180,7 @@ impl Node {
             requests: requests.clone(),
             response_decorator: environment.response_decorator,
             view: Arc::clone(&view),
+            genesis: Arc::clone(&genesis),
             store,
             benchmarks: Arc::clone(&benchmarks),
             transport: transport.clone(),

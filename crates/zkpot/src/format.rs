@@ -1,7 +1,7 @@
 //! The text form of values that several reports contain.
 
 use comfy_table::{Table, presets};
-use zkpot_ledger::{Evaluation, RewardRule, ScheduledBenchmark};
+use zkpot_ledger::{Edit, Evaluation, RewardRule, ScheduledBenchmark, Validator};
 
 /// Returns `rows` in aligned columns below `header`.
 pub fn format_table<const N: usize>(
@@ -27,4 +27,47 @@ pub fn format_benchmark(benchmark: &ScheduledBenchmark) -> String {
 pub fn format_reward_rule(RewardRule { metric, reward_pool, rank_weights }: &RewardRule) -> String {
     let weights = rank_weights.as_ref().map_or("default".to_owned(), |w| format!("{w:?}"));
     format!("{reward_pool} per round, ranked by {metric}, with {weights} rank weights")
+}
+
+/// Names come from the proposer, so they are printed quoted and escaped.
+pub fn describe_edit(edit: &Edit) -> String {
+    let describe_delegate =
+        |name: &Option<String>| name.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
+    let describe_validator = |validator: &Validator| {
+        let Validator { name, public_key, operator_key, peer_address, api_url } = validator;
+        format!(
+            "{name:?}: key {public_key}, operator key {operator_key}, {peer_address:?}, {api_url:?}"
+        )
+    };
+    match edit {
+        Edit::AddBank { name, public_key, delegate } => {
+            format!("Add bank {name:?}: key {public_key}, delegate {}", describe_delegate(delegate))
+        }
+        Edit::RemoveBank { name } => format!("Remove bank {name:?}"),
+        Edit::RotateBankKey { name, public_key } => {
+            format!("Set the key of bank {name:?} to {public_key}")
+        }
+        Edit::SetDelegate { name, delegate } => {
+            format!("Set the delegate of bank {name:?} to {}", describe_delegate(delegate))
+        }
+        Edit::AddValidator(validator) => format!("Add validator {}", describe_validator(validator)),
+        Edit::ReplaceValidator(validator) => {
+            format!("Replace validator {}", describe_validator(validator))
+        }
+        Edit::RemoveValidator { name } => format!("Remove validator {name:?}"),
+        Edit::AddAuditor(auditor) => {
+            format!("Add auditor {:?}: key {}", auditor.name, auditor.public_key)
+        }
+        Edit::RemoveAuditor { name } => format!("Remove auditor {name:?}"),
+        Edit::ScheduleBenchmark(entry) => format!("Schedule benchmark {}", format_benchmark(entry)),
+        Edit::UnscheduleBenchmark { first_round } => {
+            format!("Unschedule the benchmark with first round {first_round}")
+        }
+        Edit::SetRewardRule(rule) => format!("Set the rewards to {}", format_reward_rule(rule)),
+        Edit::SetMaxHiddenUnits(limit) => format!("Limit models to {limit} hidden units"),
+        Edit::SetMaxVerificationCost(limit) => {
+            format!("Limit models to a verification cost of {limit}")
+        }
+        Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
+    }
 }

@@ -6,11 +6,11 @@ use serde::Serialize;
 use zkpot_bank::ScoreReport;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
-    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Entry, FinalRecord, Outcome,
-    RecordHash, RecordHeader, TransactionId,
+    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Ed25519, Edit, Entry,
+    FinalRecord, Outcome, RecordHash, RecordHeader, SignatureScheme, TransactionId,
 };
 
-use crate::format::{format_benchmark, format_table};
+use crate::format::{describe_edit, format_benchmark, format_table};
 
 #[derive(Serialize)]
 pub struct RecordReport {
@@ -50,6 +50,9 @@ struct ChangeRow {
     submission_id: TransactionId,
     change_hash: Digest,
     result: ChangeResult,
+    edits: Vec<Edit>,
+    /// The validators whose operators approved it.
+    approvers: Vec<String>,
 }
 
 impl RecordReport {
@@ -84,7 +87,24 @@ impl RecordReport {
                 }
                 (Body::Change(body), Outcome::Change(result)) => {
                     let change_hash = body.change.compute_hash();
-                    changes.push(ChangeRow { submission_id, change_hash, result });
+                    let has_approved = |key| {
+                        let mut approvals = body.approvals.iter();
+                        approvals.find(|approval| approval.operator_key == key).is_some_and(
+                            |approval| Ed25519.is_valid(&change_hash, &key, &approval.signature),
+                        )
+                    };
+                    let approvers = (configuration.validators.iter())
+                        .filter(|validator| has_approved(validator.operator_key))
+                        .map(|validator| validator.name.clone())
+                        .collect();
+                    let edits = body.change.edits.into();
+                    changes.push(ChangeRow {
+                        submission_id,
+                        change_hash,
+                        result,
+                        edits,
+                        approvers,
+                    });
                 }
                 _ => unreachable!("a quorum recomputed the record, so each outcome fits its body"),
             }
@@ -145,8 +165,12 @@ impl fmt::Display for RecordReport {
         for row in self.registrations.iter().filter(|row| row.is_current) {
             writeln!(formatter, "{} registered commitment {}", row.bank, row.commitment)?;
         }
-        for ChangeRow { change_hash, result, .. } in &self.changes {
+        for ChangeRow { change_hash, result, edits, approvers, .. } in &self.changes {
             writeln!(formatter, "Change {change_hash}: {result:?}")?;
+            for (number, edit) in (1..).zip(edits) {
+                writeln!(formatter, "  {number}. {}", describe_edit(edit))?;
+            }
+            writeln!(formatter, "  Approved by the operators of {}", approvers.join(", "))?;
         }
         Ok(())
     }

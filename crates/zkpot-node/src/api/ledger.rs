@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{FromRequestParts, State};
+use axum::extract::{Extension, FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
     ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode,
-    MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery, paths, prove_applied_change,
+    FormerMember, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, WaitQuery, paths, prove_applied_change,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
@@ -168,9 +168,16 @@ pub(super) async fn list_headers(
 pub(super) async fn get_record(
     State(api): ApiState,
     client: Client,
+    former_member: Option<Extension<FormerMember>>,
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
+    if let Some(Extension(FormerMember { last_round, .. })) = former_member
+        && round > last_round
+    {
+        let message = format!("the bank's membership ended with round {last_round}");
+        return Err(Failure::new(ErrorCode::Unauthorized, message));
+    }
     api.run_read(&client, move |api| {
         let (record, is_cached) = api.load_record(round)?;
         if !is_cached {

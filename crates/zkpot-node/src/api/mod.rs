@@ -2,6 +2,7 @@
 
 mod admission;
 mod benchmarks;
+mod former_members;
 mod ledger;
 mod operations;
 mod quota;
@@ -25,9 +26,10 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zkpot_api::{ApiError, ErrorCode, paths};
-use zkpot_ledger::PublicKey;
+use zkpot_ledger::{Configuration, PublicKey};
 use zkpot_tls::Identity;
 
+use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
 use self::quota::MemberQuotas;
 use self::response::{ApiResult, Failure};
@@ -61,6 +63,7 @@ pub(crate) struct ApiSettings {
     pub requests: RequestBacklog,
     pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
     pub view: Arc<View>,
+    pub genesis: Arc<Configuration>,
     pub store: Arc<Store>,
     pub benchmarks: Arc<BenchmarkStore>,
     pub transport: Transport,
@@ -79,6 +82,7 @@ struct Api {
     background_read_slots: Arc<Semaphore>,
     member_quotas: MemberQuotas,
     record_cache: RecordCache,
+    former_members: FormerMemberCache,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -104,6 +108,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: MemberQuotas::default(),
         record_cache: RecordCache::default(),
+        former_members: FormerMemberCache::default(),
     });
     server::accept_clients(&api, build_router(&api), listener).await;
 }
@@ -111,16 +116,21 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
 fn build_router(api: &Arc<Api>) -> Router {
     let member_routes = OpenApiRouter::new()
         .routes(routes!(operations::get_status))
-        .routes(routes!(ledger::list_headers))
-        .routes(routes!(ledger::get_record))
-        .routes(routes!(ledger::get_header))
         .routes(routes!(ledger::get_inclusion_proof))
         .routes(routes!(ledger::get_transaction))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::list_transitions))
-        .routes(routes!(ledger::list_changes))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))
         .route_layer(middleware::from_fn_with_state(Arc::clone(api), require_member));
+    let statement_routes = OpenApiRouter::new()
+        .routes(routes!(ledger::list_headers))
+        .routes(routes!(ledger::get_record))
+        .routes(routes!(ledger::get_header))
+        .routes(routes!(ledger::list_changes))
+        .route_layer(middleware::from_fn_with_state(
+            Arc::clone(api),
+            require_present_or_former_member,
+        ));
     let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(admission::post_attempt))
         .routes(routes!(admission::post_direct))
@@ -129,6 +139,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(operations::get_readiness))
         .routes(routes!(operations::get_metrics))
         .merge(member_routes)
+        .merge(statement_routes)
         .split_for_parts();
     let document = Arc::new(document);
     let refuse_route = async |request: Request| {

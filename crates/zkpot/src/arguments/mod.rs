@@ -1,7 +1,7 @@
 //! The options that several commands share.
 
+mod audit;
 mod config;
-mod evidence;
 mod range;
 mod send;
 mod table;
@@ -9,5 +9,5 @@ mod table;
 pub use self::config::ConfigArgument;
 pub use self::range::RangeArguments;
 pub use self::table::{TableArguments, TableReport};
-pub use evidence::EvidenceArguments;
+pub use audit::AuditArguments;
 pub use send::SendArguments;

@@ -1,18 +1,16 @@
 //! `zkpot audit`: replays the ledger, from the validators or from an export.
 
 use std::fmt;
-use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Instant;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_client::audit::{Audit, AuditError, AuditErrorKind, AuditSummary, Export, Source};
+use zkpot_client::audit::{AuditError, AuditErrorKind, AuditSummary};
 use zkpot_ledger::Round;
 use zkpot_output::{Output, get_exit_code};
 
-use crate::arguments::{ConfigArgument, EvidenceArguments, RangeArguments};
+use crate::arguments::{AuditArguments, ConfigArgument};
 use crate::runtime::block_on;
 use crate::terminal::create_progress_bar;
 
@@ -21,32 +19,16 @@ pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
     #[command(flatten)]
-    range: RangeArguments,
-    /// Audit this directory from `ledger export`, without a network.
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["first_round", "last_round"])]
-    export: Option<PathBuf>,
-    #[command(flatten)]
-    evidence: EvidenceArguments,
+    audit: AuditArguments,
 }
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let session = self.config.open_session()?;
-        let genesis = Arc::clone(session.get_client().get_chain().get_trusted());
-        let mut evidence = self.evidence.load_evidence()?;
         let report = block_on(async {
-            let (rounds, source) = match self.export.as_deref().map(Export::open).transpose()? {
-                Some(export) => (export.get_rounds(), Source::Export(export)),
-                None => {
-                    session.synchronize().await?;
-                    let rounds = self.range.resolve_range(&session).await?;
-                    (rounds, Source::Network(session.get_client().clone()))
-                }
-            };
+            let audit = self.audit.prepare_audit(&session).await?;
             let (progress, start_time) =
-                (create_progress_bar(*rounds.end(), "round"), Instant::now());
-            evidence.add_verified_history(session.get_client(), *rounds.end());
-            let audit = Audit { genesis, source, rounds, evidence };
+                (create_progress_bar(*audit.rounds.end(), "round"), Instant::now());
             let result = audit.check_ledger(|summary, _, _| {
                 progress.set_message(format!("({} proofs verified)", summary.proof_count));
                 progress.set_position(summary.last_round);

@@ -14,14 +14,13 @@ use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit,
-    Outcome, PublicKey, Round, SecretKey, SignatureScheme, SignedChange, Validator,
-    get_quorum_size,
+    Outcome, PublicKey, Round, SecretKey, SignatureScheme, SignedChange, get_quorum_size,
 };
 use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::{ConfigArgument, SendArguments};
 use crate::commands::submit::print_outcome;
-use crate::format::{format_benchmark, format_reward_rule};
+use crate::format::describe_edit;
 use crate::runtime::block_on;
 
 #[derive(Subcommand)]
@@ -314,48 +313,5 @@ impl fmt::Display for Report {
             }
         }
         Ok(())
-    }
-}
-
-/// Names come from the proposer, so they are printed quoted and escaped.
-fn describe_edit(edit: &Edit) -> String {
-    let describe_delegate =
-        |name: &Option<String>| name.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
-    let describe_validator = |validator: &Validator| {
-        let Validator { name, public_key, operator_key, peer_address, api_url } = validator;
-        format!(
-            "{name:?}: key {public_key}, operator key {operator_key}, {peer_address:?}, {api_url:?}"
-        )
-    };
-    match edit {
-        Edit::AddBank { name, public_key, delegate } => {
-            format!("Add bank {name:?}: key {public_key}, delegate {}", describe_delegate(delegate))
-        }
-        Edit::RemoveBank { name } => format!("Remove bank {name:?}"),
-        Edit::RotateBankKey { name, public_key } => {
-            format!("Set the key of bank {name:?} to {public_key}")
-        }
-        Edit::SetDelegate { name, delegate } => {
-            format!("Set the delegate of bank {name:?} to {}", describe_delegate(delegate))
-        }
-        Edit::AddValidator(validator) => format!("Add validator {}", describe_validator(validator)),
-        Edit::ReplaceValidator(validator) => {
-            format!("Replace validator {}", describe_validator(validator))
-        }
-        Edit::RemoveValidator { name } => format!("Remove validator {name:?}"),
-        Edit::AddAuditor(auditor) => {
-            format!("Add auditor {:?}: key {}", auditor.name, auditor.public_key)
-        }
-        Edit::RemoveAuditor { name } => format!("Remove auditor {name:?}"),
-        Edit::ScheduleBenchmark(entry) => format!("Schedule benchmark {}", format_benchmark(entry)),
-        Edit::UnscheduleBenchmark { first_round } => {
-            format!("Unschedule the benchmark with first round {first_round}")
-        }
-        Edit::SetRewardRule(rule) => format!("Set the rewards to {}", format_reward_rule(rule)),
-        Edit::SetMaxHiddenUnits(limit) => format!("Limit models to {limit} hidden units"),
-        Edit::SetMaxVerificationCost(limit) => {
-            format!("Limit models to a verification cost of {limit}")
-        }
-        Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }
 }

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Configuration, Settings};
 
-use crate::cluster::{Cluster, Workspace};
+use crate::cluster::{AUDITOR, Cluster, Workspace, find_entry, select_bank};
+use crate::governance::approve_change;
 use crate::holdout::CURATOR;
 
 const CONNECTION_DELAY: Duration = Duration::from_secs(1);
@@ -56,4 +58,62 @@ fn refuses_to_release_a_holdout_with_another_schema() {
         failure.contains("feature schema") && failure.contains("nothing was sent"),
         "{failure}"
     );
+}
+
+#[test]
+fn closes_a_month_online_offline_and_for_a_former_member() {
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let new_key = cluster.generate_key("new.key");
+    let edits = format!(
+        "[[edits]]\nremove_bank = {{ name = 'bank-0' }}\n\
+         [[edits]]\nrotate_bank_key = {{ name = 'bank-1', public_key = '{new_key}' }}"
+    );
+    approve_change(&cluster, "change", &edits, 1);
+    let (bank, round) = (select_bank(0), cluster.get_open_round() + 2);
+    cluster
+        .run_command(format!("prove {bank} --model model-0 --round {round} --output proof"))
+        .unwrap();
+    cluster.wait_until_open(round);
+    let submitted = cluster.run_command(format!("submit {bank} --submission proof")).unwrap();
+    let change = cluster.run_command("change submit change --config operator-0/operator.toml");
+    let change_round = change.unwrap()["round"].as_u64().unwrap();
+    let change = &cluster.read_record(change_round)["changes"][0];
+    assert_eq!(change["edits"][0], json!({ "remove_bank": { "name": "bank-0" } }));
+    assert_eq!(change["approvers"], json!(["validator-0"]));
+
+    let last_round = change_round + 2;
+    let record_hash = cluster.read_record(last_round)["record_hash"].clone();
+    let configuration = cluster.run_command(format!("ledger configuration {AUDITOR}")).unwrap();
+    assert_eq!(configuration["banks"][1]["public_key"], new_key);
+    assert_eq!(configuration["upcoming_benchmarks"], configuration["schedule"]);
+
+    let reward = find_entry(&cluster.read_record(round), &submitted).unwrap()["reward"].clone();
+    let statement =
+        cluster.run_command(format!("ledger statement {bank} --output own.csv")).unwrap();
+    assert_eq!((&statement["total_reported"], &statement["row_count"]), (&reward, &1.into()));
+    assert_eq!(statement["last_round"], last_round - 1);
+    for command in [
+        format!("ledger show {bank} --round {last_round}"),
+        format!("ledger balances {bank}"),
+        format!("ledger statement {} --output rotated.csv", select_bank(1)),
+    ] {
+        assert!(cluster.get_failure(&command).contains("unauthorized"), "{command}");
+    }
+
+    let range = format!("{AUDITOR} --first-date 2020-01-01 --last-round {last_round}");
+    let online =
+        cluster.run_command(format!("ledger payouts {range} --output online.csv")).unwrap();
+    cluster.run_command(format!("ledger export {range} --output export")).unwrap();
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+    let (hash, receipt) =
+        (record_hash.as_str().unwrap(), submitted["receipt_file"].as_str().unwrap());
+    let command =
+        format!("ledger payouts {range} --export export --receipt {receipt} --output offline.csv");
+    let failure = cluster.get_failure(format!("{command} --trusted-record 1:{hash}"));
+    assert!(failure.contains("the trusted hash is"), "{failure}");
+    let offline = cluster.run_command(format!("{command} --trusted-record {hash}")).unwrap();
+    assert_eq!([&online["record_hash"], &offline["record_hash"]], [&record_hash; 2]);
+    assert_eq!((&offline["is_audited"], &offline["total_reported"]), (&true.into(), &reward));
+    let read_file = |name| std::fs::read(cluster.get_path(name)).unwrap();
+    assert_eq!(read_file("offline.csv"), read_file("online.csv"));
 }

@@ -1,65 +1,20 @@
-//! The `zkpot ledger` commands that write files.
+//! `zkpot ledger export` and `zkpot ledger checkpoint`.
 
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::Context;
 use clap::Args;
 use serde::Serialize;
 use zkpot_client::audit::export_rounds;
-use zkpot_client::treasury::{ReportKind, Totals, write_report};
+use zkpot_client::treasury::Totals;
 use zkpot_client::{RecordReference, prepare_output_path};
-use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{RecordHash, Round};
 use zkpot_output::Output;
 
 use crate::arguments::{ConfigArgument, RangeArguments};
 use crate::configuration_report::ConfigurationReport;
 use crate::terminal::{accept_read, create_progress_bar};
-
-#[derive(Args)]
-pub struct CsvArguments {
-    #[command(flatten)]
-    config: ConfigArgument,
-    #[command(flatten)]
-    range: RangeArguments,
-    /// Report only the bank with this name.
-    #[arg(long, value_name = "NAME")]
-    bank: Option<String>,
-    /// The CSV file to create, with mode 0600.
-    #[arg(long, value_name = "FILE")]
-    output: PathBuf,
-}
-
-impl CsvArguments {
-    pub async fn run(self, kind: ReportKind, output: Output) -> anyhow::Result<()> {
-        prepare_output_path(&self.output)?;
-        let session = self.config.connect_session().await?;
-        let rounds = self.range.resolve_range(&session).await?;
-        let (client, (first_round, last_round)) =
-            (session.get_client(), rounds.clone().into_inner());
-        let find_bank = |name: &String| {
-            let chain = client.get_chain();
-            let bank = (0..).zip(&chain.get_newest().banks).find(|(_, bank)| bank.name == *name);
-            bank.map(|(id, _)| id).with_context(|| format!("there is no bank named {name:?}"))
-        };
-        let bank_id = self.bank.as_ref().map(find_bank).transpose()?;
-        let (progress, mut csv) =
-            (create_progress_bar(last_round + 1 - first_round, "round"), Vec::new());
-        let totals =
-            write_report(client, kind, rounds, bank_id, &mut csv, |_| progress.inc(1)).await?;
-        drop(progress);
-        write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
-        output.print_report(&Report {
-            first_round,
-            last_round,
-            record_hash: totals.record_hash,
-            newest_record: client.get_newest_record(),
-            output: self.output,
-            totals: Some(totals),
-        })
-    }
-}
 
 #[derive(Args)]
 pub struct RoundsArguments {
@@ -90,6 +45,7 @@ impl RoundsArguments {
             last_round,
             record_hash,
             newest_record: client.get_newest_record(),
+            is_audited: false,
             output: self.output,
             totals: None,
         })
@@ -117,23 +73,28 @@ impl CheckpointArguments {
     }
 }
 
+/// The report of a command that writes a range of rounds to files.
 #[derive(Serialize)]
-struct Report {
-    first_round: Round,
-    last_round: Round,
+pub struct Report {
+    pub first_round: Round,
+    pub last_round: Round,
     /// The hash of the record of `last_round`.
-    record_hash: Option<RecordHash>,
+    pub record_hash: Option<RecordHash>,
     /// The record that it was linked to.
-    newest_record: Option<RecordReference>,
-    output: PathBuf,
+    pub newest_record: Option<RecordReference>,
+    pub is_audited: bool,
+    pub output: PathBuf,
     #[serde(flatten)]
-    totals: Option<Totals>,
+    pub totals: Option<Totals>,
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first_round, last_round, record_hash, newest_record, output, totals } = self;
+        let Self { first_round, last_round, record_hash, newest_record, output, totals, .. } = self;
         writeln!(formatter, "Wrote rounds {first_round} to {last_round} to {}", output.display())?;
+        if self.is_audited {
+            writeln!(formatter, "The audit of these rounds passed")?;
+        }
         if let Some(totals) = totals {
             writeln!(
                 formatter,

@@ -1,6 +1,8 @@
 //! `zkpot ledger`: verified reads and exports.
 
+mod accounts;
 mod balances;
+mod configuration;
 mod export;
 mod show;
 
@@ -18,10 +20,12 @@ pub enum Arguments {
     Show(show::Arguments),
     /// Show every bank's cumulative rewards.
     Balances(balances::Arguments),
+    /// Show the current members, rules and benchmark schedule.
+    Configuration(configuration::Arguments),
     /// Write each bank's rank and reward per round as CSV.
-    Statement(export::CsvArguments),
+    Statement(accounts::Arguments),
     /// Write each bank's total reward for a range of rounds as CSV.
-    Payouts(export::CsvArguments),
+    Payouts(accounts::Arguments),
     /// Download a range of rounds with their proofs, for an offline audit.
     Export(export::RoundsArguments),
     /// Write the current configuration, which a client can trust in place of the genesis.
@@ -34,6 +38,7 @@ impl Arguments {
             match self {
                 Self::Show(arguments) => arguments.run(output).await,
                 Self::Balances(arguments) => arguments.run(output).await,
+                Self::Configuration(arguments) => arguments.run(output).await,
                 Self::Statement(arguments) => arguments.run(ReportKind::Statement, output).await,
                 Self::Payouts(arguments) => arguments.run(ReportKind::Payouts, output).await,
                 Self::Export(arguments) => arguments.run(output).await,

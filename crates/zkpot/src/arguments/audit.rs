@@ -1,0 +1,64 @@
+//! The options of an audit: its range, its source and the evidence from outside the ledger.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use clap::Args;
+use zkpot_client::audit::{Audit, Evidence, Export, Source, TrustedRecord};
+use zkpot_client::{Session, StoredReceipt};
+use zkpot_files::FileFormat;
+use zkpot_ledger::Round;
+
+use super::RangeArguments;
+
+#[derive(Args)]
+pub struct AuditArguments {
+    #[command(flatten)]
+    range: RangeArguments,
+    /// Audit this directory from `ledger export`, without a network.
+    #[arg(long, value_name = "DIRECTORY")]
+    export: Option<PathBuf>,
+    /// Audit that the ledger has this record, whose hash is from a trusted source.
+    #[arg(long = "trusted-record", value_name = "[ROUND:]HASH", num_args = 1..)]
+    trusted_records: Vec<TrustedRecord>,
+    /// Audit that the ledger has the transaction of this receipt file.
+    #[arg(long = "receipt", value_name = "FILE", num_args = 1..)]
+    receipts: Vec<PathBuf>,
+}
+
+impl AuditArguments {
+    /// Returns whether any option besides the range is given.
+    pub fn needs_audit(&self) -> bool {
+        self.export.is_some() || !self.trusted_records.is_empty() || !self.receipts.is_empty()
+    }
+
+    /// Asks the validators for the range.
+    pub async fn fetch_range(&self, session: &Session) -> anyhow::Result<RangeInclusive<Round>> {
+        session.synchronize().await?;
+        self.range.resolve_range(session).await
+    }
+
+    /// Returns the audit. Its evidence includes what the state directory of `session` has verified.
+    pub async fn prepare_audit(&self, session: &Session) -> anyhow::Result<Audit> {
+        let (client, mut evidence) = (session.get_client(), Evidence::default());
+        self.trusted_records.iter().for_each(|record| evidence.add_record(*record));
+        for path in &self.receipts {
+            evidence.add_receipt(StoredReceipt::read_file(path)?.0);
+        }
+        let genesis = Arc::clone(client.get_chain().get_trusted());
+        let (rounds, source) = match self.export.as_deref().map(Export::open).transpose()? {
+            Some(export) => (
+                self.range.resolve_exported_range(genesis.timing, &export)?,
+                Source::Export(export),
+            ),
+            None => (self.fetch_range(session).await?, Source::Network(client.clone())),
+        };
+        let last_round = match &source {
+            Source::Export(export) => *export.get_rounds().end(),
+            Source::Network(_) => *rounds.end(),
+        };
+        evidence.add_verified_history(client, last_round);
+        Ok(Audit { genesis, source, rounds, evidence })
+    }
+}

@@ -1,0 +1,74 @@
+//! `zkpot ledger configuration`: the members, rules and benchmark schedule that are in force.
+
+use std::fmt;
+
+use clap::Args;
+use serde::Serialize;
+use zkpot_client::RecordReference;
+use zkpot_ledger::{ACTIVATION_DELAY, Round, ScheduledBenchmark};
+use zkpot_output::Output;
+
+use crate::arguments::ConfigArgument;
+use crate::configuration_report::ConfigurationReport;
+use crate::format::format_benchmark;
+use crate::terminal::accept_read;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+impl Arguments {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let session = self.config.connect_session().await?;
+        let client = session.get_client();
+        let latest = accept_read(client.fetch_latest_header().await?);
+        let latest = latest.as_ref().map(|latest| &latest.header);
+        let round = latest.map_or(0, |latest| latest.round).saturating_add(1);
+        let [current, next] = [round, round.saturating_add(1)].map(|r| client.get_configuration(r));
+        let find_benchmark = |round| match latest.and_then(|latest| latest.find_benchmark(round)) {
+            Some(benchmark) => benchmark.map(|benchmark| benchmark.scheduled),
+            None => client.get_configuration(round).get_benchmark(round),
+        };
+        let open_rounds = round..round.saturating_add(ACTIVATION_DELAY);
+        let later = next.schedule.iter().filter(|entry| entry.first_round >= open_rounds.end);
+        let mut upcoming_benchmarks: Vec<_> =
+            open_rounds.clone().filter_map(find_benchmark).chain(later.copied()).collect();
+        upcoming_benchmarks.dedup();
+        output.print_report(&Report {
+            round,
+            current: ConfigurationReport::new(&current),
+            next_configuration: (next != current).then(|| ConfigurationReport::new(&next)),
+            upcoming_benchmarks,
+            newest_record: client.get_newest_record(),
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    /// The first round that is not final.
+    round: Round,
+    #[serde(flatten)]
+    current: ConfigurationReport<'a>,
+    /// That of the following round, if a recorded change takes effect then.
+    next_configuration: Option<ConfigurationReport<'a>>,
+    /// The benchmarks of `round` and later rounds.
+    upcoming_benchmarks: Vec<ScheduledBenchmark>,
+    newest_record: Option<RecordReference>,
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "The configuration of round {}:\n\n{}", self.round, self.current)?;
+        if let Some(next) = &self.next_configuration {
+            writeln!(formatter, "A recorded change replaces it in the next round with:\n\n{next}")?;
+        }
+        for benchmark in &self.upcoming_benchmarks {
+            let label = if benchmark.first_round <= self.round { "In force:" } else { "Upcoming:" };
+            writeln!(formatter, "{label}   {}", format_benchmark(benchmark))?;
+        }
+        self.newest_record.map_or(Ok(()), |record| writeln!(formatter, "Linked to:  {record}"))
+    }
+}
