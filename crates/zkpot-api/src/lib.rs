@@ -15,7 +15,8 @@ pub use error::{ApiError, ErrorCode};
 pub use former_members::{FormerMember, FormerMembers};
 pub use reads::{
     BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS,
-    PageQuery, WaitQuery, get_max_configuration_page_length, prove_applied_change,
+    PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    get_max_configuration_page_length, prove_applied_change,
 };
 pub use status::{Availability, GatewayStatus, PeerStatus, Status};
 

@@ -23,6 +23,9 @@ pub const RECORD_HEADER: &str = "/v1/records/{round}/header";
 pub const INCLUSION_PROOF: &str = "/v1/records/{round}/entries/{id}";
 /// `GET` returns the Borsh [`Transaction`](zkpot_ledger::Transaction), with its signature and proof.
 pub const TRANSACTION: &str = "/v1/records/{round}/transactions/{id}";
+/// `GET` with [`TransactionQuery`](crate::TransactionQuery) returns a Borsh list of
+/// [`Transaction`](zkpot_ledger::Transaction).
+pub const TRANSACTIONS: &str = "/v1/records/{round}/transactions";
 /// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
 pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few

@@ -6,7 +6,7 @@ use utoipa::IntoParams;
 use utoipa::ToSchema;
 use zkpot_ledger::{
     Balances, ChangeResult, Configuration, FinalHeader, FinalRecord, InclusionProof,
-    MAX_HEADER_LENGTH, Outcome, Round,
+    MAX_HEADER_LENGTH, Outcome, Record, Round, TransactionId,
 };
 
 /// The most record headers in one response.
@@ -15,6 +15,8 @@ pub const MAX_PAGE_LENGTH: u32 = 256;
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// A page of configurations or changes stops growing at this many bytes.
 pub const CONFIGURATION_PAGE_LENGTH: usize = 256 << 10;
+/// A page of transactions stops growing at this many bytes.
+pub const TRANSACTION_PAGE_LENGTH: usize = 1 << 20;
 
 /// Returns the most bytes in a Borsh page of the configurations that follow `parent`.
 pub fn get_max_configuration_page_length(parent: &Configuration) -> usize {
@@ -40,6 +42,30 @@ pub struct PageQuery {
     pub first_round: Option<Round>,
     /// The number of rounds; by default and at most 256.
     pub limit: Option<u32>,
+}
+
+/// Consecutive transactions of one record.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default)]
+pub struct TransactionQuery {
+    /// Whether submissions are left out, and not counted by `first_index`.
+    pub skip_submissions: bool,
+    /// The index of the first entry; by default 0.
+    pub first_index: usize,
+    /// The most transactions.
+    pub limit: Option<usize>,
+}
+
+impl TransactionQuery {
+    /// Returns the ids of the selected entries of `record`.
+    pub fn select_ids(self, record: &Record) -> impl Iterator<Item = TransactionId> {
+        (record.entries.iter())
+            .filter(move |entry| !self.skip_submissions || entry.header.get_submission().is_none())
+            .skip(self.first_index)
+            .take(self.limit.unwrap_or(usize::MAX))
+            .map(|entry| entry.header.compute_id())
+    }
 }
 
 /// How long to wait for a round that is not final yet.

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use zkpot_api::{
     AdmissionProof, ApiError, AttemptRequest, BalancesResponse, BenchmarkRelease,
     CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode, GatewayStatus, PageQuery, Status,
-    WaitQuery, get_max_configuration_page_length, paths,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -225,6 +225,17 @@ impl Endpoint {
     ) -> Result<Transaction, RequestError> {
         let request = self.build_get(paths::TRANSACTION, &[&round, &id]);
         self.fetch_value(request, MEDIUM_RESPONSE).await
+    }
+
+    /// Returns the first few of the recorded transactions that `query` selects.
+    pub async fn fetch_transactions(
+        &self,
+        round: Round,
+        query: TransactionQuery,
+    ) -> Result<Vec<Transaction>, RequestError> {
+        let request = self.build_get(paths::TRANSACTIONS, &[&round]).query(&query);
+        let max_length = TRANSACTION_PAGE_LENGTH + MEDIUM_RESPONSE.max_length;
+        self.fetch_value(request, Limits { max_length, ..MEDIUM_RESPONSE }).await
     }
 
     /// Returns the balances after the last round that the validator reports.

@@ -15,7 +15,7 @@ use zkpot_ledger::{Configuration, FinalHeader, RecordHash, RecordHeader, Round, 
 
 use crate::config::get_directory;
 use crate::files::create_directory;
-use crate::reads::{HEDGE_DELAY, check_answer};
+use crate::reads::{BULK_HEDGE_DELAY, check_answer};
 use crate::record_hashes::RecordHashes;
 use crate::{Client, Endpoint, QuorumRead, ReadError, RecordReference};
 
@@ -214,7 +214,7 @@ impl Client {
             check_answer(is_linked, UNLINKED_RECORD).map(|()| page)
         };
         let resource = format!("the headers of rounds {} to {}", rounds.start(), rounds.end());
-        self.query_existing(resource, HEDGE_DELAY, fetch).await
+        self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await
     }
 }
 

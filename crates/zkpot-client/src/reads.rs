@@ -24,6 +24,8 @@ use crate::{
 
 /// The silence after which another validator is asked as well.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// The same for a record or a page, many of which may share the client's link.
+pub(crate) const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The same for a benchmark, which is too large to download several times without need.
 const BENCHMARK_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Concurrent downloads share the client's link, so each further one waits twice as long.
@@ -115,7 +117,7 @@ impl Client {
             check_link(&record.record.header, hash)?;
             self.verify_answer(&endpoint, |chain| chain.verify_record(record.clone())).await
         };
-        let result = self.query_existing(format!("round {round}"), HEDGE_DELAY, fetch).await;
+        let result = self.query_existing(format!("round {round}"), BULK_HEDGE_DELAY, fetch).await;
         if let Err(ReadError::Failed { cause: RequestError::InvalidAnswer(_), .. }) = result
             && let Ok(certified) = self.fetch_certified_header(round).await
             && certified.header.compute_hash() != hash

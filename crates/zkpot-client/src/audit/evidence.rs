@@ -13,7 +13,8 @@ use zkpot_ledger::{
     RecordHash, Round, TransactionId,
 };
 
-use super::{AuditError, AuditErrorKind, Source};
+use super::source::read_round;
+use super::{AuditError, AuditErrorKind, Export, Source};
 use crate::{Client, verify_admission};
 
 /// A record hash from a source that the auditor trusts. Its text form is `HASH` or `ROUND:HASH`.
@@ -125,8 +126,7 @@ impl Evidence {
         let result = match source {
             Source::Network(client) => self.check_linked_records(client, &mut round).await,
             Source::Export(export) => {
-                let last_round = *export.get_rounds().end();
-                self.check_exported_records(source, state.clone(), last_round, &mut round).await
+                self.check_exported_records(export, state.clone(), &mut round).await
             }
         };
         result.map_err(|kind| AuditError::new(round, kind))?;
@@ -163,16 +163,16 @@ impl Evidence {
     /// Sets `round` to the last round that was checked.
     async fn check_exported_records(
         &mut self,
-        source: &Source,
+        export: &Export,
         mut state: LedgerState,
-        last_round: Round,
         round: &mut Round,
     ) -> Result<(), AuditErrorKind> {
-        while *round < last_round
+        while *round < *export.get_rounds().end()
             && !(self.facts.is_empty() && self.hashes_without_round.is_empty())
         {
             *round += 1;
-            let record = source.clone().load_round(*round, false).await?.final_record.record;
+            let record =
+                read_round(export.get_round_path(*round), false).await?.final_record.record;
             let next_state = state.apply_record(&record)?;
             self.check_record(state.get_configuration(), &record)?;
             state = next_state;

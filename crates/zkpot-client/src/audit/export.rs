@@ -15,7 +15,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use zkpot_files::{Access, FileError, FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 
-use super::{AuditError, AuditErrorKind, RoundData, Source, load_rounds};
+use super::source::RoundData;
+use super::{AuditError, AuditErrorKind, Source, compute_concurrent_round_count};
 use crate::Client;
 use crate::files::create_directory;
 use crate::send_log::list_directory;
@@ -109,7 +110,8 @@ pub async fn export_rounds(
     let manifest = Manifest { first_round: *rounds.start(), last_round: *rounds.end() };
     let export = Export { directory: directory.to_owned(), manifest };
     let source = Source::Network(client.clone());
-    let writes = load_rounds(&source, rounds)
+    let writes = source
+        .load_rounds(rounds, compute_concurrent_round_count(client.get_chain().get_newest()))
         .then(async |(round, data)| {
             (round, async { export.start_round_write(&source, data?).await }.await)
         })

@@ -4,6 +4,8 @@
 //! registrations, and recomputes the record from the previous one: hash link, configuration, ranks,
 //! rewards and balances. For the rounds in its range it also checks each submission and its proof.
 
+mod checks;
+mod download;
 mod evidence;
 mod export;
 mod source;
@@ -11,26 +13,26 @@ mod source;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
-use rayon::prelude::*;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::Serialize;
-use tokio::task::{spawn, spawn_blocking};
+use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, Body, ChainError, Configuration, Digest, Ed25519, Entry, HeaderError,
-    LedgerState, Outcome, Record, RecordError, RecordHash, Round, RoundContext, Transaction,
-    TransactionId,
+    BenchmarkDigest, ChainError, Configuration, Entry, LedgerState, Outcome, Record, RecordError,
+    RecordHash, Round, TransactionId, WrongSchema,
 };
 use zkpot_proof::Verifier;
 
+use self::checks::{ReplayedRound, replay_round};
 pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
 pub use self::export::{Export, ExportError, export_rounds};
 pub use self::source::Source;
-use self::source::{RoundData, needs_transaction};
-use crate::{ReadError, SubmissionError, verify_submission};
+use crate::{ReadError, SubmissionError};
 
-/// The rounds that are loaded while an earlier one is checked.
-const PREFETCHED_ROUND_COUNT: usize = 4;
+/// The submissions that are loaded ahead of the replay, and again those that are being verified.
+const CONCURRENT_SUBMISSION_COUNT: usize = 8_192;
 
 /// The first round that an audit could not confirm.
 #[derive(Debug, thiserror::Error)]
@@ -60,8 +62,8 @@ pub enum AuditErrorKind {
     WrongTransactions,
     #[error("the export lacks signed transactions that the audit checks; export the range again")]
     MissingTransactions,
-    #[error("the benchmark has feature schema {actual}, but the configuration has {expected}")]
-    WrongSchema { expected: Digest, actual: Digest },
+    #[error(transparent)]
+    WrongSchema(#[from] WrongSchema),
     #[error(transparent)]
     Evidence(#[from] EvidenceError),
     #[error("the benchmark does not have the scheduled digest {0}")]
@@ -144,6 +146,7 @@ impl Audit {
         if genesis.parent_hash.is_some() {
             return Err(AuditError::new(1, AuditErrorKind::NotGenesis));
         }
+        let round_count = compute_concurrent_round_count(&genesis);
         let mut state = LedgerState::from_genesis(genesis);
         let mut summary = AuditSummary {
             first_round: *rounds.start(),
@@ -153,54 +156,66 @@ impl Audit {
             proof_count: 0,
             total_rewards: 0,
         };
-        let mut verifier: Option<Arc<Verifier>> = None;
-        let mut loaded_rounds = std::pin::pin!(load_rounds(&source, rounds.clone()));
-        while let Some((round, data)) = loaded_rounds.next().await {
-            let attach_round = |kind| AuditError::new(round, kind);
-            let (data, is_in_range) = (data.map_err(attach_round)?, rounds.contains(&round));
-            if let Some(digest) = data.get_required_benchmark()
-                && verifier.as_ref().is_none_or(|v| v.get_benchmark().get_digest() != digest.0)
-            {
-                let benchmark = source.load_benchmark(digest).await.map_err(attach_round)?;
-                let warm_up = spawn_blocking(|| {
-                    let verifier = Verifier::new(Arc::new(benchmark));
-                    // Otherwise one thread builds the verifier's table while the others wait for it.
-                    verifier.warm_up();
-                    Arc::new(verifier)
+        let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<Verifier>>)> = None;
+        let start_checks = |(round, data): (Round, Result<source::RoundData, _>)| {
+            let started = data.and_then(|data| {
+                let verifier = data.get_required_benchmark().map(|digest| {
+                    last_verifier.take_if(|(last_digest, _)| *last_digest != digest);
+                    last_verifier.get_or_insert_with(|| (digest, Arc::default())).clone()
                 });
-                verifier = Some(warm_up.await.expect("the warm-up does not panic"));
-            }
-            let (verifier, configuration) =
-                (verifier.clone(), Arc::clone(state.get_configuration()));
-            let check =
-                spawn_blocking(move || check_round(&state, data, is_in_range, verifier.as_deref()));
-            let record;
-            (record, state) =
-                check.await.expect("the checks do not panic").map_err(attach_round)?;
-            evidence.check_record(&configuration, &record).map_err(|e| attach_round(e.into()))?;
-            (summary.last_round, summary.record_hash) = (round, state.get_record_hash());
-            if is_in_range {
+                let replayed = replay_round(&mut state, data, rounds.contains(&round))?;
+                Ok(spawn_task(check_transactions(source.clone(), replayed, verifier)))
+            });
+            async move { started?.await }
+                .map(move |result| result.map_err(|kind| AuditError::new(round, kind)))
+        };
+        let loaded_rounds = source.load_rounds(rounds.clone(), round_count);
+        let mut checked_rounds = Box::pin(loaded_rounds.map(start_checks).buffered(round_count));
+        while let Some(ReplayedRound { context, record, .. }) = checked_rounds.try_next().await? {
+            let (round, configuration) = (context.get_round(), context.get_configuration());
+            let result = evidence.check_record(configuration, &record);
+            result.map_err(|error| AuditError::new(round, error))?;
+            (summary.last_round, summary.record_hash) = (round, record.header.compute_hash());
+            if rounds.contains(&round) {
                 summary.add_record(&record);
             }
-            accept_round(&summary, &configuration, &record);
+            accept_round(&summary, configuration, &record);
         }
+        drop(checked_rounds);
         evidence.check_later_rounds(&source, &state).await?;
         Ok(summary)
     }
 }
 
-/// Yields the rounds from 1 to the end of `rounds`; those in `rounds` have their submissions.
-fn load_rounds(
-    source: &Source,
-    rounds: RangeInclusive<Round>,
-) -> impl futures::Stream<Item = (Round, Result<RoundData, AuditErrorKind>)> + use<> {
-    let source = source.clone();
-    stream::iter(1..=*rounds.end())
-        .map(move |round| {
-            let task = spawn(source.clone().load_round(round, rounds.contains(&round)));
-            async move { (round, task.await.expect("loading does not panic")) }
-        })
-        .buffered(PREFETCHED_ROUND_COUNT)
+/// Checks the transactions of `round`. The rounds of one benchmark share its `verifier`.
+async fn check_transactions(
+    source: Source,
+    mut round: ReplayedRound,
+    verifier: Option<(BenchmarkDigest, Arc<OnceCell<Verifier>>)>,
+) -> Result<ReplayedRound, AuditErrorKind> {
+    let verifier = match verifier {
+        Some((digest, cell)) => {
+            let load =
+                || source.load_benchmark(digest).map_ok(|rows| Verifier::new(Arc::new(rows)));
+            Some(cell.get_or_try_init(load).await?.clone())
+        }
+        None => None,
+    };
+    let check = spawn_blocking(move || round.check_transactions(verifier.as_ref()).map(|()| round));
+    check.await.expect("the checks do not panic")
+}
+
+/// Returns how many rounds have about [`CONCURRENT_SUBMISSION_COUNT`] submissions.
+fn compute_concurrent_round_count(configuration: &Configuration) -> usize {
+    (CONCURRENT_SUBMISSION_COUNT / configuration.banks.len().max(1)).clamp(2, 32)
+}
+
+/// Runs `future` on the runtime's workers until the result is dropped.
+fn spawn_task<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> {
+    AbortOnDropHandle::new(tokio::spawn(future))
+        .map(|result| result.expect("the task does not panic"))
 }
 
 impl AuditSummary {
@@ -213,68 +228,4 @@ impl AuditSummary {
             }
         }
     }
-}
-
-/// Checks the round after `state`, and returns its record and the next state.
-fn check_round(
-    state: &LedgerState,
-    RoundData { final_record, transactions }: RoundData,
-    is_in_range: bool,
-    verifier: Option<&Verifier>,
-) -> Result<(Record, LedgerState), AuditErrorKind> {
-    let context = state
-        .get_round_context(state.get_round() + 1, &Ed25519)
-        .expect("a state has the context of its next round");
-    let record = context.get_committee().verify_record(final_record)?.into_inner().record;
-    let next_state = state.apply_record(&record)?;
-    let headers = record.entries.iter().map(|entry| &entry.header);
-    let (signed_headers, other_headers): (Vec<_>, Vec<_>) =
-        headers.partition(|header| needs_transaction(header, is_in_range));
-    for header in other_headers {
-        if let Body::Change(change) = &header.body {
-            change.verify_approvals(context.get_configuration(), &Ed25519).map_err(|cause| {
-                let cause = HeaderError::from(cause).into();
-                AuditErrorKind::Transaction { id: header.compute_id(), cause }
-            })?;
-        }
-    }
-    if transactions.is_none() && !signed_headers.is_empty() {
-        return Err(AuditErrorKind::MissingTransactions);
-    }
-    let transactions = transactions.unwrap_or_default();
-    if !signed_headers.into_iter().eq(transactions.iter().map(Transaction::get_header)) {
-        return Err(AuditErrorKind::WrongTransactions);
-    }
-    transactions.into_par_iter().try_for_each(|transaction| {
-        let id = transaction.get_header().compute_id();
-        if let Some(verifier) = transaction.get_header().get_submission().and(verifier) {
-            check_schema(context.get_configuration(), verifier)?;
-        }
-        check_transaction(&context, transaction, verifier)
-            .map_err(|cause| AuditErrorKind::Transaction { id, cause })
-    })?;
-    Ok((record, next_state))
-}
-
-/// Only a bank that was told another schema in advance could have committed to it.
-fn check_schema(configuration: &Configuration, verifier: &Verifier) -> Result<(), AuditErrorKind> {
-    let expected = configuration.schema_digest;
-    let actual = Digest(verifier.get_benchmark().get_schema().get_digest());
-    if actual != expected {
-        return Err(AuditErrorKind::WrongSchema { expected, actual });
-    }
-    Ok(())
-}
-
-fn check_transaction(
-    context: &RoundContext,
-    transaction: Transaction,
-    verifier: Option<&Verifier>,
-) -> Result<(), SubmissionError> {
-    let transaction = context.verify_transaction(transaction)?;
-    if transaction.get_header().get_submission().is_none() {
-        return Ok(());
-    }
-    let verifier = verifier.ok_or(HeaderError::NoBenchmark(context.get_round()))?;
-    verify_submission(verifier, context.get_configuration(), &transaction)
 }

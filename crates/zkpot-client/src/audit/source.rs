@@ -1,15 +1,19 @@
 //! Where an audit gets its input. It checks the input the same way wherever it came from.
 
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use tokio::task::spawn_blocking;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Body, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
 
-use super::{AuditErrorKind, Export};
+use super::download::Downloader;
+use super::{AuditErrorKind, Export, spawn_task};
 use crate::Client;
-
-const CONCURRENT_DOWNLOAD_COUNT: usize = 16;
 
 /// The origin of records, transactions and benchmarks.
 #[derive(Clone, Debug)]
@@ -36,6 +40,14 @@ impl FileFormat for RoundData {
 }
 
 impl RoundData {
+    fn select_needed(mut self, is_in_range: bool) -> Self {
+        if let Some(transactions) = &mut self.transactions {
+            transactions
+                .retain(|transaction| needs_transaction(transaction.get_header(), is_in_range));
+        }
+        self
+    }
+
     /// Returns the round's benchmark, if there is a proof to verify against it.
     pub(super) fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
         let mut transactions = self.transactions.iter().flatten();
@@ -51,29 +63,29 @@ pub(super) fn needs_transaction(header: &Header, is_in_range: bool) -> bool {
 }
 
 impl Source {
-    pub(super) async fn load_round(
-        self,
-        round: Round,
-        is_in_range: bool,
-    ) -> Result<RoundData, AuditErrorKind> {
-        let is_needed = |header: &Header| needs_transaction(header, is_in_range);
-        let client = match self {
-            Self::Network(client) => client,
+    /// Yields the rounds from 1 to the end of `rounds`, and loads `round_count` of them at once.
+    pub(super) fn load_rounds(
+        &self,
+        rounds: RangeInclusive<Round>,
+        round_count: usize,
+    ) -> impl Stream<Item = (Round, Result<RoundData, AuditErrorKind>)> + use<> {
+        let (source, mut downloader) = (self.clone(), None);
+        let mut load_round = move |round, is_in_range| match &source {
+            Self::Network(client) => {
+                let create_downloader = || Arc::new(Downloader::new(client.clone()));
+                let downloader = Arc::clone(downloader.get_or_insert_with(create_downloader));
+                download_round(downloader, round, is_in_range).left_future()
+            }
             Self::Export(export) => {
-                let mut data = RoundData::read_file(&export.get_round_path(round))?;
-                if let Some(transactions) = &mut data.transactions {
-                    transactions.retain(|transaction| is_needed(transaction.get_header()));
-                }
-                return Ok(data);
+                read_round(export.get_round_path(round), is_in_range).right_future()
             }
         };
-        let final_record = client.fetch_record(round).await?.into_inner();
-        let headers = final_record.record.entries.iter().map(|entry| &entry.header);
-        let downloads: Vec<_> =
-            headers.filter(|h| is_needed(h)).map(|h| client.fetch_transaction(h)).collect();
-        let downloads = stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT);
-        let transactions = Some(downloads.try_collect().await?);
-        Ok(RoundData { final_record, transactions })
+        stream::iter(1..=*rounds.end())
+            .map(move |round| {
+                spawn_task(load_round(round, rounds.contains(&round)))
+                    .map(move |data| (round, data))
+            })
+            .buffered(round_count)
     }
 
     pub(super) async fn load_benchmark(
@@ -89,4 +101,22 @@ impl Source {
         }
         Ok(benchmark)
     }
+}
+
+async fn download_round(
+    downloader: Arc<Downloader>,
+    round: Round,
+    is_in_range: bool,
+) -> Result<RoundData, AuditErrorKind> {
+    let final_record = downloader.fetch_record(round).await?;
+    let transactions = downloader.fetch_transactions(&final_record.record, !is_in_range).await?;
+    Ok(RoundData { final_record, transactions: Some(transactions) }.select_needed(is_in_range))
+}
+
+pub(super) async fn read_round(
+    path: PathBuf,
+    is_in_range: bool,
+) -> Result<RoundData, AuditErrorKind> {
+    let data = spawn_blocking(move || RoundData::read_file(&path)).await;
+    Ok(data.expect("reading does not panic")?.select_needed(is_in_range))
 }

@@ -9,12 +9,14 @@ use zkpot_client::audit::{
 };
 use zkpot_client::treasury::{ReportKind, write_report};
 use zkpot_client::{SubmissionError, prove_submission};
+use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{BenchmarkDigest, Body, Record, RecordError, Round, Transaction};
 use zkpot_model::Benchmark;
 use zkpot_proof::Prover;
 use zkpot_train::SyntheticPopulation;
 
-use crate::mock::Behaviour::{Forging, Paused};
+use crate::forged_history::sign_registration;
+use crate::mock::Behaviour::{Forging, Paused, Substituting};
 use crate::mock::MockCluster;
 
 /// Returns a cluster with one final round, and the valid submissions of two banks for round 2.
@@ -161,4 +163,52 @@ async fn reports_match_the_balances_and_keep_names_as_text() {
     let rewards =
         csv.lines().skip(1).map(|line| line.rsplit(',').next().unwrap().parse::<u128>().unwrap());
     assert_eq!((rewards.sum::<u128>(), totals.total_reported, totals.row_count), (first, first, 2));
+}
+
+#[tokio::test]
+async fn downloads_many_transactions_with_and_without_the_page_route() {
+    let cluster = MockCluster::start_with(3, |consortium| {
+        let larger = TestConsortium::new(1, 7, 150);
+        (consortium.settings.banks, consortium.bank_keys) =
+            (larger.settings.banks, larger.bank_keys);
+    })
+    .await;
+    let consortium = cluster.get_consortium();
+    for round in 1..=2 {
+        let sign = |key| sign_registration(&cluster.genesis, key, round);
+        let mut transactions: Vec<_> = consortium.bank_keys.iter().map(sign).collect();
+        let submissions =
+            (0..20).map(|bank| consortium.sign_submission(bank, 1, 90, Default::default()));
+        transactions.extend(submissions.filter(|_| round == 1));
+        cluster.lock_ledger().append_round(&transactions);
+    }
+    cluster.set_behaviours(&[Forging, Substituting]);
+    for has_batch_routes in [false, true] {
+        cluster.lock_ledger().has_batch_routes = has_batch_routes;
+        let summary = run_audit(&cluster, Source::Network(cluster.create_client()), 2).await;
+        assert_eq!(summary.unwrap().transaction_count, 150);
+    }
+}
+
+#[tokio::test]
+async fn finds_a_false_score_with_and_without_a_reward() {
+    for is_rewarded in [false, true] {
+        let (cluster, mut transactions) = start_cluster().await;
+        let Transaction { signed_header, proof } = transactions.remove(0);
+        let (key, mut header) = (&cluster.get_consortium().bank_keys[0], signed_header.header);
+        let Body::Submission(submission) = &mut header.body else { panic!("not a submission") };
+        let labels = cluster.lock_ledger().benchmark.as_ref().unwrap().get_labels().to_vec();
+        let outcomes = labels.into_iter().map(|label| (label, label == is_rewarded));
+        submission.score = zkpot_model::ConfusionMatrix::count_outcomes(outcomes);
+        let forged = Transaction::sign(key, header.chain_id, 2, header.body, proof);
+        let forged_id = forged.get_header().compute_id();
+        cluster.lock_ledger().append_round(&[transactions, vec![forged]].concat());
+        let balances = [1, 2].map(|round| cluster.lock_ledger().states[round].get_balances().0[0]);
+        assert_eq!(balances[1] > balances[0], is_rewarded);
+        let error = audit_network(&cluster).await.unwrap_err();
+        assert!(
+            matches!(error.kind, AuditErrorKind::Transaction { id, cause: SubmissionError::Proof(_) } if id == forged_id),
+            "{error}"
+        );
+    }
 }

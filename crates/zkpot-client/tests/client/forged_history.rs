@@ -28,7 +28,11 @@ use crate::mock::{MockCluster, sign_change};
 const ROTATION_ROUND: Round = 600;
 const FINAL_ROUND: Round = ROTATION_ROUND + 3;
 
-fn sign_registration(configuration: &Configuration, key: &SecretKey, round: Round) -> Transaction {
+pub fn sign_registration(
+    configuration: &Configuration,
+    key: &SecretKey,
+    round: Round,
+) -> Transaction {
     let registration = Registration { sequence_number: 1, commitment: Commitment([3; 32]) };
     let body = Body::Registration(registration);
     Transaction::sign(key, configuration.chain_id, round, body, Bytes::new())

@@ -118,6 +118,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(operations::get_status))
         .routes(routes!(ledger::get_inclusion_proof))
         .routes(routes!(ledger::get_transaction))
+        .routes(routes!(ledger::list_transactions))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::list_transitions))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))

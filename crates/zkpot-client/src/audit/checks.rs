@@ -1,0 +1,127 @@
+//! The checks of one round. Only [`replay_round`] needs the previous round, so the signatures and
+//! proofs of several rounds are verified at once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use zkpot_ledger::{
+    Body, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext, Transaction,
+    TransactionId, Verified,
+};
+use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, Verifier};
+
+use super::AuditErrorKind;
+use super::source::{RoundData, needs_transaction};
+use crate::SubmissionError;
+
+/// A proof on curve25519-dalek takes about ten times as long, so its batches are shorter.
+const DALEK_BATCH_SIZE: usize = 8;
+
+/// A round whose record is confirmed, and whose transactions are not yet.
+pub(super) struct ReplayedRound {
+    pub context: Arc<RoundContext>,
+    pub record: Record,
+    transactions: Vec<Transaction>,
+}
+
+/// Checks the record that follows `state`, and advances `state` past it.
+pub(super) fn replay_round(
+    state: &mut LedgerState,
+    RoundData { final_record, transactions }: RoundData,
+    is_in_range: bool,
+) -> Result<ReplayedRound, AuditErrorKind> {
+    let context = state
+        .get_round_context(state.get_round() + 1, &Ed25519)
+        .expect("a state has the context of its next round");
+    let record = context.get_committee().verify_record(final_record)?.into_inner().record;
+    *state = state.apply_record(&record)?;
+    let headers = record.entries.iter().map(|entry| &entry.header);
+    let (signed_headers, other_headers): (Vec<_>, Vec<_>) =
+        headers.partition(|header| needs_transaction(header, is_in_range));
+    for header in other_headers {
+        if let Body::Change(change) = &header.body {
+            let result = change.verify_approvals(context.get_configuration(), &Ed25519);
+            result
+                .map_err(|cause| describe_failure(header.compute_id(), HeaderError::from(cause)))?;
+        }
+    }
+    if transactions.is_none() && !signed_headers.is_empty() {
+        return Err(AuditErrorKind::MissingTransactions);
+    }
+    let transactions = transactions.unwrap_or_default();
+    if !signed_headers.into_iter().eq(transactions.iter().map(Transaction::get_header)) {
+        return Err(AuditErrorKind::WrongTransactions);
+    }
+    Ok(ReplayedRound { context, record, transactions })
+}
+
+/// A submission whose proof is still to be verified.
+struct ProofJob {
+    id: TransactionId,
+    statement: Statement,
+    transaction: Verified<Transaction>,
+}
+
+impl ReplayedRound {
+    /// Checks each transaction's signature, admission rules and proof, on the global rayon pool.
+    /// It blocks, and must not run on that pool, which builds the verifier's tables.
+    pub fn check_transactions(
+        &mut self,
+        verifier: Option<&Verifier>,
+    ) -> Result<(), AuditErrorKind> {
+        let (context, configuration) = (&self.context, self.context.get_configuration());
+        let check_header = |transaction: Transaction| {
+            let id = transaction.get_header().compute_id();
+            let transaction = context
+                .verify_transaction(transaction)
+                .map_err(|cause| describe_failure(id, cause))?;
+            let statement = configuration.build_statement(transaction.get_header());
+            Ok(statement.map(|statement| ProofJob { id, statement, transaction }))
+        };
+        let transactions = std::mem::take(&mut self.transactions).into_par_iter();
+        let jobs: Vec<Result<_, AuditErrorKind>> = transactions.map(check_header).collect();
+        let jobs = jobs.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()?;
+        let Some(first_job) = jobs.first() else { return Ok(()) };
+        let (verifier, scheduled) = verifier.zip(context.get_benchmark()).ok_or_else(|| {
+            describe_failure(first_job.id, HeaderError::NoBenchmark(context.get_round()))
+        })?;
+        configuration.check_schema(&scheduled, verifier.get_benchmark())?;
+
+        let rewarded_ids: BTreeSet<_> = (self.record.entries.iter())
+            .filter(|entry| matches!(entry.outcome, Outcome::Scored { reward: 1.., .. }))
+            .map(|entry| entry.header.compute_id())
+            .collect();
+        let (rewarded, others): (Vec<_>, Vec<_>) =
+            jobs.into_iter().partition(|job| rewarded_ids.contains(&job.id));
+        verify_proofs(verifier, &rewarded, &others)
+    }
+}
+
+/// No payment rests on this project's own curve arithmetic: `rewarded` is verified on dalek.
+fn verify_proofs(
+    verifier: &Verifier,
+    rewarded: &[ProofJob],
+    others: &[ProofJob],
+) -> Result<(), AuditErrorKind> {
+    rewarded.iter().for_each(|job| verifier.warm_up_dalek_for(&job.statement));
+    others.iter().for_each(|job| verifier.warm_up_for(&job.statement));
+    let batches = (rewarded.par_chunks(DALEK_BATCH_SIZE).map(|jobs| (jobs, true)))
+        .chain(others.par_chunks(PREFERRED_BATCH_SIZE).map(|jobs| (jobs, false)));
+    let failure = batches.with_max_len(1).find_map_first(|(jobs, is_rewarded)| {
+        let batch: Vec<_> =
+            jobs.iter().map(|job| (&job.statement, &job.transaction.proof[..])).collect();
+        let results = match is_rewarded {
+            true => verifier.verify_batch_with_dalek(&batch),
+            false => verifier.verify_batch(&batch),
+        };
+        jobs.iter()
+            .zip(results)
+            .find_map(|(job, result)| Some(describe_failure(job.id, result.err()?)))
+    });
+    failure.map_or(Ok(()), Err)
+}
+
+fn describe_failure(id: TransactionId, cause: impl Into<SubmissionError>) -> AuditErrorKind {
+    AuditErrorKind::Transaction { id, cause: cause.into() }
+}
