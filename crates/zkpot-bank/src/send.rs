@@ -2,17 +2,23 @@
 
 use std::time::Duration;
 
-use zkpot_client::{FailoverPolicy, Session, SessionError, SubmitOptions};
-use zkpot_ledger::{Body, Round, Transaction, ValidatorIndex};
+use zkpot_client::{Session, SessionError, SubmitOptions};
+use zkpot_ledger::{Body, Transaction, ValidatorIndex};
 
 use crate::SendReport;
+
+/// How long after `retry_timeout` the last retry's answer is awaited.
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Even without retries, a validator needs its `quorum_grace_period` of 2 s to answer `no_quorum`.
+const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which validators to use, and for how long. The default suits an unattended sender.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SendOptions {
     /// The only validators to use. Empty means all.
     pub gateways: Vec<ValidatorIndex>,
-    /// How long to retry. `None` means until the round's deadline.
+    /// How long to retry. The call ends at most a second later, but may always take 5 s. `None`
+    /// retries until the round's deadline, and awaits answers for one more round.
     pub retry_timeout: Option<Duration>,
 }
 
@@ -24,7 +30,7 @@ impl SendOptions {
         transaction: &Transaction,
     ) -> Result<SendReport, SessionError> {
         let header = transaction.get_header();
-        let options = self.to_submit_options(session, header.round)?;
+        let options = self.to_submit_options();
         let outcome = session.get_send_log().send_transaction(transaction, &options).await?;
         Ok(SendReport::new(session, header.clone(), outcome))
     }
@@ -42,22 +48,20 @@ impl SendOptions {
             |round| Transaction::sign(key, chain_id, round, body.clone(), Default::default());
         let round = session.get_next_round();
         let report = self.send_transaction(session, &sign_body(round)).await?;
-        if report.is_late() {
+        if report.has_missed_deadline(session) {
             return self.send_transaction(session, &sign_body(round + 1)).await;
         }
         Ok(report)
     }
 
-    pub(crate) fn to_submit_options(
-        &self,
-        session: &Session,
-        round: Round,
-    ) -> Result<SubmitOptions, SessionError> {
-        let configured_gateway = session.find_preferred_gateway(round)?;
-        Ok(SubmitOptions {
-            preferred_gateway: self.gateways.first().copied().or(configured_gateway),
+    pub(crate) fn to_submit_options(&self) -> SubmitOptions {
+        SubmitOptions {
             allowed_gateways: self.gateways.clone(),
-            policy: FailoverPolicy { retry_timeout: self.retry_timeout, ..Default::default() },
-        })
+            route: None,
+            retry_timeout: self.retry_timeout,
+            timeout: self
+                .retry_timeout
+                .map(|timeout| MIN_TIMEOUT.max(timeout + LAST_ANSWER_TIMEOUT)),
+        }
     }
 }

@@ -2,10 +2,12 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::Serialize;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
-use zkpot_client::{Session, SubmitOutcome};
+use zkpot_client::admission::ON_TIME_MARGIN;
+use zkpot_client::{Session, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{Header, Round, TransactionId};
 
 use crate::BankError;
@@ -79,7 +81,7 @@ impl SendReport {
                 Some((FailureCode::Refusal(error.code), error.message)),
             ),
             SubmitOutcome::Unreachable(error) => {
-                let message = format!("nothing was sent, because no gateway answered: {error}");
+                let message = format!("nothing was sent, because no validator answered: {error}");
                 (OutcomeName::Refused, None, Some((FailureCode::Unreachable, message)))
             }
             SubmitOutcome::Unknown { refusal } => {
@@ -120,9 +122,18 @@ impl SendReport {
         Self { submission_file: path.to_owned(), ..report }
     }
 
-    /// Returns whether the round had closed, and no attempt is unanswered.
-    pub fn is_late(&self) -> bool {
-        self.error_code == Some(FailureCode::Refusal(ErrorCode::Late))
+    /// Returns whether it was refused because the round closed before validators accepted it. For a
+    /// transaction that started on time, the code is then `overloaded`.
+    pub(crate) fn has_missed_deadline(&self, session: &Session) -> bool {
+        let timing = session.get_client().get_configuration(self.round).timing;
+        let remaining_ms = timing.get_deadline_ms(self.round).saturating_sub(get_time_ms());
+        match self.error_code {
+            Some(FailureCode::Refusal(ErrorCode::Late)) => true,
+            Some(FailureCode::Refusal(ErrorCode::Overloaded)) => {
+                Duration::from_millis(remaining_ms) < ON_TIME_MARGIN
+            }
+            _ => false,
+        }
     }
 }
 

@@ -1,5 +1,11 @@
 //! Proves and submits a model in the open round.
 
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::maybe_done;
 use zkpot_ledger::{Round, Transaction};
 use zkpot_model::PrivateModel;
 
@@ -19,7 +25,7 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         let (mut first_round, mut remaining_count) = (1, MAX_SUBMISSION_COUNT);
         loop {
-            let transaction = self.prepare_submission(first_round, model).await?;
+            let transaction = self.prepare_submission(first_round, model, options).await?;
             let round = transaction.get_header().round;
             let get_configuration_hash = || self.get_client().get_configuration(round).get_hash();
             let configuration_hash = get_configuration_hash();
@@ -28,7 +34,7 @@ impl Bank {
             if remaining_count == 0 || report.outcome != OutcomeName::Refused {
                 return Ok(report);
             }
-            if report.is_late() {
+            if report.has_missed_deadline(&self.session) {
                 // A round can close at the validators before it does by the local clock.
                 (self.report_progress)(Progress::SubmissionTooLate { round });
                 first_round = round + 1;
@@ -39,17 +45,34 @@ impl Bank {
     }
 
     /// Returns the submission for the open round, or for `first_round` if that is later.
+    ///
+    /// The configuration rarely changes, so it proves under the stored one while it connects, and
+    /// starts again if the validators know a newer one.
     async fn prepare_submission(
         &self,
         first_round: Round,
         model: &PrivateModel,
+        options: &SendOptions,
     ) -> Result<Transaction, BankError> {
-        self.try_synchronize().await?;
+        let client = self.get_client();
+        let stored = Arc::clone(client.get_chain().get_newest());
         let load_submission = |round: Round| async move {
             let round = round.max(first_round);
             self.load_submission(round, self.fetch_round_benchmark(round).await?, model).await
         };
-        let timing = self.get_client().get_chain().get_newest().timing;
-        prove_before_deadline(timing, 0, &*self.report_progress, load_submission).await
+        let prove =
+            || prove_before_deadline(stored.timing, 0, &*self.report_progress, load_submission);
+        let mut proof = pin!(maybe_done(prove()));
+        tokio::select! {
+            result = self.try_synchronize() => result?,
+            () = proof.as_mut().then(|()| pending()) => {}
+        }
+        let round = first_round.max(self.session.get_next_round());
+        let _connections = client.keep_connected(round, &options.to_submit_options());
+        if client.get_chain().get_newest().get_hash() != stored.get_hash() {
+            proof.set(maybe_done(prove()));
+        }
+        proof.as_mut().await;
+        proof.take_output().expect("the future is complete")
     }
 }

@@ -25,6 +25,8 @@ pub fn get_time_ms() -> u64 {
 pub struct Client {
     identity: Option<Identity>,
     connector: Arc<dyn Connector>,
+    /// Has one receiver for each certificate that is still being delivered.
+    pub(crate) deliveries: tokio::sync::watch::Sender<()>,
     state: Arc<Mutex<State>>,
     pub(crate) links: Arc<Links>,
     /// Held while a configuration change is verified.
@@ -51,6 +53,7 @@ impl Client {
         Self {
             identity,
             connector: Arc::new(TcpConnector),
+            deliveries: Default::default(),
             state: Arc::new(Mutex::new(state)),
             links,
             change_lock: Arc::default(),

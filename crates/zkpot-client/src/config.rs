@@ -22,7 +22,7 @@ pub struct ClientConfig {
     /// Local benchmark files, which then need no download.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub benchmarks: Vec<PathBuf>,
-    /// The name of the first-choice gateway; by default the bank's delegate.
+    /// Ignored. Files of release 0.1 may name a first-choice gateway.
     pub gateway: Option<String>,
 }
 

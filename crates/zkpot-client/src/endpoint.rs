@@ -1,8 +1,10 @@
 //! The HTTP API of one validator. Nothing that it returns is verified.
 
+mod direct;
+
 use std::fmt::{self, Display};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -112,6 +114,10 @@ pub struct Endpoint {
     pool: ConnectionPool,
     request_permits: Semaphore,
     response_time: Mutex<Option<Duration>>,
+    /// When the validator last answered, unless a request has failed since.
+    answer_time: Mutex<Option<tokio::time::Instant>>,
+    /// Held during a health check, so that concurrent ones share a connection.
+    probe_lock: tokio::sync::Mutex<()>,
 }
 
 impl Endpoint {
@@ -130,6 +136,8 @@ impl Endpoint {
             pool: ConnectionPool::new(validator, identity, connector),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             response_time: Mutex::new(None),
+            answer_time: Mutex::new(None),
+            probe_lock: Default::default(),
         }
     }
 
@@ -370,10 +378,21 @@ impl Endpoint {
         max_length: usize,
     ) -> Result<Vec<u8>, RequestError> {
         let result = connection.send_request(request, max_length).await;
-        if matches!(result, Ok(_) | Err(RequestError::Api(_))) {
+        self.finish_request(connection, &result);
+        result
+    }
+
+    /// Keeps `connection` for the next request, if `result` is a complete answer.
+    fn finish_request(&self, connection: Connection, result: &Result<Vec<u8>, RequestError>) {
+        let is_answered = matches!(result, Ok(_) | Err(RequestError::Api(_)));
+        if is_answered {
             self.pool.release_connection(connection);
         }
-        result
+        *self.lock_answer_time() = is_answered.then(tokio::time::Instant::now);
+    }
+
+    fn lock_answer_time(&self) -> MutexGuard<'_, Option<tokio::time::Instant>> {
+        self.answer_time.lock().expect("the lock is never held across a panic")
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] trusts one configuration, the genesis or a checkpoint, and no validator:
 //!
-//! - [`Client::submit`] fails over between gateways until it holds a verified receipt.
+//! - [`Client::submit`] sends a transaction to all validators, and collects its receipt.
 //! - [`Client::fetch_record`] and the other reads link each record to the newest verified one, and
 //!   follow the configuration changes that operators approved.
 //! - [`audit`] replays the ledger, from the validators or from an export.
@@ -32,6 +32,7 @@ mod submit;
 mod transitions;
 pub mod treasury;
 
+pub use admission::{Answer, AttemptRecord, Route, SubmitOptions};
 pub use client::{Client, get_time_ms};
 pub use config::ClientConfig;
 pub use connection::{ByteStream, Connector, TcpConnector};
@@ -44,6 +45,4 @@ pub use record_hashes::RecordReference;
 pub use release::{ReleaseError, ReleaseReport};
 pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
-pub use submit::{
-    Answer, AttemptRecord, FailoverPolicy, SubmitError, SubmitOptions, SubmitOutcome, SubmitReport,
-};
+pub use submit::{ConnectionGuard, SubmitError, SubmitOutcome, SubmitReport};

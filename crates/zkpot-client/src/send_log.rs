@@ -9,6 +9,7 @@
 //! | `ID.receipt` | after the receipt is verified | never |
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use rand::RngExt;
@@ -84,28 +85,42 @@ impl<'a> SendLog<'a> {
         write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
 
         let result = self.session.get_client().submit(key, transaction, options).await;
-        let refusal = match result.map(|report| report.outcome) {
-            Ok(SubmitOutcome::Saved(proof)) => {
-                self.store_receipt(header, &proof)?;
-                return Ok(SubmitOutcome::Saved(proof));
-            }
-            Ok(SubmitOutcome::Unknown { refusal }) => refusal,
-            result => {
-                remove_file(&marker_path)?;
-                match (result?, self.is_unanswered(header)?) {
-                    (SubmitOutcome::Refused(refusal), true) => Some(refusal),
-                    (_, true) => None,
-                    (outcome, false) => return Ok(outcome),
-                }
-            }
+        match result.as_ref().map(|report| (&report.outcome, report.is_settled_by_record)) {
+            Ok((SubmitOutcome::Saved(proof), _)) => self.store_receipt(header, proof)?,
+            Ok((SubmitOutcome::Unknown { .. }, _)) => {}
+            Ok((_, true)) => self.remove_markers(header)?,
+            Ok((_, false)) | Err(_) => remove_file(&marker_path)?,
+        }
+        let report = result?;
+        let refusal = match &report.outcome {
+            SubmitOutcome::Saved(_) | SubmitOutcome::Unknown { .. } => return Ok(report.outcome),
+            SubmitOutcome::Refused(refusal) => Some(refusal.clone()),
+            SubmitOutcome::Unreachable(_) => None,
         };
-        match self.settle_transaction(header).await {
-            Ok(Some(proof)) => Ok(SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into()))),
-            Ok(None) => Ok(SubmitOutcome::Refused(refusal.unwrap_or_else(|| {
+        if self.is_unanswered(header)? {
+            let timeout = options.timeout.unwrap_or(Duration::MAX).saturating_sub(report.end_time);
+            return self.settle_other_attempts(header, refusal, timeout).await;
+        }
+        // Another process stores its receipt before it removes its marker.
+        Ok(self.find_receipt(header).map_or(report.outcome, SubmitOutcome::Saved))
+    }
+
+    /// Returns the outcome of a transaction that has an unanswered attempt of another call.
+    async fn settle_other_attempts(
+        &self,
+        header: &Header,
+        refusal: Option<ApiError>,
+        timeout: Duration,
+    ) -> Result<SubmitOutcome, SessionError> {
+        match tokio::time::timeout(timeout, self.settle_transaction(header)).await {
+            Ok(Ok(Some(proof))) => {
+                Ok(SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into())))
+            }
+            Ok(Ok(None)) => Ok(SubmitOutcome::Refused(refusal.unwrap_or_else(|| {
                 ApiError::new(ErrorCode::Late, "the round is final without this transaction")
             }))),
-            Err(SessionError::Read(_)) => Ok(SubmitOutcome::Unknown { refusal }),
-            Err(error) => Err(error),
+            Ok(Err(SessionError::Read(_))) | Err(_) => Ok(SubmitOutcome::Unknown { refusal }),
+            Ok(Err(error)) => Err(error),
         }
     }
 

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists};
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, ConfigurationHistory, ConfigurationTransition, PublicKey,
-    Round, SecretKey, Signer, ValidatorIndex,
+    Round, SecretKey, Signer,
 };
 use zkpot_model::Benchmark;
 
@@ -27,8 +27,6 @@ use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog, SubmitError};
 pub enum SessionError {
     #[error("this command signs, so the configuration file needs a `key`")]
     NoKey,
-    #[error("the configured gateway {0:?} is not the name of a validator")]
-    UnknownGateway(String),
     #[error("the transaction is signed by key {actual}, but the configured key is {expected}")]
     WrongSender { expected: PublicKey, actual: PublicKey },
     #[error(transparent)]
@@ -164,33 +162,6 @@ impl Session {
 
     fn lock_stored_revision(&self) -> MutexGuard<'_, HistoryRevision> {
         self.stored_revision.lock().expect("the lock is never held across a panic")
-    }
-
-    /// Returns the index of the configured gateway in `round`, or else of the bank's delegate.
-    pub fn find_preferred_gateway(
-        &self,
-        round: Round,
-    ) -> Result<Option<ValidatorIndex>, SessionError> {
-        let find_index = |configuration: &Configuration, name: &String| {
-            let mut validators = (0..).zip(&configuration.validators);
-            validators.find(|(_, validator)| validator.name == *name).map(|(index, _)| index)
-        };
-        // A name that once was a validator's is no mistake, and must not stop a submission.
-        if let Some(name) = &self.config.gateway
-            && find_index(self.client.get_chain().get_newest(), name).is_none()
-            && self
-                .client
-                .get_chain()
-                .iterate_configurations()
-                .all(|c| find_index(&c, name).is_none())
-        {
-            return Err(SessionError::UnknownGateway(name.clone()));
-        }
-        let configuration = self.client.get_configuration(round);
-        let bank_id = configuration.find_bank_id(&self.get_key()?.get_public_key());
-        let delegate = bank_id.and_then(|id| configuration.banks[id as usize].delegate.as_ref());
-        let mut names = self.config.gateway.iter().chain(delegate);
-        Ok(names.find_map(|name| find_index(&configuration, name)))
     }
 
     /// Returns the benchmark with `digest` from the configured files or earlier downloads.

@@ -62,10 +62,9 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// Reads the model at `model_path`, and checks the configuration, without connecting.
+    /// Reads the model at `model_path`, without connecting.
     pub fn new(bank: Bank, model_path: &Path) -> Result<Self, BankError> {
         let (model_file, session) = (Arc::new(read_model_file(model_path)?), &bank.session);
-        session.find_preferred_gateway(session.get_next_round())?;
         // The last two rounds of an earlier run may not have been checked.
         let mut stored_rounds = session.get_send_log().list_rounds(TransactionKind::Submission)?;
         let chain = session.get_client().get_chain();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
-use zkpot_client::TransactionKind;
+use zkpot_client::{SubmitOptions, TransactionKind};
 use zkpot_ledger::{Round, TransactionId};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
@@ -79,8 +79,9 @@ impl StepContext {
             result => result?,
         };
         let model = self.select_model(benchmark.scheduled.get_cutoff_round()).await?;
+        let connections = bank.get_client().keep_connected(round, &SubmitOptions::default());
         let transaction = bank.load_submission(round, benchmark, &model).await?;
-        drop(preparation);
+        drop((connections, preparation));
         if reported_ids.contains(&transaction.get_header().compute_id()) {
             return Ok(StepReport::COMPLETE);
         }

@@ -94,11 +94,10 @@ async fn send_request(
     };
     let cutoff_record_hash = session.fetch_cutoff_record_hash(scheduled.round).await;
     let transaction = &transaction.bind_to_cutoff(&request.key, cutoff_record_hash);
-    let mut options =
-        SubmitOptions { preferred_gateway: Some(scheduled.validator), ..SubmitOptions::default() };
+    let mut options = SubmitOptions::default();
     if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {
         options.allowed_gateways = vec![scheduled.validator];
-        options.policy.retry_timeout = Some(Duration::ZERO);
+        options.retry_timeout = Some(Duration::ZERO);
     }
     let is_authentic = request.is_authentic();
     let SubmitResult { outcome, end_us, submission_index } = session

@@ -147,22 +147,28 @@ impl Session {
         let report = client.submit(key, transaction, options).await?;
         let end_us = get_time_us();
         let header = transaction.get_header().clone();
-        let processes = self.scenario.workload.get_committee_processes(header.round);
+        let convert_offset = |offset| convert_instant(report.start_time + offset);
         let attempts = report.attempts.iter().filter_map(|attempt| {
             let answer = match &attempt.answer {
                 Answer::NotSent(_) => return None,
                 Answer::Saved => AttemptAnswer::Saved,
+                Answer::Accepted => AttemptAnswer::Accepted,
                 Answer::Refused(error) | Answer::Unknown(RequestError::Api(error)) => {
                     AttemptAnswer::Error(error.code)
                 }
                 Answer::Unknown(_) | Answer::Cancelled => AttemptAnswer::Unanswered,
             };
-            let [start_us, end_us] = [attempt.start_time, attempt.end_time].map(convert_instant);
-            let gateway = processes[usize::from(attempt.gateway)];
+            let [start_us, end_us] = [attempt.start_time, attempt.end_time].map(convert_offset);
+            let gateway = self
+                .validators
+                .iter()
+                .position(|v| v.public_key == attempt.gateway)
+                .expect("every validator has a process");
             Some(AttemptEvent { gateway, time: TimeRange { start_us, end_us }, answer })
         });
         let outcome = match &report.outcome {
             SubmitOutcome::Saved(proof) => SubmissionOutcome::Saved(proof.clone()),
+            SubmitOutcome::Refused(_) if report.is_settled_by_record => SubmissionOutcome::Absent,
             SubmitOutcome::Refused(_) | SubmitOutcome::Unreachable(_) => SubmissionOutcome::Refused,
             SubmitOutcome::Unknown { .. } => SubmissionOutcome::Unknown,
         };
@@ -179,7 +185,7 @@ impl Session {
             outcome,
             refusal,
             start_us,
-            certificate_us: None,
+            certificate_us: report.certificate_time.map(convert_offset),
         };
         let submissions = &mut self.lock_history().submissions;
         submissions.push(event);

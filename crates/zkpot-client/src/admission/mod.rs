@@ -21,6 +21,8 @@ pub use self::attempts::{Answer, AttemptRecord};
 pub use self::machine::SubmissionMachine;
 pub use self::options::{Route, SubmitOptions};
 pub use self::refusal::is_invalid;
+pub use self::schedule::ON_TIME_MARGIN;
+pub(crate) use self::schedule::POLL_INTERVAL;
 use crate::SubmitOutcome;
 
 /// What the driver of a [`SubmissionMachine`] does next.

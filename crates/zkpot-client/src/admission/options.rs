@@ -12,16 +12,14 @@ const MAX_DIRECT_LENGTH: usize = 64 << 10;
 pub enum Route {
     /// The sender does. It uploads the transaction to every validator.
     Direct,
-    /// A gateway does. The sender uploads the transaction to f + 1 validators, of which one
-    /// forwards it at once.
+    /// A gateway does. The sender uploads the transaction to the first f + 1 validators that answer,
+    /// of which one forwards it at once.
     Standby,
 }
 
 /// The options of one submission.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SubmitOptions {
-    /// A validator to include among the gateways of [`Route::Standby`]. The others are random.
-    pub preferred_gateway: Option<ValidatorIndex>,
     /// The only validators that may be contacted. Empty means all validators of the round.
     pub allowed_gateways: Vec<ValidatorIndex>,
     /// `None` selects [`Route::Direct`] for a transaction of up to 64 KiB, and otherwise

@@ -21,9 +21,9 @@ pub(super) enum RequestKind {
 /// What the requests to one validator have achieved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    /// It has had no attempt.
-    Unused,
-    /// It has just answered a probe, and gets an attempt next.
+    /// It has not answered a probe yet.
+    Unprobed,
+    /// It has answered a probe. Until `timer`, it can get an attempt without another.
     Reachable,
     /// It holds an attempt, or one is in flight.
     Holding,
@@ -62,7 +62,7 @@ impl Recipient {
         Self {
             key,
             index,
-            phase: Phase::Unused,
+            phase: Phase::Unprobed,
             in_flight: None,
             attempt: None,
             timer: Duration::ZERO,
@@ -85,8 +85,9 @@ impl Recipient {
             Phase::Acked => (RequestKind::Poll(goal), demand.needs_gateway),
             // Even a validator that refused the attempt acknowledges a certificate (rule A8).
             _ if demand.has_certificate => (RequestKind::Admission, true),
-            Phase::Unused => (RequestKind::Probe, demand.needs_holder),
-            Phase::Reachable => (RequestKind::Attempt(goal), true),
+            Phase::Unprobed => (RequestKind::Probe, demand.needs_holder),
+            Phase::Reachable if now >= self.timer => (RequestKind::Probe, demand.needs_holder),
+            Phase::Reachable => (RequestKind::Attempt(goal), demand.needs_holder),
             Phase::Holding => (RequestKind::Poll(goal), demand.needs_gateway || now >= self.timer),
             Phase::Failed(Answer::Unknown(_)) => {
                 (RequestKind::Probe, demand.needs_holder && now < schedule.resend_end_time)
@@ -99,7 +100,7 @@ impl Recipient {
     }
 
     pub fn is_holder(&self) -> bool {
-        matches!(self.phase, Phase::Reachable | Phase::Holding)
+        self.phase == Phase::Holding
     }
 
     pub fn has_failed(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Classifies refusals, and selects the one to report. No f validators can choose it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zkpot_api::{ApiError, ErrorCode};
@@ -45,30 +45,30 @@ pub(super) fn is_transient(code: ErrorCode) -> bool {
 }
 
 /// Returns why `attempts` failed, or `None` if none was refused. A reason that tells the sender to
-/// give up must come from at least `min_validator_count` validators.
+/// give up must come from at least `min_validator_count` validators, or agree with the local clock.
 pub(super) fn select_refusal(
     attempts: &[AttemptRecord],
     min_validator_count: usize,
     schedule: &Schedule,
     now: Duration,
 ) -> Option<ApiError> {
-    let late_before_deadline = collect_last_refusals(attempts, |code, time| {
-        code == ErrorCode::Late && time < schedule.deadline
-    });
-    let is_clock_slow = late_before_deadline.len() >= min_validator_count;
-    let lack_route =
-        collect_last_refusals(attempts, |code, _| code != ErrorCode::NotFound).is_empty();
-    let refusals = collect_last_refusals(attempts, |code, _| match code {
+    let is_clock_slow = count_early_late_refusals(attempts, schedule) >= min_validator_count;
+    let lacks_route =
+        collect_last_refusals(attempts, |code| code != ErrorCode::NotFound).is_empty();
+    let refusals = collect_last_refusals(attempts, |code| match code {
         // Only a retry was late, or a connection that a backlog delayed.
         ErrorCode::Late => !schedule.is_on_time() || is_clock_slow,
         // The round has opened and closed since that answer.
         ErrorCode::RoundNotOpen => schedule.deadline.is_zero() || now < schedule.deadline,
         // Validators of release 0.1 say nothing about the transaction.
-        ErrorCode::NotFound => lack_route,
+        ErrorCode::NotFound => lacks_route,
         _ => true,
     });
     let count_validators = |code| refusals.values().filter(|other| other.code == code).count();
-    let is_confirmed = |code| count_validators(code) >= min_validator_count;
+    let is_confirmed = |code| {
+        count_validators(code) >= min_validator_count
+            || (code == ErrorCode::Late && schedule.deadline.is_zero())
+    };
     let credible = refusals.values().filter(|e| is_confirmed(e.code) || is_transient(e.code));
     if let Some(&refusal) = credible.max_by_key(|error| count_validators(error.code)) {
         return Some(refusal.clone());
@@ -78,7 +78,7 @@ pub(super) fn select_refusal(
         let message = format!("no quorum answered alike; {count} validators answered {refusal}");
         return Some(ApiError::new(ErrorCode::NoQuorum, message));
     }
-    collect_last_refusals(attempts, |_, _| true).first_key_value()?;
+    collect_last_refusals(attempts, |_| true).first_key_value()?;
     let message = format!(
         "the submission started {} ms before the deadline, but the validators did not accept it \
          in that time",
@@ -88,15 +88,26 @@ pub(super) fn select_refusal(
     Some(ApiError::new(code, message))
 }
 
-/// Returns each validator's last refusal among those whose code and time `is_relevant` accepts.
+/// Returns how many validators refused their first attempt as late, while a submission would still
+/// have been on time by the local clock.
+fn count_early_late_refusals(attempts: &[AttemptRecord], schedule: &Schedule) -> usize {
+    let mut gateways = BTreeSet::new();
+    let first_attempts = attempts.iter().filter(|attempt| gateways.insert(attempt.gateway));
+    first_attempts
+        .filter(
+            |attempt| matches!(&attempt.answer, Answer::Refused(e) if e.code == ErrorCode::Late),
+        )
+        .filter(|attempt| schedule.is_on_time_at(attempt.end_time))
+        .count()
+}
+
+/// Returns each validator's last refusal among those whose code `is_relevant` accepts.
 fn collect_last_refusals(
     attempts: &[AttemptRecord],
-    is_relevant: impl Fn(ErrorCode, Duration) -> bool,
+    is_relevant: impl Fn(ErrorCode) -> bool,
 ) -> BTreeMap<PublicKey, &ApiError> {
     let refusals = attempts.iter().filter_map(|attempt| match &attempt.answer {
-        Answer::Refused(error) if is_relevant(error.code, attempt.end_time) => {
-            Some((attempt.gateway, error))
-        }
+        Answer::Refused(error) if is_relevant(error.code) => Some((attempt.gateway, error)),
         _ => None,
     });
     refusals.collect()

@@ -17,7 +17,7 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Nothing is retried if the round opens later than this by the local clock.
 const MAX_OPENING_WAIT: Duration = Duration::from_secs(5);
 /// A submission that starts this long before the deadline is on time.
-const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
+pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 
 /// The times of one submission, by the local clock. A time that has already passed is zero.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +54,11 @@ impl Schedule {
     }
 
     pub fn is_on_time(&self) -> bool {
-        self.deadline >= ON_TIME_MARGIN
+        self.is_on_time_at(Duration::ZERO)
+    }
+
+    pub fn is_on_time_at(&self, time: Duration) -> bool {
+        time + ON_TIME_MARGIN <= self.deadline
     }
 
     /// Returns when to contact a validator again after its failure number `failure_count`, from 1.

@@ -16,14 +16,19 @@ use hyper::body::{Body, Incoming};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use tokio::time::Instant;
-use zkpot_api::ApiError;
-use zkpot_ledger::MAX_HEADER_LENGTH;
+use zkpot_api::{ApiError, CONFIGURATION_HEADER};
+use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
 
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
 use crate::RequestError;
+use crate::admission::POLL_INTERVAL;
 use crate::endpoint::sanitize_text;
 
+/// A validator counts as reachable for this long after an answer (rule B1).
+pub(crate) const MAX_ANSWER_AGE: Duration = POLL_INTERVAL.saturating_mul(2);
+/// A validator closes a connection that is idle for 120 s.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
 /// An error may quote a transaction's header.
 const MAX_ERROR_LENGTH: usize = 2 * MAX_HEADER_LENGTH;
 
@@ -33,27 +38,37 @@ type Driver = http1::Connection<TokioIo<Box<dyn ByteStream>>, Full<Bytes>>;
 pub(crate) struct Connection {
     sender: http1::SendRequest<Full<Bytes>>,
     driver: Fuse<Box<Driver>>,
-    /// When the validator last completed a TLS handshake or a response.
-    answer_time: Option<Instant>,
+    /// When it was opened, or its last response ended.
+    idle_start_time: Instant,
+    has_sent_request: bool,
+    /// The newest configuration that the validator knew at the last response.
+    configuration_hash: Option<ConfigurationHash>,
 }
 
 impl Connection {
-    async fn new(stream: Box<dyn ByteStream>, has_answered: bool) -> hyper::Result<Self> {
+    async fn new(stream: Box<dyn ByteStream>) -> hyper::Result<Self> {
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
-        let answer_time = has_answered.then(Instant::now);
-        Ok(Self { sender, driver: Box::new(driver).fuse(), answer_time })
+        Ok(Self {
+            sender,
+            driver: Box::new(driver).fuse(),
+            idle_start_time: Instant::now(),
+            has_sent_request: false,
+            configuration_hash: None,
+        })
     }
 
-    /// Returns the time since the validator's last answer. A TCP handshake is none, because the
-    /// kernel completes it for a paused process.
-    pub(crate) fn get_idle_duration(&self) -> Duration {
-        self.answer_time.map_or(Duration::MAX, |time| time.elapsed())
+    pub(crate) fn get_configuration_hash(&self) -> Option<ConfigurationHash> {
+        self.configuration_hash
     }
 
-    /// Flushes the connection, and returns whether the validator has left it open.
-    pub(crate) fn is_open(&mut self) -> bool {
+    /// Returns whether the validator has left it open. Before the first request it is not polled,
+    /// because that would flush the end of the TLS handshake.
+    fn is_reusable(&mut self) -> bool {
+        if !self.has_sent_request {
+            return self.idle_start_time.elapsed() < MAX_ANSWER_AGE;
+        }
         (&mut self.driver).now_or_never();
-        !self.driver.is_terminated()
+        !self.driver.is_terminated() && self.idle_start_time.elapsed() < MAX_IDLE_DURATION
     }
 
     /// Returns the body of a successful response, if it has at most `max_length` bytes. The
@@ -63,11 +78,14 @@ impl Connection {
         request: Request<Bytes>,
         max_length: usize,
     ) -> Result<Vec<u8>, RequestError> {
-        let Self { sender, driver, answer_time } = self;
+        self.has_sent_request = true;
+        let Self { sender, driver, configuration_hash, .. } = self;
         // The request is queued before the driver flushes the end of the TLS handshake.
         let response = sender.send_request(request.map(Full::new));
         let mut exchange = std::pin::pin!(async {
             let (parts, body) = response.await?.into_parts();
+            let hash = parts.headers.get(CONFIGURATION_HEADER);
+            *configuration_hash = hash.and_then(|hash| hash.to_str().ok()?.parse().ok());
             let max_length = if parts.status.is_success() { max_length } else { MAX_ERROR_LENGTH };
             Ok::<_, RequestError>((parts.status, read_body(body, max_length).await?))
         });
@@ -77,7 +95,7 @@ impl Connection {
             _ = driver => exchange.await?,
             result = &mut exchange => result?,
         };
-        *answer_time = Some(Instant::now());
+        self.idle_start_time = Instant::now();
         if status.is_success() {
             return Ok(body);
         }

@@ -21,8 +21,6 @@ use crate::RequestError;
 
 /// Covers the name look-up, TCP and TLS. A resolver's first server can take 5 s to time out.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
-/// A validator closes a connection that is idle for 120 s.
-const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
 const MAX_IDLE_CONNECTIONS: usize = 64;
 
 pub(crate) struct ConnectionPool {
@@ -52,6 +50,10 @@ impl ConnectionPool {
         &self.validator
     }
 
+    pub(crate) fn is_encrypted(&self) -> bool {
+        self.url.as_ref().is_ok_and(|url| url.scheme() == "https")
+    }
+
     /// Returns a request for `path`, which may have a query, below the validator's `api_url`.
     pub(crate) fn build_request(
         &self,
@@ -75,7 +77,7 @@ impl ConnectionPool {
     pub(crate) fn take_idle_connection(&self) -> Option<Connection> {
         loop {
             let mut connection = self.lock_idle_connections().pop()?;
-            if connection.get_idle_duration() < MAX_IDLE_DURATION && connection.is_open() {
+            if connection.is_reusable() {
                 return Some(connection);
             }
         }
@@ -90,16 +92,17 @@ impl ConnectionPool {
 
     pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
         let url = self.get_url()?;
-        let is_encrypted = url.scheme() == "https";
         let connect = async {
             let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
             let address = format!("{host}:{}", port.unwrap_or_default());
             let mut stream = self.connector.connect(&self.validator, &address).await?;
-            if is_encrypted {
+            if self.is_encrypted() {
                 stream = self.complete_handshake(url, stream).await?;
             }
-            Connection::new(stream, is_encrypted).await.map_err(std::io::Error::other)
+            Connection::new(stream).await.map_err(std::io::Error::other)
         };
+        // The TLS state would otherwise enlarge the future of every request.
+        let connect = Box::pin(connect);
         let report_timeout = |_| RequestError::NotSent(format!("timeout of {CONNECT_TIMEOUT:?}"));
         timeout(CONNECT_TIMEOUT, connect).await.map_err(report_timeout)?.map_err(|error| {
             let cause = describe_root_cause(&error);

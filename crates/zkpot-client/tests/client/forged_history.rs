@@ -120,8 +120,8 @@ async fn a_receipt_by_retired_keys_does_not_save_a_transaction() {
     let cluster = start_with_retired_keys().await;
     let (client, consortium) = (cluster.create_client(), cluster.get_consortium());
     client.synchronize().await.unwrap();
-    let mut options = SubmitOptions::default();
-    options.policy.retry_timeout = Some(std::time::Duration::ZERO);
+    let retry_timeout = Some(std::time::Duration::ZERO);
+    let options = SubmitOptions { retry_timeout, ..SubmitOptions::default() };
     // A mock gateway signs a receipt for any round.
     let transaction = consortium.sign_submission(2, 5, 100, Bytes::new());
     let report = client.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();

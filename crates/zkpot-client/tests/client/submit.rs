@@ -1,36 +1,44 @@
-//! The outcomes of a submission, and their durability. Timing is tested in virtual time, in
-//! `src/submit/simulation.rs`.
+//! Submissions over HTTP, and their durability. Timing is tested in virtual time, in
+//! `src/admission/tests`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_api::{AdmissionProof, ErrorCode};
-use zkpot_client::{
-    Answer, FailoverPolicy, SubmitError, SubmitOptions, SubmitOutcome, SubmitReport,
-    TransactionKind,
-};
-use zkpot_ledger::{Body, BootId, Ed25519, Registration, Transaction};
+use zkpot_client::admission::SubmissionMachine;
+use zkpot_client::{SubmitError, SubmitOptions, SubmitOutcome, SubmitReport, TransactionKind};
+use zkpot_ledger::{DirectRequest, Edit, Transaction};
 
 use crate::mock::Behaviour::*;
-use crate::mock::{MockCluster, PADDING_LENGTH};
+use crate::mock::{MockCluster, PADDING_LENGTH, sign_change};
 
 fn create_submission(cluster: &MockCluster) -> Transaction {
     cluster.get_consortium().sign_submission(0, 1, 90, Bytes::from_static(b"proof"))
 }
 
-/// Prefers gateway 0 however slow the machine is, and does not retry.
+/// Returns options without retries.
 fn create_options(allowed_gateways: &[u16]) -> SubmitOptions {
-    let policy = FailoverPolicy {
-        probe_interval: Duration::from_secs(4),
-        retry_timeout: Some(Duration::ZERO),
-        attempt_timeout: Duration::from_secs(2),
-        ..FailoverPolicy::default()
-    };
     SubmitOptions {
-        preferred_gateway: Some(0),
         allowed_gateways: allowed_gateways.to_vec(),
-        policy,
+        retry_timeout: Some(Duration::ZERO),
+        timeout: Some(Duration::from_secs(2)),
+        ..SubmitOptions::default()
     }
+}
+
+async fn wait_for_requests(cluster: &MockCluster, count: usize) {
+    while cluster.lock_ledger().requests.len() < count {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Returns the validators that have received an admission certificate.
+fn list_certificate_recipients(cluster: &MockCluster) -> BTreeSet<usize> {
+    let ledger = cluster.lock_ledger();
+    let admissions =
+        ledger.requests.iter().filter(|(_, r)| matches!(r, DirectRequest::Admission(_)));
+    admissions.map(|(index, _)| *index).collect()
 }
 
 async fn submit(cluster: &MockCluster, options: &SubmitOptions) -> SubmitReport {
@@ -39,62 +47,68 @@ async fn submit(cluster: &MockCluster, options: &SubmitOptions) -> SubmitReport 
 }
 
 #[tokio::test]
-async fn signs_the_attempt_for_the_preferred_gateway_and_its_boot_id() {
-    let cluster = MockCluster::start(1).await;
-    let report =
-        submit(&cluster, &SubmitOptions { preferred_gateway: Some(3), ..create_options(&[]) })
-            .await;
-    assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
-    assert_eq!(report.attempts[0].gateway, 3);
-    let ledger = cluster.lock_ledger();
-    let (_, request) = ledger.attempts.iter().find(|(gateway, _)| *gateway == 3).unwrap();
-    let header = request.transaction.get_header();
-    let attempt =
-        request.attempt.verify(header.compute_id(), &header.sender, &Ed25519).unwrap().attempt;
-    assert_eq!(attempt.gateway, cluster.genesis.validators[3].public_key);
-    assert_eq!(attempt.boot_id, BootId([3; 16]));
-}
-
-#[tokio::test]
-async fn passes_over_a_gateway_without_the_benchmark_only_for_a_submission() {
-    let cluster = MockCluster::start(1).await;
-    cluster.set_behaviours(&[LackingBenchmark]);
-    let options = create_options(&[]);
-    assert_ne!(submit(&cluster, &options).await.attempts[0].gateway, 0);
-
-    let key = &cluster.get_consortium().bank_keys[0];
-    let body = Body::Registration(Registration { sequence_number: 1, commitment: [1; 32].into() });
-    let registration = Transaction::sign(key, cluster.genesis.chain_id, 1, body, Bytes::new());
-    let report = cluster.create_client().submit(key, &registration, &options).await.unwrap();
-    assert_eq!(report.attempts[0].gateway, 0);
-}
-
-#[tokio::test]
-async fn abandons_an_oversized_list_of_configurations_and_is_saved() {
-    let cluster = MockCluster::start(1).await;
-    cluster.set_behaviours(&[Padding]);
-    let report = submit(&cluster, &create_options(&[0])).await;
-    assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
-    // The sockets buffer several MiB that the client does not read.
-    let padding_length = cluster.lock_ledger().padding_length;
-    assert!((1..PADDING_LENGTH / 2).contains(&padding_length), "{padding_length}");
-}
-
-#[tokio::test]
-async fn is_saved_despite_two_faulty_gateways() {
-    let cluster = MockCluster::start(1).await;
-    let options = SubmitOptions { policy: FailoverPolicy::default(), ..create_options(&[0, 1, 2]) };
-    for behaviour in [Paused, Swallowing, Forging, Substituting, Refusing(ErrorCode::InvalidProof)]
-    {
-        cluster.set_behaviours(&[behaviour; 2]);
-        let report = submit(&cluster, &options).await;
-        let saving_attempt = report.attempts.iter().find(|attempt| attempt.answer == Answer::Saved);
-        assert_eq!(
-            saving_attempt.map(|attempt| attempt.gateway),
-            Some(2),
-            "{behaviour:?}: {report:?}"
+async fn abandons_an_oversized_answer_or_list_of_configurations() {
+    for behaviour in [Flooding, Padding] {
+        let cluster = MockCluster::start(1).await;
+        // The paused validators keep the submission waiting for this one.
+        cluster.set_behaviours(&[behaviour, Paused, Paused, Paused, Paused, Paused, Paused]);
+        let report = submit(&cluster, &create_options(&[])).await;
+        assert_eq!(report.outcome, SubmitOutcome::Unknown { refusal: None });
+        // The sockets buffer several MiB that the client does not read.
+        let padding_length = cluster.lock_ledger().padding_length;
+        assert!(
+            (1..PADDING_LENGTH / 2).contains(&padding_length),
+            "{behaviour:?}: {padding_length}"
         );
     }
+}
+
+#[tokio::test]
+async fn is_saved_despite_two_faulty_validators() {
+    let cluster = MockCluster::start(1).await;
+    let liar = Refusing(ErrorCode::InvalidProof);
+    for behaviour in [Paused, Swallowing, Forging, Substituting, Flooding, Padding, liar] {
+        cluster.set_behaviours(&[behaviour; 2]);
+        for allowed_gateways in [vec![], vec![0, 1, 2]] {
+            let options = SubmitOptions { allowed_gateways, ..SubmitOptions::default() };
+            let report = submit(&cluster, &options).await;
+            assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{behaviour:?}: {report:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stale_client_follows_the_configuration_of_a_vote_or_a_refusal() {
+    for behaviour in [Honest, Refusing(ErrorCode::WrongBenchmark)] {
+        let cluster = MockCluster::start(3).await;
+        let (consortium, client) = (cluster.get_consortium(), cluster.create_client());
+        let edits = vec![Edit::RemoveValidator { name: "validator-0".to_owned() }];
+        let operators = &consortium.validator_keys;
+        let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
+        cluster.lock_ledger().append_round(&[change]);
+        cluster.set_behaviours(&[behaviour; 7]);
+        let transaction = consortium.sign_submission(0, 3, 90, Bytes::from_static(b"proof"));
+        let options = SubmitOptions::default();
+        let report = client.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
+        assert_eq!(matches!(report.outcome, SubmitOutcome::Saved(_)), behaviour == Honest);
+        assert_eq!(client.get_configuration(3).activation_round, 3);
+        assert!(report.attempts.len() <= 7, "{report:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_submission_that_stops_at_the_certificate_sends_it_to_nobody() {
+    let cluster = MockCluster::start(1).await;
+    let (key, transaction) = (&cluster.get_consortium().bank_keys[0], create_submission(&cluster));
+    let (client, options) = (cluster.create_client(), SubmitOptions::default());
+    let has_certificate = |machine: &SubmissionMachine| machine.get_certificate_time().is_some();
+    let report = client.submit_until(key, &transaction, &options, has_certificate).await.unwrap();
+    client.wait_for_deliveries().await;
+    assert_eq!(report.outcome, SubmitOutcome::Unknown { refusal: None });
+    assert_eq!(list_certificate_recipients(&cluster).len(), 0);
+
+    client.submit(key, &transaction, &options).await.unwrap();
+    assert!(list_certificate_recipients(&cluster).len() >= 5);
 }
 
 #[tokio::test]
@@ -127,9 +141,7 @@ async fn retries_a_transient_refusal() {
     let cluster = MockCluster::start(1).await;
     cluster.set_behaviours(&[Refusing(ErrorCode::Overloaded)]);
     let recover = async {
-        while cluster.lock_ledger().attempts.len() < 2 {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
+        wait_for_requests(&cluster, 2).await;
         cluster.set_behaviours(&[]);
     };
     let options = SubmitOptions { allowed_gateways: vec![0], ..SubmitOptions::default() };
@@ -192,14 +204,9 @@ async fn only_the_final_record_settles_an_attempt_of_an_earlier_process() {
             session.get_send_log().send_transaction(&transaction, &options).await.unwrap()
         };
         cluster.set_behaviours(&[Swallowing]);
-        let wait_for_attempt = async {
-            while cluster.lock_ledger().attempts.is_empty() {
-                tokio::time::sleep(Duration::from_millis(5)).await;
-            }
-        };
         tokio::select! {
             _ = send() => {}
-            () = wait_for_attempt => {}
+            () = wait_for_requests(&cluster, 1) => {}
         }
         cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
         assert!(matches!(send().await, SubmitOutcome::Unknown { refusal: Some(_) }));

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Args;
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_bank::{ModelRefusal, OutcomeName, SendReport, read_model_file};
-use zkpot_client::SessionError;
+use zkpot_client::{Client, SessionError};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Transaction;
 use zkpot_output::{Output, get_exit_code};
@@ -46,19 +46,30 @@ impl Arguments {
             }
             result => result?,
         };
-        print_outcome(&report, output)
+        finish_submission(session.get_client(), &report, output).await
     }
 
     async fn submit_model(&self, path: &Path, output: Output) -> anyhow::Result<ExitCode> {
         let (model, bank) = (read_model_file(path)?.into_private_model(), self.config.open_bank()?);
         match bank.submit_model(&model, &self.send.to_options()).await {
-            Ok(report) => print_outcome(&report, output),
+            Ok(report) => finish_submission(bank.get_client(), &report, output).await,
             Err(error) => {
                 output.print_report(&ModelRefusal::from_error(&error).ok_or(error)?)?;
                 Ok(ExitCode::FAILURE)
             }
         }
     }
+}
+
+/// Prints `report` at once, and returns when the slower validators have the certificate too.
+async fn finish_submission(
+    client: &Client,
+    report: &SendReport,
+    output: Output,
+) -> anyhow::Result<ExitCode> {
+    let exit_code = print_outcome(report, output)?;
+    client.wait_for_deliveries().await;
+    Ok(exit_code)
 }
 
 /// Prints `report`, and returns success only if the transaction is saved.

@@ -123,7 +123,7 @@ fn validators_refuse_late_early_and_non_member_submissions() {
 }
 
 #[test]
-fn fails_over_and_explains_an_outage() {
+fn is_saved_despite_a_paused_validator_and_explains_an_outage() {
     let (mut cluster, bank) = (Cluster::start(), select_bank(0));
     cluster.devnet.supervisor.pause_validator(0).unwrap();
     cluster.wait_for_next_round();

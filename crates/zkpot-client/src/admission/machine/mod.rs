@@ -17,7 +17,7 @@ use zkpot_ledger::{
 
 use self::outcome::RecordRead;
 use super::recipient::{Recipient, RequestKind};
-use super::schedule::{POLL_INTERVAL, Schedule};
+use super::schedule::Schedule;
 use super::signatures::SignatureCollector;
 use super::{Action, AttemptRecord, Route, SubmitOptions};
 use crate::{SubmitError, SubmitOutcome};
@@ -34,7 +34,7 @@ pub struct SubmissionMachine {
     rng: StdRng,
     /// All attempts share it, so all direct votes are on one claim.
     nonce: Nonce,
-    /// The allowed members of `committee`, in order of preference.
+    /// The allowed members of `committee`, in random order, so that no validator is always last.
     recipients: Vec<Recipient>,
     attempts: Vec<AttemptRecord>,
     votes: SignatureCollector<Vote>,
@@ -166,12 +166,11 @@ impl SubmissionMachine {
             }
         }
         self.recipients.shuffle(&mut self.rng);
-        self.recipients.sort_by_key(|r| Some(r.index) != self.options.preferred_gateway);
     }
 
     fn get_wake_time(&self, now: Duration) -> Duration {
         let Schedule { deadline, retry_end_time, resend_end_time, end_time, .. } = self.schedule;
-        [POLL_INTERVAL, deadline, retry_end_time, resend_end_time, self.next_gateway_time]
+        [deadline, retry_end_time, resend_end_time, self.next_gateway_time]
             .into_iter()
             .chain(self.record_read.get_due_time())
             .chain(self.recipients.iter().map(|recipient| recipient.timer))

@@ -149,7 +149,6 @@ impl SubmissionMachine {
     fn record_progress(&mut self, position: usize, kind: RequestKind, now: Duration) {
         self.record_answer(position, kind, Answer::Accepted, now);
         let phase = match kind {
-            RequestKind::Probe if self.count_missing_holders() == 0 => Phase::Unused,
             RequestKind::Probe => Phase::Reachable,
             RequestKind::Attempt(_) | RequestKind::Poll(_) => Phase::Holding,
             RequestKind::Admission => Phase::Acked,

@@ -8,7 +8,7 @@ use zkpot_ledger::{Admission, Attempt, Certificate, DirectRequest, Goal, Signer,
 use super::SubmissionMachine;
 use crate::RequestError;
 use crate::admission::recipient::{Demand, Phase, Recipient, RequestKind};
-use crate::admission::schedule::{POLL_INTERVAL, get_poll_time};
+use crate::admission::schedule::get_poll_time;
 use crate::admission::{Action, Answer, AttemptRecord, Request, Route};
 
 impl SubmissionMachine {
@@ -78,27 +78,16 @@ impl SubmissionMachine {
         Request::Direct(DirectRequest::Admission(admission))
     }
 
-    /// Returns how many more validators should hold the transaction.
-    pub(super) fn count_missing_holders(&self) -> usize {
-        self.get_holder_limit().saturating_sub(self.count_recipients(Recipient::is_holder))
-    }
-
-    fn get_holder_limit(&self) -> usize {
-        match self.route {
+    fn compute_demand(&self, now: Duration) -> Demand {
+        let holder_limit = match self.route {
             Route::Direct => self.committee.get_validator_count(),
             Route::Standby => self.committee.get_fault_limit() + 1,
-        }
-    }
-
-    fn compute_demand(&self, now: Duration) -> Demand {
-        // After `POLL_INTERVAL`, other validators replace those that have not answered their probe.
-        let is_awaited =
-            |r: &Recipient| r.in_flight == Some(RequestKind::Probe) && now < POLL_INTERVAL;
-        let signer_count = self.count_recipients(|r| !r.has_failed()).min(self.get_holder_limit());
+        };
+        let signer_count = self.count_recipients(|r| !r.has_failed()).min(holder_limit);
         let lacks_quorum = signer_count < self.committee.get_quorum_size();
         Demand {
             has_certificate: self.certificate.is_some(),
-            needs_holder: self.count_missing_holders() > self.count_recipients(is_awaited),
+            needs_holder: self.count_recipients(Recipient::is_holder) < holder_limit,
             needs_gateway: now >= self.next_gateway_time
                 || (lacks_quorum && !self.recipients.iter().any(Recipient::is_gateway)),
         }

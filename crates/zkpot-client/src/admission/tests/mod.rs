@@ -186,7 +186,6 @@ fn a_large_proof_goes_to_one_more_validator_than_can_fail() {
     let network = Network::new(1 << 20);
     let run = network.run_submission(|call| call.answer_correctly());
     assert_saved(&network, &run);
-    assert_eq!(run.requests.iter().map(|(_, index, _)| index).collect::<BTreeSet<_>>().len(), 11);
     assert_eq!((run.count_requests(is_attempt), run.count_requests(asks_for_receipt)), (11, 1));
 
     for (name, faulty) in FAULTY_BEHAVIOURS {
@@ -205,6 +204,13 @@ fn a_large_proof_goes_to_one_more_validator_than_can_fail() {
         assert_saved(&network, &run);
         assert!(run.outcome_time < Duration::from_secs(2), "{name}: {:?}", run.outcome_time);
     }
+}
+
+#[test]
+fn a_large_proof_reaches_the_only_reachable_validator_without_a_timeout() {
+    let network = Network { remaining_ms: 400, ..Network::new(1 << 20) };
+    let run = network.run_submission(combine_behaviours(30, |_| None, |c| c.answer_correctly()));
+    assert_eq!((run.get_outcome_name(), run.outcome_time), ("saved", 3 * ROUND_TRIP));
 }
 
 #[test]
@@ -320,6 +326,23 @@ fn an_on_time_submission_never_ends_as_late() {
         });
         assert_eq!(run.get_outcome_name(), expected);
     }
+}
+
+#[test]
+fn a_retry_that_meets_fast_clocks_does_not_make_the_submission_late() {
+    let run = Network::new(PROOF_LENGTH).run_submission(|call| {
+        let code = if call.time.as_secs() < 28 { ErrorCode::NoQuorum } else { ErrorCode::Late };
+        call.answer_with(return_error(code))
+    });
+    assert_eq!(run.get_outcome_name(), "no_quorum");
+}
+
+#[test]
+fn one_late_refusal_suffices_after_the_deadline() {
+    let network = Network { remaining_ms: -1, ..Network::new(PROOF_LENGTH) };
+    let refuse = |call: &Call| call.answer_with(return_error(ErrorCode::Late));
+    let run = network.run_submission(combine_behaviours(30, |_| refuse_connection(), refuse));
+    assert_eq!(run.get_outcome_name(), "late");
 }
 
 #[test]
