@@ -9,6 +9,8 @@ use zkpot_ledger::{
 
 use crate::cluster::Cluster;
 
+pub const NONCE: Nonce = Nonce([7; 16]);
+
 /// One transaction, with one token for each validator.
 pub struct Bank {
     pub transaction: Transaction,
@@ -24,7 +26,7 @@ impl Bank {
 
     pub fn build_attempt(&self, cluster: &Cluster, index: usize, goal: Goal) -> DirectRequest {
         let (token, transaction) = (self.get_token(index), self.transaction.clone());
-        let attempt = Attempt::new_standby(self.id, cluster.get_key(index), &token, Nonce([7; 16]));
+        let attempt = Attempt::new_standby(self.id, cluster.get_key(index), &token, NONCE);
         let attempt = attempt.sign(cluster.find_sender_key(&transaction));
         DirectRequest::Attempt { goal, token, attempt, transaction }
     }
