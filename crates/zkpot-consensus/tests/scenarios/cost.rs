@@ -1,5 +1,7 @@
 //! The CPU time of the checker and the replica per submission.
 
+#![allow(clippy::disallowed_types, reason = "it measures real time")]
+
 use std::array;
 use std::time::{Duration, Instant};
 
