@@ -8,6 +8,7 @@ use zkpot_ledger::InclusionProof;
 use super::SubmissionMachine;
 use crate::admission::recipient::{Phase, Recipient};
 use crate::admission::refusal::{is_invalid, select_refusal};
+use crate::admission::schedule::get_poll_time;
 use crate::admission::{Action, Answer};
 use crate::{RequestError, SubmitOutcome};
 
@@ -69,14 +70,15 @@ impl SubmissionMachine {
     }
 
     /// Starts to read the record if the round has closed and no quorum is left. The other
-    /// validators first get as long again to answer, which usually makes the read unnecessary.
+    /// validators first get as long again to answer, up to one poll interval, which usually makes
+    /// the read unnecessary.
     pub(super) fn start_record_read(&mut self, now: Duration) -> Option<Action> {
         if self.record_read == RecordRead::Unneeded
             && self.is_round_closed(now)
             && self.includes_correct_recipient(|r| r.is_exhausted(&self.schedule, now))
         {
             let elapsed = now.checked_sub(self.schedule.deadline).unwrap_or(now);
-            self.record_read = RecordRead::DueAt(now + elapsed);
+            self.record_read = RecordRead::DueAt(get_poll_time(now).min(now + elapsed));
         }
         self.record_read.get_due_time().filter(|due_time| now >= *due_time)?;
         self.record_read = RecordRead::Started;
