@@ -1,6 +1,9 @@
 //! What a scenario does to a cluster.
 
+use std::time::Duration;
+
 use enumset::EnumSet;
+use zkpot_client::admission::Route;
 use zkpot_ledger::Round;
 
 use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
@@ -8,15 +11,19 @@ use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
 /// A fault, a repair or a client's request. Durations are in milliseconds.
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// A client sends a transaction.
+    /// A sender that uses one gateway at a time sends a transaction.
     Submit(Request),
+    /// A bank starts the production client.
+    StartBank(Submission),
     /// The hosts obtain the rows of the holdout benchmark.
     ReleaseHoldout(HostSet),
     /// The rule applies for a duration.
     DisturbLinks(LinkRule, u64),
     /// No message passes between the hosts and all others, for a duration.
     Isolate(HostSet, u64),
-    /// Every link rule ends.
+    /// Half of the requests of banks to the hosts lose their connection, and arrive late.
+    DisturbBankLinks(HostSet),
+    /// Every fault of a link ends.
     RepairLinks,
     /// The hosts crash.
     Crash(HostSet, Crash),
@@ -32,6 +39,8 @@ pub enum Action {
     SlowDisks(HostSet, u64),
     /// The hosts verify one proof at a time, each for this long. A healthy host may be that slow.
     SlowVerifiers(HostSet, u64),
+    /// Whether half of the hosts' verifications end without a verdict.
+    FailVerifiers(HostSet, bool),
     /// The wall clocks of the hosts jump to this offset from the true time.
     SetClocks(HostSet, i64),
     /// These hosts see the second instance of each Byzantine validator, and the others the first.
@@ -105,6 +114,56 @@ pub struct Request {
     pub gateway: HostIndex,
     /// How many more gateways the sender tries after a refusal or a silence.
     pub retry_count: u32,
+}
+
+/// One transaction, and the bank process that sends it.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// The sending bank. An operator sends a configuration change instead.
+    pub bank: usize,
+    /// The transaction's round.
+    pub round: Round,
+    /// Its content.
+    pub kind: TransactionKind,
+    /// Who collects the votes.
+    pub route: Route,
+    /// The validators that the process can connect to.
+    pub reachable: HostSet,
+    /// How long it retries. `None` means until the deadline.
+    pub retry_timeout: Option<Duration>,
+    /// Whether it starts with the genesis committee, and learns of changes from the responses.
+    pub knows_only_genesis: bool,
+    /// How it fails.
+    pub fault: BankFault,
+}
+
+impl Submission {
+    /// Returns a correct bank that reaches every validator and collects the votes itself.
+    pub fn new(bank: usize, round: Round, kind: TransactionKind) -> Self {
+        Self {
+            bank,
+            round,
+            kind,
+            route: Route::Direct,
+            reachable: HostSet::ALL,
+            retry_timeout: None,
+            knows_only_genesis: false,
+            fault: BankFault::None,
+        }
+    }
+}
+
+/// How a bank process fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BankFault {
+    /// It runs until it has an outcome.
+    None,
+    /// It sends its first attempts, and reads no answer to them.
+    CrashAfterSending,
+    /// It sends this many requests, probes included.
+    CrashAfterRequests(u64),
+    /// It shows its certificate to some validators or to none, near the deadline.
+    WithholdCertificate,
 }
 
 /// The content of a transaction.

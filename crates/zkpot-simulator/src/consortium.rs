@@ -7,13 +7,13 @@ use bytes::Bytes;
 use zkpot_ledger::testing::{TestConsortium, describe_validator};
 use zkpot_ledger::{
     ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, Evaluation,
-    PublicKey, Registration, Round, RoundContext, ScheduledBenchmark, SignedChange, Signer, Timing,
-    Transaction, Validator, get_quorum_size,
+    ModelLimit, NEWEST_RULES_VERSION, PublicKey, Registration, Round, RoundContext,
+    ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator, get_quorum_size,
 };
 use zkpot_model::{Architecture, ConfusionMatrix, ProofContext, Statement};
 
 use crate::crypto::{PlainSigner, compute_proof};
-use crate::{HostIndex, Request, Setup, TransactionKind};
+use crate::{HostIndex, Setup, TransactionKind};
 
 /// The Unix time at which every simulation and its round 1 start.
 pub(crate) const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -34,7 +34,7 @@ static KEYS: LazyLock<TestConsortium> =
 static VALIDATOR_INDEXES: LazyLock<BTreeMap<PublicKey, HostIndex>> =
     LazyLock::new(|| KEYS.settings.validators.iter().map(|v| v.public_key).zip(0..).collect());
 
-/// One edit of the members.
+/// One edit of the members, or of the rules that they follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
     /// The host joins the validators.
@@ -45,6 +45,8 @@ pub enum Membership {
     Replace(HostIndex, HostIndex),
     /// The bank changes its key.
     RotateBankKey(usize),
+    /// The newest rules replace those of the genesis.
+    RaiseRulesVersion,
 }
 
 /// Returns the key of validator `host`.
@@ -66,6 +68,9 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     let mut settings = KEYS.settings.clone();
     settings.timing =
         Timing { start_time_ms: START_TIME_MS, round_duration_ms: setup.round_duration_ms };
+    if setup.starts_with_rules_1 {
+        (settings.rules_version, settings.model_limit) = (1, ModelLimit::MaxHiddenUnits(128));
+    }
     settings.validators.truncate(setup.validator_count);
     settings.banks.truncate(setup.bank_count.min(MAX_BANK_COUNT));
     for (index, bank) in settings.banks.iter_mut().enumerate() {
@@ -82,15 +87,19 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     Arc::new(settings.try_into().expect("the simulated settings are valid"))
 }
 
-/// Signs the transaction of `request`, for a sender that believes `context` to be in force.
-pub(crate) fn build_transaction(request: &Request, context: &RoundContext) -> Transaction {
+/// Signs a transaction for a sender that believes `context` to be in force.
+pub(crate) fn build_transaction(
+    bank: usize,
+    round: Round,
+    kind: &TransactionKind,
+    context: &RoundContext,
+) -> Transaction {
     let configuration = context.get_configuration();
-    let Request { bank, round, .. } = *request;
     let quorum_size = get_quorum_size(configuration.validators.len());
     let bank_key = configuration.banks[bank].public_key.expect("no simulated bank leaves");
     let mut statement = build_statement(configuration, bank, round, bank_key);
     let mut proven_statement = None;
-    match &request.kind {
+    match kind {
         TransactionKind::Change(edits) => {
             return build_change(configuration, round, edits, quorum_size);
         }
@@ -133,7 +142,7 @@ pub(crate) fn build_transaction(request: &Request, context: &RoundContext) -> Tr
             &signer,
             context.get_cutoff_record_hash().filter(|_| context.get_benchmark() == Some(benchmark)),
         );
-    if request.kind == TransactionKind::InvalidSignature {
+    if *kind == TransactionKind::InvalidSignature {
         transaction.signed_header.signature.0[0] ^= 1;
     }
     transaction
@@ -179,6 +188,7 @@ fn build_change(
             name: describe_host(old).name,
             ..describe_host(new)
         }),
+        Membership::RaiseRulesVersion => Edit::SetRulesVersion(NEWEST_RULES_VERSION),
         Membership::RotateBankKey(bank) => Edit::RotateBankKey {
             name: parent.banks[bank].name.clone(),
             public_key: get_bank_key(FIRST_ROTATED_KEY_INDEX + bank),

@@ -17,6 +17,9 @@ pub enum Counter {
     MessageDelayed,
     MessageReordered,
     MessageDuplicated,
+    MessageDroppedOnOldLink,
+    BankConnectionReset,
+    BankCrash,
     Crash,
     CrashDuringBroadcast,
     UnsyncedWriteLost,
@@ -25,6 +28,7 @@ pub enum Counter {
     DiskRolledBack,
     Pause,
     ClockJump,
+    VerifierFailed,
     ProgressWithExactQuorum,
     ProgressDuringFaults,
     // Attacks.
@@ -47,6 +51,10 @@ pub enum Counter {
     FalseTransactionSent,
     FalseRecoveryAnswerSent,
     GarbageSent,
+    CertificateWithheld,
+    RequestStalled,
+    RequestReplayed,
+    FalseAnswerSent,
     // Paths of the replicas.
     Input,
     ProofQueued,
@@ -73,9 +81,14 @@ pub enum Counter {
     ChangeApplied,
     ChangeSuperseded,
     CommitteeResized,
+    RulesVersionRaised,
     // Responses.
     Receipt,
     OwedReceipt,
+    DirectVote,
+    DirectAck,
+    AnsweredPending,
+    AnsweredAdmitted,
     OutcomeUnknown,
     AnsweredFromRecord,
     RefusedLate,
@@ -85,7 +98,24 @@ pub enum Counter {
     RefusedRoundNotOpen,
     RefusedInvalidHeader,
     RefusedInvalidProof,
+    RefusedSealed,
+    RefusedSubmissionLimit,
+    RefusedWrongToken,
     RefusedOther,
+    // Paths of the client.
+    BankSaved,
+    BankRefused,
+    BankUnreachable,
+    BankUnknown,
+    BankFollowedChange,
+    // Conditions under which a promise was checked.
+    AcceptedByQuorum,
+    AcceptedByMinority,
+    SealingTimeChecked,
+    BankOwedReceipt,
+    BankLatencyChecked,
+    BankOnTime,
+    BankReachedOnlyMinority,
 }
 
 /// A count for each [`Counter`].

@@ -1,4 +1,4 @@
-//! A deterministic simulation of a whole consortium, on the production [`Replica`].
+//! A deterministic simulation of a whole consortium, on the production [`Replica`] and client.
 //!
 //! - A [`Cluster`] gives each replica a simulated clock, disk, verifier and network, and applies
 //!   [`Action`]s: faults and client requests.
@@ -27,10 +27,12 @@ mod scenario;
 mod violation;
 mod watchdog;
 
-pub use action::{Action, Crash, CrashTrigger, DiskFault, Request, TransactionKind};
+pub use action::{
+    Action, BankFault, Crash, CrashTrigger, DiskFault, Request, Submission, TransactionKind,
+};
 pub use adversary::Behavior;
 pub use campaign::{CampaignReport, Failure, run_campaign, run_seed};
-pub use cluster::{Cluster, RequestLog, Setup};
+pub use cluster::{BankProcess, Cluster, RequestLog, Setup};
 pub use consortium::{Membership, get_validator_signer};
 pub use coverage::{Counter, Coverage};
 pub use host_set::{HostIndex, HostSet};

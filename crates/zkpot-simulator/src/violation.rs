@@ -3,7 +3,7 @@
 use zkpot_consensus::Response;
 use zkpot_ledger::{AttemptId, RecordHash, Round, TransactionId};
 
-use crate::HostIndex;
+use crate::{Counter, HostIndex};
 
 /// A broken promise, a broken signing rule or a lack of progress. `host` is always a correct one.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -33,6 +33,12 @@ pub enum Violation {
     InvalidEffect { host: HostIndex, cause: &'static str },
     #[error("healthy host {host} answered the on-time transaction {id:.8} with {response:?}")]
     ReceiptDenied { host: HostIndex, id: TransactionId, response: Box<Response> },
+    #[error("the record of round {round} lacks {id:.8}, in spite of the condition {condition}")]
+    AcceptedMissing { round: Round, id: TransactionId, condition: Counter },
+    #[error("host {host} sealed round {round} after {actual_ms} ms, expected at most {max_ms} ms")]
+    SlowSeal { host: HostIndex, round: Round, actual_ms: u64, max_ms: u64 },
+    #[error("bank process {index} ended {id:.8} with \"{outcome}\", but {cause}")]
+    WrongOutcome { index: usize, id: TransactionId, outcome: String, cause: &'static str },
     #[error("round {round} was closed {early_ms} ms before its deadline, but {cause}")]
     ClosedEarly { round: Round, early_ms: u64, cause: &'static str },
     #[error("no progress towards {goal} for {stalled_ms} ms:\n{statuses}")]

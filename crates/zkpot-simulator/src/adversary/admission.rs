@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use zkpot_consensus::{Admission, RoundMessage};
 use zkpot_ledger::claims::{Ack, Vote};
-use zkpot_ledger::{AttemptId, Header, SignedAttempt, Transaction, TransactionId};
+use zkpot_ledger::{
+    AttemptId, DirectRequest, Goal, Header, SignedAttempt, Token, Transaction, TransactionId,
+};
 
 use super::pool::SignaturePool;
 use super::{Attack, Behavior, Forgery};
@@ -100,6 +102,16 @@ impl Attack<'_> {
         let member = self.draw_member();
         let message = RoundMessage::Attempt(attempt, transaction.clone());
         self.send_now(member, self.attacker.correct - HostSet::of([gateway]), message);
+        // The adversary has seen all of a standby's request, except for its token.
+        let token = Token(self.attacker.random.random());
+        let request = DirectRequest::Attempt {
+            goal: Goal::Vote,
+            token,
+            attempt,
+            transaction: transaction.clone(),
+        };
+        let delay_ms = self.attacker.draw_delay();
+        self.attacker.forgeries.push((delay_ms, Forgery::Request(HostSet::of([gateway]), request)));
         for _ in 0..2 {
             let delay_ms = self.attacker.random.random_range(0..8_000);
             self.attacker

@@ -6,6 +6,7 @@
 
 mod admission;
 mod agreement;
+mod clients;
 mod garbage;
 mod pool;
 mod tampering;
@@ -18,10 +19,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use zkpot_consensus::{Message, RoundMessage};
 use zkpot_ledger::claims::Closed;
-use zkpot_ledger::{ChainId, Round, SignedAttempt, Transaction};
+use zkpot_ledger::{ChainId, DirectRequest, Round, SignedAttempt, Transaction};
 
 use self::admission::AdmissionKnowledge;
 use self::agreement::AgreementKnowledge;
+pub(crate) use self::clients::Interception;
 use self::pool::Coalition;
 use crate::monitor::Monitor;
 use crate::{Counter, Coverage, HostIndex, HostSet, MessageKind, Random, Setup};
@@ -59,6 +61,10 @@ pub enum Behavior {
     LieInRecovery,
     /// They decline every attempt, and send messages with meaningless or extreme contents.
     SendGarbage,
+    /// They leave most of the banks' direct requests unanswered.
+    StallClients,
+    /// They answer direct requests with false refusals, signatures and certificates.
+    LieToClients,
 }
 
 impl Behavior {
@@ -68,7 +74,7 @@ impl Behavior {
 }
 
 /// Something that the adversary sends.
-#[allow(clippy::large_enum_variant, reason = "both variants are large")]
+#[allow(clippy::large_enum_variant, reason = "all variants are large")]
 pub(crate) enum Forgery {
     Message {
         sender: HostIndex,
@@ -77,6 +83,8 @@ pub(crate) enum Forgery {
     },
     /// A correct gateway receives this attempt again.
     Resubmission(SignedAttempt, Transaction),
+    /// The hosts receive a direct request that no bank sent them.
+    Request(HostSet, DirectRequest),
 }
 
 /// The adversary's means of action, apart from its knowledge.

@@ -17,6 +17,11 @@ impl Cluster {
         let list_hosts = |hosts: HostSet| (hosts & all_hosts).iter();
         match action {
             Action::Submit(request) => self.submit_request(&request)?,
+            Action::StartBank(submission) => self.start_bank_process(submission)?,
+            Action::DisturbBankLinks(hosts) => {
+                list_hosts(hosts)
+                    .for_each(|index| self.hosts[index].has_unstable_bank_links = true);
+            }
             Action::ReleaseHoldout(hosts) => {
                 list_hosts(hosts).try_for_each(|i| self.store_holdout(i))?
             }
@@ -24,6 +29,7 @@ impl Cluster {
                 self.network.add_rule(rule, now_ms, duration_ms);
             }
             Action::Isolate(hosts, duration_ms) => {
+                self.partition = Some((hosts & all_hosts, now_ms..now_ms + duration_ms));
                 let others = HostSet::ALL - hosts;
                 self.network.add_rule(LinkRule::cut_links(hosts, others), now_ms, duration_ms);
                 self.network.add_rule(LinkRule::cut_links(others, hosts), now_ms, duration_ms);
@@ -48,6 +54,9 @@ impl Cluster {
             }
             Action::SlowVerifiers(hosts, cost_ms) => {
                 list_hosts(hosts).for_each(|i| self.hosts[i].verification_cost_ms = cost_ms);
+            }
+            Action::FailVerifiers(hosts, is_failing) => {
+                list_hosts(hosts).for_each(|i| self.hosts[i].is_verifier_failing = is_failing);
             }
             Action::SetClocks(hosts, offset_ms) => {
                 for index in list_hosts(hosts) {
@@ -92,6 +101,7 @@ impl Cluster {
         self.hosts[index].process = None;
         self.monitor.coverage.increment(Counter::Crash);
         self.update_links();
+        self.reset_bank_connections(index);
         let restart = Action::Restart(HostSet::of([index]));
         self.schedule_action(self.get_time_ms() + crash.downtime_ms, restart);
         Ok(())
@@ -159,6 +169,7 @@ impl Cluster {
         let Some(backlog) = process.and_then(|process| process.backlog.take()) else {
             return Ok(());
         };
+        self.hosts[index].resumed_at_ms = self.get_time_ms();
         backlog.into_iter().try_for_each(|input| self.handle_input(index, input))?;
         self.execute_effects(index)
     }

@@ -1,13 +1,19 @@
 //! One machine: it feeds its replica and carries out the effects, as the validator process does.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_consensus::{Effect, Event, Identity, MemoryStorage, Message, Replica, Timestamp, Write};
+use zkpot_client::admission::Reply;
+use zkpot_consensus::{
+    CheckedEvent, Effect, Event, Identity, JournalEntry, MemoryStorage, Message, Refusal, Replica,
+    RequestId, Response, Timestamp, Write,
+};
 use zkpot_ledger::{BootId, Configuration, Signer};
 
+use super::direct::find_direct_index;
 use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
 use crate::consortium::{START_TIME_MS, find_validator};
@@ -27,7 +33,6 @@ pub(super) struct Host {
     pub is_byzantine: bool,
     pub process: Option<Process>,
     pub boot_count: u32,
-    pub boot_id: BootId,
     /// It never starts again.
     pub is_decommissioned: bool,
     pub disk: MemoryStorage,
@@ -40,9 +45,15 @@ pub(super) struct Host {
     pub verification_cost_ms: u64,
     /// When the last job that occupied the verifier ends.
     pub verifier_busy_until_ms: u64,
+    pub is_verifier_failing: bool,
+    /// When it last stored the admission of a sender's only transaction.
+    pub admitted_at_ms: u64,
     pub clock_offset_ms: i64,
     /// The lowest and the highest `clock_offset_ms` so far.
     pub clock_offset_range_ms: (i64, i64),
+    pub has_unstable_bank_links: bool,
+    /// When it was last paused.
+    pub resumed_at_ms: u64,
     /// A crash that waits for its trigger.
     pub armed_crash: Option<Crash>,
 }
@@ -50,14 +61,24 @@ pub(super) struct Host {
 pub(super) struct Process {
     pub replica: Replica,
     started_at_ms: u64,
+    /// The time of the last input that was not a request.
+    stamped_at_ms: u64,
     pub recovered_at_ms: Option<u64>,
     /// The validators that it keeps links to.
     pub peers: HostSet,
     pub outstanding_batch: Option<Vec<Write>>,
     pub verifier: VerifierQueue,
+    /// The requests that are stamped and checked, and that other inputs overtake meanwhile.
+    requests: VecDeque<(Timestamp, RequestId, CheckedEvent)>,
     timer_at_ms: u64,
     /// While it is paused, the inputs that have arrived.
     pub backlog: Option<Vec<Input>>,
+}
+
+impl Process {
+    fn report_request_backlog(&mut self) {
+        self.replica.set_request_backlog(self.requests.front().map(|(arrival, ..)| *arrival));
+    }
 }
 
 impl Host {
@@ -68,7 +89,6 @@ impl Host {
             is_byzantine: setup.byzantine.contains(validator),
             process: None,
             boot_count: 0,
-            boot_id: BootId([0; 16]),
             is_decommissioned: false,
             snapshot: disk.clone(),
             disk,
@@ -77,10 +97,23 @@ impl Host {
             max_disk_delay_ms: setup.max_disk_delay_ms,
             verification_cost_ms: 0,
             verifier_busy_until_ms: 0,
+            is_verifier_failing: false,
+            admitted_at_ms: 0,
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
+            has_unstable_bank_links: false,
+            resumed_at_ms: 0,
             armed_crash: None,
         }
+    }
+
+    /// Returns whether one process has served the banks without interruption since `time_ms`.
+    pub fn is_undisturbed_since(&self, time_ms: u64) -> bool {
+        let is_running =
+            |process: &Process| process.started_at_ms < time_ms && process.backlog.is_none();
+        self.process.as_ref().is_some_and(is_running)
+            && self.resumed_at_ms < time_ms
+            && !self.has_unstable_bank_links
     }
 
     /// Returns whether the replica can have ignored a jump of the wall clock (rule W1).
@@ -92,6 +125,12 @@ impl Host {
     pub fn read_slowest_clock(&self, now_ms: u64) -> u64 {
         let lag_ms = self.clock_offset_ms.abs_diff(self.clock_offset_range_ms.0);
         self.read_wall_clock(now_ms) - if self.has_clock_jumped() { lag_ms } else { 0 }
+    }
+
+    fn read_clocks(&self, now_ms: u64) -> Timestamp {
+        let uptime_ms = self.process.as_ref().map_or(0, |process| now_ms - process.started_at_ms);
+        let monotonic = Duration::from_millis(uptime_ms);
+        Timestamp { monotonic, wall_ms: self.read_wall_clock(now_ms) }
     }
 
     pub fn read_wall_clock(&self, now_ms: u64) -> u64 {
@@ -106,18 +145,20 @@ impl Cluster {
             return Ok(());
         }
         host.boot_count += 1;
-        host.boot_id = BootId(self.random.random());
+        let boot_id = BootId(self.random.random());
         let signer = Arc::new(get_validator_signer(host.validator));
-        let identity = Identity { signer, scheme: &PlainScheme, boot_id: host.boot_id };
-        let now = Timestamp { monotonic: Duration::ZERO, wall_ms: host.read_wall_clock(now_ms) };
+        let identity = Identity { signer, scheme: &PlainScheme, boot_id };
+        let now = host.read_clocks(now_ms);
         let parameters = self.setup.parameters.clone();
         host.process = Some(Process {
             replica: Replica::new(identity, parameters, host.disk.load_state(), now),
             started_at_ms: now_ms,
+            stamped_at_ms: now_ms,
             recovered_at_ms: None,
             peers: HostSet::EMPTY,
             outstanding_batch: None,
             verifier: VerifierQueue::default(),
+            requests: VecDeque::new(),
             timer_at_ms: u64::MAX,
             backlog: None,
         });
@@ -166,18 +207,31 @@ impl Cluster {
                 self.finish_verification(index, &job);
                 return Ok(());
             }
+            Input::Request(request_id, event) => {
+                self.queue_request(index, request_id, *event);
+                return Ok(());
+            }
+            Input::Probe(caller) => {
+                self.send_reply(index, caller, Ok(Reply::Reachable));
+                return Ok(());
+            }
+            Input::RequestDue => {
+                self.pass_request(index);
+                return Ok(());
+            }
             Input::Timer => None,
         };
         let host = &mut self.hosts[index];
-        let wall_ms = host.read_wall_clock(now_ms);
+        let now = host.read_clocks(now_ms);
         let Some(process) = &mut host.process else { return Ok(()) };
-        let monotonic = Duration::from_millis(now_ms - process.started_at_ms);
-        let now = Timestamp { monotonic, wall_ms };
         match event {
-            Some(event) => process.replica.handle_event(now, event),
+            Some(event) => {
+                process.stamped_at_ms = now_ms;
+                process.replica.handle_event(now, event);
+            }
             None if process.timer_at_ms > now_ms => return Ok(()),
             None => {
-                process.timer_at_ms = u64::MAX;
+                (process.stamped_at_ms, process.timer_at_ms) = (now_ms, u64::MAX);
                 process.replica.handle_timeout(now);
                 if process.recovered_at_ms.is_none() {
                     self.check_recovery(index)?;
@@ -186,6 +240,35 @@ impl Cluster {
         }
         self.monitor.coverage.increment(Counter::Input);
         Ok(())
+    }
+
+    fn queue_request(&mut self, index: HostIndex, request_id: RequestId, event: Event) {
+        self.write_trace(format_args!("{index} receives {event:?}"));
+        let arrival = self.hosts[index].read_clocks(self.get_time_ms());
+        let Some(process) = &mut self.hosts[index].process else { return };
+        let checked_events = process.replica.get_checker().check_batch(vec![event]).into_iter();
+        process.requests.extend(checked_events.map(|event| (arrival, request_id, event)));
+        process.report_request_backlog();
+        match self.setup.max_request_delay_ms {
+            0 => self.pass_request(index),
+            max_ms => {
+                let delay_ms = self.random.random_range(0..=max_ms);
+                self.schedule_input(delay_ms, index, Input::RequestDue);
+            }
+        }
+    }
+
+    /// Passes the oldest queued request to the replica.
+    fn pass_request(&mut self, index: HostIndex) {
+        let Some(process) = &mut self.hosts[index].process else { return };
+        let Some((arrival, request_id, event)) = process.requests.pop_front() else { return };
+        process.report_request_backlog();
+        process.replica.handle_checked_event(arrival, event);
+        if let Some(request_index) = find_direct_index(request_id) {
+            let log = &mut self.direct_requests[request_index];
+            (log.passed_at_ms, log.is_accepted) = (Some(self.queue.get_time_ms()), true);
+        }
+        self.monitor.coverage.increment(Counter::Input);
     }
 
     /// Notes when the recovery of `index` has ended.
@@ -218,11 +301,32 @@ impl Cluster {
                 write => self.write_trace(format_args!("{index} stores {write:?}")),
             }
             if !self.hosts[index].is_byzantine {
-                self.monitor.observe_write(index, &write)?;
+                self.check_write(index, &write)?;
             }
             self.hosts[index].disk.apply_write(write);
         }
         Ok(())
+    }
+
+    fn check_write(&mut self, index: HostIndex, write: &Write) -> Result<(), Violation> {
+        let final_round = self.monitor.get_ledger().get_round();
+        self.monitor.observe_write(index, write)?;
+        match write {
+            Write::Record { record, state, .. } if state.get_round() > final_round => {
+                self.check_guarantee(&record.record)
+            }
+            Write::Journal(round, JournalEntry::Manifest(_)) => {
+                self.record_pause(index, *round);
+                self.check_sealing_time(index, *round)
+            }
+            Write::Journal(_, JournalEntry::Admission(admission))
+                if self.monitor.count_transactions(&admission.header) == 1 =>
+            {
+                self.hosts[index].admitted_at_ms = self.get_time_ms();
+                Ok(())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn execute_effects(&mut self, index: HostIndex) -> Result<(), Violation> {
@@ -240,7 +344,19 @@ impl Cluster {
                 }
                 Effect::Verify(job) => self.queue_verification(index, job),
                 Effect::DeferVerification(id) => process.verifier.defer_job(id),
-                Effect::Respond(id, response) => self.handle_response(index, id, response)?,
+                Effect::Respond(id, response) => {
+                    self.write_trace(format_args!("{index} answers request {id}: {response:?}"));
+                    // This refusal precedes the write of the manifest.
+                    if let Response::Refused(Refusal::Sealed { round }) = response {
+                        self.record_pause(index, round);
+                    }
+                    match find_direct_index(id) {
+                        Some(request_index) => {
+                            self.handle_direct_response(request_index, response)?
+                        }
+                        None => self.handle_response(index, id, response)?,
+                    }
+                }
                 Effect::Report(round) => self.handle_report(index, round)?,
                 Effect::SetPeers(validators) => {
                     let peers = validators.iter().filter_map(|v| find_validator(&v.public_key));
@@ -261,13 +377,16 @@ impl Cluster {
         if timer_at_ms >= process.timer_at_ms {
             return Ok(());
         }
-        if timer_at_ms <= now_ms {
+        // The replica's time is that of its latest stamp, which a queued request's lags behind.
+        if timer_at_ms <= process.stamped_at_ms {
             let cause = "it requests a timeout that is not in the future";
             return Err(Violation::InvalidEffect { host: index, cause });
         }
         process.timer_at_ms = timer_at_ms;
-        self.queue
-            .push_after(timer_at_ms - now_ms, Task::Input(index, host.boot_count, Input::Timer));
+        self.queue.push_after(
+            timer_at_ms.saturating_sub(now_ms),
+            Task::Input(index, host.boot_count, Input::Timer),
+        );
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use rand::RngExt;
-use zkpot_consensus::{Event, Message};
+use zkpot_consensus::{Event, Message, RoundMessage, WIRE_VERSION};
 use zkpot_ledger::{PublicKey, Signer};
 
 use super::host::Host;
@@ -78,7 +78,9 @@ impl Cluster {
 
     pub(super) fn repair_links(&mut self) {
         self.network.clear_rules();
+        self.partition = None;
         for sender in 0..self.hosts.len() {
+            self.hosts[sender].has_unstable_bank_links = false;
             for recipient in self.links.lossy_links[sender].iter() {
                 self.reconnect_link(sender, recipient);
             }
@@ -121,6 +123,12 @@ impl Cluster {
                 }
             }
         } else {
+            if let Message::Round(_, RoundMessage::Vote(vote)) = &*message
+                && keys != self.monitor.get_gateway(vote.claim.attempt_id).as_slice()
+            {
+                let cause = "it sent a vote to a peer that is not the attempt's gateway";
+                return Err(Violation::InvalidEffect { host: sender, cause });
+            }
             self.monitor.observe_message(sender, &message)?;
             if recipients.iter().any(|recipient| self.hosts[recipient].is_byzantine) {
                 self.adversary.observe_message(validator, &message, &mut self.monitor);
@@ -148,7 +156,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn execute_forgery(&mut self, forgery: Forgery) {
+    pub(super) fn execute_forgery(&mut self, forgery: Forgery) -> Result<(), Violation> {
         match forgery {
             Forgery::Message { sender, recipients, message } => {
                 self.inject_message(sender, recipients, message);
@@ -156,10 +164,23 @@ impl Cluster {
             Forgery::Resubmission(attempt, transaction) => {
                 self.replay_attempt(attempt, transaction)
             }
+            Forgery::Request(hosts, request) => {
+                for host in hosts.iter() {
+                    self.monitor.coverage.increment(Counter::RequestReplayed);
+                    self.deliver_direct_request(host, request.clone(), None)?;
+                }
+            }
         }
+        Ok(())
     }
 
     fn transmit_message(&mut self, sender: HostIndex, recipient: HostIndex, message: Rc<Message>) {
+        let old_wire_hosts = self.setup.old_wire_hosts;
+        if message.get_wire_version() > WIRE_VERSION
+            && (old_wire_hosts.contains(sender) || old_wire_hosts.contains(recipient))
+        {
+            return self.monitor.coverage.increment(Counter::MessageDroppedOnOldLink);
+        }
         let (kind, class) = (MessageKind::from_message(&message), message.get_class());
         let delivery = self.network.plan_delivery(
             Transmission { sender, recipient, kind, class },

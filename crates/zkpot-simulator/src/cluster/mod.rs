@@ -1,26 +1,33 @@
 //! The event loop of a simulation.
 
-mod clients;
+mod banks;
+mod direct;
 mod faults;
+mod gateways;
+mod guarantee;
 mod host;
 mod links;
 mod obligations;
+mod outcomes;
 mod progress;
 mod verifier;
 
 use std::fmt::{self, Write as _};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use enumset::EnumSet;
 use rand::SeedableRng;
 use zkpot_consensus::{
-    Event, History, Message, Parameters, Read, Replica, Status, VerificationJob,
+    Event, History, Message, Parameters, Read, Replica, RequestId, Status, VerificationJob,
 };
 use zkpot_ledger::{Committee, Configuration, FinalRecord, Round};
 
-pub use self::clients::RequestLog;
+pub use self::banks::BankProcess;
+use self::banks::{BankTask, Caller};
+use self::direct::DirectLog;
+pub use self::gateways::RequestLog;
 use self::host::Host;
 use self::links::Links;
 use crate::adversary::{Adversary, Forgery};
@@ -53,12 +60,20 @@ pub struct Setup {
     /// The most validators that may count as faulty at once because they lost a disk. A crash that
     /// would exceed it leaves the disk intact.
     pub max_disk_loss_count: usize,
+    /// Whether the genesis has rules version 1 instead of the newest.
+    pub starts_with_rules_1: bool,
     /// The time between two deadlines.
     pub round_duration_ms: u64,
     /// The one round with a holdout benchmark, at least 3. Its cut-off is two rounds earlier.
     pub holdout_round: Option<Round>,
     /// The one-way delay of a healthy link.
     pub latency_ms: RangeInclusive<u64>,
+    /// The one-way delay between a bank and a validator.
+    pub bank_latency_ms: RangeInclusive<u64>,
+    /// The hosts whose links carry only the messages of the oldest wire version.
+    pub old_wire_hosts: HostSet,
+    /// The longest time that a client's request waits in front of the replica.
+    pub max_request_delay_ms: u64,
     /// The longest write or read of a healthy disk.
     pub max_disk_delay_ms: u64,
     /// The longest delay of a verdict, in addition to the queue of a slow verifier.
@@ -80,9 +95,13 @@ impl Setup {
             byzantine: HostSet::EMPTY,
             behaviors: EnumSet::empty(),
             max_disk_loss_count: usize::MAX,
+            starts_with_rules_1: false,
             round_duration_ms: 10_000,
             holdout_round: None,
             latency_ms: 1..=10,
+            bank_latency_ms: 1..=10,
+            old_wire_hosts: HostSet::EMPTY,
+            max_request_delay_ms: 0,
             max_disk_delay_ms: 5,
             max_verification_delay_ms: 50,
             parameters: Parameters::default(),
@@ -105,6 +124,12 @@ impl Setup {
 enum Input {
     Message(HostIndex, Rc<Message>),
     Event(Box<Event>),
+    /// A bank opens a connection.
+    Probe(Caller),
+    /// A client's request arrives.
+    Request(RequestId, Box<Event>),
+    /// The oldest request leaves its queue.
+    RequestDue,
     Read(Box<Read>),
     JobFinished(Box<VerificationJob>),
     WriteCompleted,
@@ -118,6 +143,7 @@ enum Task {
     Reconnect(HostIndex, HostIndex),
     /// The sender of this request tries another gateway, unless it has a receipt.
     Retry(usize),
+    Bank(Box<BankTask>),
     Forgery(Box<Forgery>),
     AdversaryTick,
 }
@@ -134,6 +160,10 @@ pub struct Cluster {
     monitor: Monitor,
     adversary: Adversary,
     requests: Vec<RequestLog>,
+    direct_requests: Vec<DirectLog>,
+    banks: Vec<BankProcess>,
+    /// One side of the latest partition, and its period.
+    partition: Option<(HostSet, Range<u64>)>,
     /// The hosts that no fault affects, and the time from which that shows.
     healthy: Option<(HostSet, u64)>,
     /// The latest time for which a message or a write has been scheduled.
@@ -158,6 +188,9 @@ impl Cluster {
             monitor: Monitor::new(Arc::clone(&genesis), hosts.len(), setup.byzantine, skew_ms),
             adversary: Adversary::new(&setup, genesis.chain_id, Random::from_rng(&mut random)),
             requests: Vec::new(),
+            direct_requests: Vec::new(),
+            banks: Vec::new(),
+            partition: None,
             healthy: None,
             latest_input_ms: 0,
             trace: String::new(),
@@ -166,6 +199,7 @@ impl Cluster {
             random,
             hosts,
         };
+        cluster.write_trace(format_args!("{:?}", cluster.setup.clone()));
         cluster.monitor.coverage.increment_if(Counter::TwinStarted, has_twins);
         cluster.schedule_action(0, Action::Restart(HostSet::ALL));
         if !cluster.setup.behaviors.is_empty() {
@@ -208,7 +242,8 @@ impl Cluster {
                 Task::Action(action) => self.execute_action(*action)?,
                 Task::Reconnect(sender, recipient) => self.reconnect_link(sender, recipient),
                 Task::Retry(request_index) => self.retry_request(request_index)?,
-                Task::Forgery(forgery) => self.execute_forgery(*forgery),
+                Task::Forgery(forgery) => self.execute_forgery(*forgery)?,
+                Task::Bank(task) => self.execute_bank_task(*task)?,
                 Task::AdversaryTick => {
                     self.adversary.handle_tick(&mut self.monitor);
                     self.queue.push_after(TICK_MS, Task::AdversaryTick);
@@ -239,6 +274,11 @@ impl Cluster {
     /// Returns every delivery of an attempt to a gateway, oldest first.
     pub fn get_requests(&self) -> &[RequestLog] {
         &self.requests
+    }
+
+    /// Returns every run of a bank's client, oldest first.
+    pub fn get_bank_processes(&self) -> &[BankProcess] {
+        &self.banks
     }
 
     /// Returns the replica of `host`, unless it is down.

@@ -1,15 +1,18 @@
 //! When a healthy quorum owes a transaction its receipt, and which backlog excuses it.
 
+use std::time::Duration;
+
+use zkpot_consensus::{Refusal, Response};
 use zkpot_ledger::{Header, Round};
 
-use super::Cluster;
+use super::{Cluster, Setup};
 use crate::consortium::HOLDOUT_DIGEST;
-use crate::{HostIndex, HostSet};
+use crate::{HostIndex, HostSet, Violation};
 
 /// How long after a fault or a recovery a validator may still be suspected or slow.
 const SETTLING_TIME_MS: u64 = 2_000;
-/// A receipt is owed only this far inside a round, because healthy clocks differ slightly.
-const ROUND_MARGIN_MS: u64 = 300;
+/// A receipt is owed only this far inside a round, on every healthy clock.
+const ROUND_MARGIN_MS: u64 = 200;
 /// Bounds the writes and round trips between the last verdict and the admission.
 const ADMISSION_MARGIN_MS: u64 = 1_000;
 
@@ -36,26 +39,83 @@ impl Cluster {
     /// Returns the gateways that owe a receipt for any valid transaction of `round` sent now.
     pub(super) fn list_obliged_gateways(&self, round: Round) -> HostSet {
         let (now_ms, ready) = (self.get_time_ms(), self.list_ready_hosts(round));
-        let is_on_time = self.get_round_at(now_ms.saturating_sub(ROUND_MARGIN_MS)) == round
-            && self.get_round_at(now_ms + ROUND_MARGIN_MS) == round;
+        let margin_ms = ROUND_MARGIN_MS + self.get_clock_error_ms();
+        let is_on_time = self.get_round_at(now_ms.saturating_sub(margin_ms)) == round
+            && self.get_round_at(now_ms + margin_ms) == round;
         // Only more than f faulty clocks can have made a healthy validator close the round early.
         let is_open =
             (self.monitor.list_closed_hosts(round) & self.list_healthy_hosts()).is_empty();
         if is_on_time && is_open { ready } else { HostSet::EMPTY }
     }
 
+    /// Checks the `response` of `host` to an on-time transaction that has not got its receipt.
+    pub(super) fn check_denial(
+        &self,
+        host: HostIndex,
+        header: &Header,
+        sent_at_ms: u64,
+        response: &Response,
+    ) -> Result<(), Violation> {
+        let is_excused = self.is_overloaded(header, sent_at_ms) || self.is_over_limit(header);
+        if !is_excused || matches!(response, Response::Refused(Refusal::Late { .. })) {
+            let (id, response) = (header.compute_id(), Box::new(response.clone()));
+            return Err(Violation::ReceiptDenied { host, id, response });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the sender of `header` has sent more transactions than its round allows.
+    pub(super) fn is_over_limit(&self, header: &Header) -> bool {
+        self.monitor.count_transactions(header) > self.setup.parameters.max_transactions_per_sender
+    }
+
+    /// Returns the largest offset of a healthy clock.
+    pub(super) fn get_clock_error_ms(&self) -> u64 {
+        let hosts = self.list_healthy_hosts().iter();
+        hosts.map(|index| self.hosts[index].clock_offset_ms.unsigned_abs()).max().unwrap_or(0)
+    }
+
     /// Returns whether a healthy verifier was still busy when the transaction with `header`, sent at
-    /// `sent_at_ms`, ran out of time. That is half a round after the deadline, or a drain timeout
-    /// after `sent_at_ms` if other transactions of its sender can have demoted it.
+    /// `sent_at_ms`, ran out of time.
     pub(super) fn is_overloaded(&self, header: &Header, sent_at_ms: u64) -> bool {
-        let round_duration_ms = self.setup.round_duration_ms;
-        let limit_ms = if self.monitor.count_transactions(header) > 1 {
-            sent_at_ms + self.setup.parameters.min_drain_timeout.as_millis() as u64
-        } else {
-            header.round * round_duration_ms + round_duration_ms / 2
-        };
         let margin_ms = self.setup.max_verification_delay_ms + ADMISSION_MARGIN_MS;
-        self.get_backlog_end_ms() + margin_ms >= limit_ms
+        let end_ms = self.get_backlog_end_ms();
+        end_ms > sent_at_ms && end_ms + margin_ms >= self.compute_backlog_limit_ms(header)
+    }
+
+    /// Returns until when a backlog must not lose the transaction with `header` (rule S6).
+    fn compute_backlog_limit_ms(&self, header: &Header) -> u64 {
+        let Setup { ref parameters, round_duration_ms, old_wire_hosts, .. } = self.setup;
+        let (id, deadline_ms) = (header.compute_id(), header.round * round_duration_ms);
+        let logs = self.direct_requests.iter().filter(|log| log.transaction_id == id);
+        let logs = logs.filter(|log| log.is_host_ready && log.is_accepted);
+        let holders = HostSet::of(logs.map(|log| log.host));
+        let Some(log) = self.monitor.get_round(header.round) else { return 0 };
+        let has_old_link = !(self.list_healthy_hosts() & old_wire_hosts).is_empty();
+        // The peers of a minority wait for it only while its admissions keep arriving. They know of
+        // a gateway's attempt from the start, and of a standby only by rule A12.
+        let extension = match (holders.is_empty(), log.is_sealed_after_pause) {
+            _ if log.is_quorum(holders) => Duration::MAX,
+            (false, _) if has_old_link => parameters.max_clock_skew,
+            (false, true) => parameters.seal_delay,
+            (true, true) => parameters.min_drain_timeout,
+            (_, false) => Duration::MAX,
+        };
+        let limit_ms =
+            deadline_ms + extension.as_millis().min(u128::from(round_duration_ms / 2)) as u64;
+        let may_be_demoted = self.monitor.count_transactions(header) > 1;
+        let drain_end_ms = deadline_ms + parameters.min_drain_timeout.as_millis() as u64;
+        if may_be_demoted { limit_ms.min(drain_end_ms) } else { limit_ms }
+    }
+
+    /// Notes whether the admissions had paused when `host` sealed `round`.
+    pub(super) fn record_pause(&mut self, host: HostIndex, round: Round) {
+        // An admission is durable up to two writes after it arrived.
+        let pause_ms =
+            self.get_time_ms() - self.hosts[host].admitted_at_ms + 2 * self.setup.max_disk_delay_ms;
+        self.monitor.get_round_mut(round).is_sealed_after_pause |=
+            self.list_healthy_hosts().contains(host)
+                && Duration::from_millis(pause_ms) >= self.setup.parameters.seal_delay;
     }
 
     /// Returns until when any healthy verifier has been busy.

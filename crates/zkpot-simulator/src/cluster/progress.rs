@@ -3,7 +3,7 @@
 use zkpot_consensus::History;
 use zkpot_ledger::Round;
 
-use super::{Cluster, RequestLog, TICK_MS};
+use super::{Cluster, TICK_MS};
 use crate::{
     Action, Counter, Crash, FOREVER_MS, HostIndex, HostSet, Request, TransactionKind, Violation,
 };
@@ -35,6 +35,7 @@ impl Cluster {
             Action::SetClocks(HostSet::ALL, 0),
             Action::SlowDisks(HostSet::ALL, self.setup.max_disk_delay_ms),
             Action::SlowVerifiers(HostSet::ALL, 0),
+            Action::FailVerifiers(HostSet::ALL, false),
             Action::Resume(HostSet::ALL),
             Action::Restart(HostSet::ALL),
             Action::DeclareHealthy(live),
@@ -62,9 +63,16 @@ impl Cluster {
             cluster.list_live_members().iter().all(|host| cluster.has_history(host, round))
         })?;
 
-        let request_count = self.requests.len();
+        let (request_count, direct_count) = (self.requests.len(), self.direct_requests.len());
         self.wait_until("a response to every request", |cluster| {
-            cluster.requests[..request_count].iter().all(|log| !cluster.is_unanswered(log))
+            let mut logs = cluster.requests[..request_count].iter();
+            let mut direct_logs = cluster.direct_requests[..direct_count].iter();
+            logs.all(|l| l.response.is_some() || !cluster.owes_responses(l.gateway, l.boot_count))
+                && direct_logs
+                    .all(|l| l.is_answered || !cluster.owes_responses(l.host, Some(l.boot_count)))
+        })?;
+        self.wait_until("the end of every bank process", |cluster| {
+            cluster.banks.iter().all(|bank| bank.machine.is_none())
         })?;
         let committee = self.monitor.get_newest_round().context.get_committee();
         let is_exact = self.list_live_members().len() == committee.get_quorum_size();
@@ -136,12 +144,12 @@ impl Cluster {
         })
     }
 
-    fn is_unanswered(&self, log: &RequestLog) -> bool {
-        let host = &self.hosts[log.gateway];
-        log.response.is_none()
-            && self.list_healthy_hosts().contains(log.gateway)
+    /// Returns whether boot `boot_count` of `index` is running and healthy, and so owes responses.
+    fn owes_responses(&self, index: HostIndex, boot_count: Option<u32>) -> bool {
+        let host = &self.hosts[index];
+        self.list_healthy_hosts().contains(index)
             && host.process.is_some()
-            && log.boot_count == Some(host.boot_count)
+            && boot_count == Some(host.boot_count)
     }
 
     fn describe_hosts(&self) -> String {

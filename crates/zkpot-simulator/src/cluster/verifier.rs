@@ -70,6 +70,9 @@ impl Cluster {
         } else if job.benchmark_digest == HOLDOUT_DIGEST && !host.has_holdout_rows {
             self.monitor.coverage.increment(Counter::BenchmarkUnavailable);
             Verdict::BenchmarkUnavailable
+        } else if host.is_verifier_failing && self.random.random() {
+            self.monitor.coverage.increment(Counter::VerifierFailed);
+            Verdict::Failed
         } else if job.proof == compute_proof(&job.statement) {
             Verdict::Valid
         } else {

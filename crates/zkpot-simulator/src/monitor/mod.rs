@@ -14,7 +14,8 @@ use std::sync::Arc;
 use zkpot_consensus::{IdSet, JournalEntry, Write};
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{
-    Configuration, Digest, FinalRecord, LedgerState, Round, RoundContext, ValidatorIndex,
+    Configuration, Digest, FinalRecord, LedgerState, Round, RoundContext, TransactionId,
+    ValidatorIndex,
 };
 
 use crate::consortium::{START_TIME_MS, find_validator};
@@ -31,6 +32,8 @@ pub(crate) struct RoundLog {
     /// The host of each [`ValidatorIndex`].
     pub hosts: Vec<HostIndex>,
     pub members: HostSet,
+    /// Whether a healthy host sealed it after `seal_delay` without a first transaction's admission.
+    pub is_sealed_after_pause: bool,
     /// Empty until the previous round is final.
     proposer_order: Vec<ValidatorIndex>,
     record: Option<Arc<FinalRecord>>,
@@ -43,7 +46,15 @@ impl RoundLog {
         let hosts: Vec<_> = validators.filter_map(|v| find_validator(&v.public_key)).collect();
         let (proposer_order, record, signatures) = Default::default();
         let members = HostSet::of(hosts.iter().copied());
-        Self { context, hosts, members, proposer_order, record, signatures }
+        Self {
+            context,
+            hosts,
+            members,
+            is_sealed_after_pause: false,
+            proposer_order,
+            record,
+            signatures,
+        }
     }
 
     /// Returns whether `hosts` include a quorum of the committee.
@@ -60,6 +71,10 @@ impl RoundLog {
     /// Returns the deadline, on the simulation's clock.
     pub fn get_deadline_ms(&self) -> u64 {
         self.context.get_deadline_ms() - START_TIME_MS
+    }
+
+    pub fn is_recorded(&self, id: TransactionId) -> bool {
+        self.record.as_ref().is_some_and(|record| record.record.find_entry_index(id).is_some())
     }
 
     pub fn find_index(&self, host: HostIndex) -> Option<ValidatorIndex> {
@@ -183,7 +198,7 @@ impl Monitor {
         }
     }
 
-    fn get_round_mut(&mut self, round: Round) -> &mut RoundLog {
+    pub fn get_round_mut(&mut self, round: Round) -> &mut RoundLog {
         &mut self.rounds[round as usize - 1]
     }
 

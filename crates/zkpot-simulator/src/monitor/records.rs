@@ -110,6 +110,9 @@ impl Monitor {
         }
         let is_resized = self.ledger.get_newest_configuration().validators.len()
             != self.ledger.get_configuration().validators.len();
+        let is_raised = self.ledger.get_newest_configuration().rules_version
+            > self.ledger.get_configuration().rules_version;
+        self.coverage.increment_if(Counter::RulesVersionRaised, is_raised);
         self.coverage.increment(Counter::RoundFinalized);
         self.coverage
             .increment_if(Counter::RoundFinalizedAfterViewZero, certificate.claim.view > 0);

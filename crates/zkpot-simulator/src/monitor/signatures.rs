@@ -108,7 +108,7 @@ impl Monitor {
         }
     }
 
-    fn observe_signed<C: Copy + Debug>(
+    pub(super) fn observe_signed<C: Copy + Debug>(
         &mut self,
         host: HostIndex,
         signed: &Signed<C>,
@@ -156,7 +156,12 @@ impl Monitor {
         check_rule(is_open, host, round, claim, "it lacks the record of two rounds earlier")
     }
 
-    fn observe_vote(&mut self, host: HostIndex, round: Round, vote: Vote) -> Result<(), Violation> {
+    pub(super) fn observe_vote(
+        &mut self,
+        host: HostIndex,
+        round: Round,
+        vote: Vote,
+    ) -> Result<(), Violation> {
         let error = self.find_vote_error(host, round, vote);
         error.map_or(Ok(()), |cause| check_rule(false, host, round, &vote, cause))
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use zkpot_consensus::{Refusal, Response};
 use zkpot_ledger::claims::Vote;
-use zkpot_ledger::{AttemptId, Header, Round, Transaction, TransactionId};
+use zkpot_ledger::{
+    Attempt, AttemptId, Header, Progress, PublicKey, Round, Transaction, TransactionId,
+};
 
 use super::Monitor;
 use crate::{Counter, HostIndex, HostSet, Violation};
@@ -26,9 +28,12 @@ struct KnownTransaction {
 }
 
 struct KnownAttempt {
+    gateway: PublicKey,
     sent_at_ms: u64,
     /// A correct gateway refused it, or had to because its deadline had passed.
     is_refused: bool,
+    /// Its bank reported that the transaction is refused.
+    is_reported_refused: bool,
     is_certified: bool,
 }
 
@@ -36,11 +41,12 @@ impl Monitor {
     /// Notes that a sender signed an attempt. Every transaction enters the simulation this way.
     pub fn observe_attempt(
         &mut self,
-        Vote { transaction_id, attempt_id }: Vote,
+        attempt: Attempt,
         transaction: &Transaction,
         is_forgery: bool,
         sent_at_ms: u64,
     ) {
+        let (transaction_id, attempt_id) = (attempt.transaction_id, attempt.compute_id());
         let TransactionLog { transactions, attempts } = &mut self.transactions;
         let known = transactions.entry(transaction_id).or_insert_with(|| KnownTransaction {
             transaction: transaction.clone(),
@@ -49,17 +55,28 @@ impl Monitor {
             attempt_ids: Vec::new(),
             holders: HostSet::EMPTY,
         });
-        known.attempt_ids.push(attempt_id);
-        attempts.insert(
-            attempt_id,
-            KnownAttempt { sent_at_ms, is_refused: false, is_certified: false },
-        );
+        attempts.entry(attempt_id).or_insert_with(|| {
+            known.attempt_ids.push(attempt_id);
+            KnownAttempt {
+                sent_at_ms,
+                gateway: attempt.gateway,
+                is_refused: false,
+                is_reported_refused: false,
+                is_certified: false,
+            }
+        });
     }
 
-    /// Counts the transactions that the sender of `header` has sent for its round.
+    /// Returns the only key that may get the votes for an attempt.
+    pub fn get_gateway(&self, attempt_id: AttemptId) -> Option<PublicKey> {
+        self.transactions.attempts.get(&attempt_id).map(|attempt| attempt.gateway)
+    }
+
+    /// Counts the transactions with the round, the sender and the kind of `header`.
     pub fn count_transactions(&self, header: &Header) -> usize {
         let headers = self.transactions.transactions.values().map(|k| k.transaction.get_header());
-        headers.filter(|other| (other.round, other.sender) == (header.round, header.sender)).count()
+        let get_key = |header: &Header| (header.round, header.sender, header.body.get_kind());
+        headers.filter(|other| get_key(other) == get_key(header)).count()
     }
 
     /// Returns whether the transaction is genuine and satisfies the rules of its round.
@@ -76,6 +93,20 @@ impl Monitor {
     /// Notes that an attempt must never have an admission certificate.
     pub fn observe_refusal(&mut self, attempt_id: AttemptId) -> Result<(), Violation> {
         self.update_attempt(attempt_id, |attempt| attempt.is_refused = true)
+    }
+
+    /// Notes that none of `attempt_ids` may put the transaction `id` in the record of `round`.
+    pub fn observe_reported_refusal(
+        &mut self,
+        round: Round,
+        id: TransactionId,
+        mut attempt_ids: impl Iterator<Item = AttemptId>,
+    ) -> Result<(), Violation> {
+        attempt_ids.try_for_each(|id| self.update_attempt(id, |a| a.is_reported_refused = true))?;
+        if self.get_round(round).is_some_and(|log| log.is_recorded(id)) {
+            self.check_recorded_transaction(round, id)?;
+        }
+        Ok(())
     }
 
     /// Checks a correct gateway's response. A refusal binds the attempt `refusal_scope`.
@@ -98,7 +129,18 @@ impl Monitor {
                 }
                 self.observe_certificate(host, receipt, Self::observe_ack)
             }
-            Response::Unknown | Response::RoundFinal(_) | Response::Progress(_) => Ok(()),
+            Response::Progress(Progress::Vote { vote, .. }) => {
+                self.observe_signed(host, vote, Self::observe_vote)
+            }
+            Response::Progress(Progress::Admitted(certificate)) => {
+                self.observe_admission(certificate.claim.attempt_id)
+            }
+            Response::Progress(Progress::Ack { ack, .. }) => {
+                self.observe_signed(host, ack, Self::observe_ack)
+            }
+            Response::Unknown | Response::RoundFinal(_) | Response::Progress(Progress::Pending) => {
+                Ok(())
+            }
         }
     }
 
@@ -133,7 +175,7 @@ impl Monitor {
             return Some("it has not stored the transaction");
         }
         let is_late = self.is_late(round, known.attempt_ids[0]) && !self.clocks.slow.contains(host);
-        is_late.then_some("the attempt is late")
+        is_late.then_some("the transaction is late")
     }
 
     pub(super) fn check_recorded_transaction(
@@ -147,7 +189,8 @@ impl Monitor {
         }
         let TransactionLog { transactions, attempts } = &self.transactions;
         let attempt_ids = &transactions[&id].attempt_ids;
-        if attempt_ids.iter().all(|attempt_id| attempts[attempt_id].is_refused) {
+        let mut certified = attempt_ids.iter().map(|id| &attempts[id]).filter(|a| a.is_certified);
+        if certified.all(|attempt| attempt.is_reported_refused) {
             return reject("refused");
         }
         let are_clocks_faulty =
@@ -182,7 +225,14 @@ impl Monitor {
 fn classify_response(response: &Response) -> Counter {
     match response {
         Response::Saved(_) => Counter::Receipt,
-        Response::Unknown | Response::Progress(_) => Counter::OutcomeUnknown,
+        Response::Unknown => Counter::OutcomeUnknown,
+        Response::Progress(Progress::Vote { .. }) => Counter::DirectVote,
+        Response::Progress(Progress::Pending) => Counter::AnsweredPending,
+        Response::Progress(Progress::Admitted(_)) => Counter::AnsweredAdmitted,
+        Response::Progress(Progress::Ack { .. }) => Counter::DirectAck,
+        Response::Refused(Refusal::Sealed { .. }) => Counter::RefusedSealed,
+        Response::Refused(Refusal::SubmissionLimit) => Counter::RefusedSubmissionLimit,
+        Response::Refused(Refusal::WrongToken) => Counter::RefusedWrongToken,
         Response::RoundFinal(_) => Counter::AnsweredFromRecord,
         Response::Refused(Refusal::Late { .. }) => Counter::RefusedLate,
         Response::Refused(Refusal::NoQuorum { .. }) => Counter::RefusedNoQuorum,

@@ -12,8 +12,8 @@ use crate::{
     MessageKind, Request, TransactionKind,
 };
 
-/// The largest offset of a healthy clock.
-const MAX_CLOCK_ERROR_MS: i64 = 100;
+/// The largest offset of a clock without a fault.
+pub(crate) const MAX_CLOCK_ERROR_MS: i64 = 100;
 const HOUR_MS: i64 = 3_600_000;
 
 #[derive(Debug, EnumSetType)]
@@ -22,10 +22,12 @@ enum FaultKind {
     OneWayCut,
     NoisyLinks,
     SelectiveFault,
+    UnstableBankLinks,
     Crash,
     DiskLoss,
     Pause,
     SlowDisk,
+    VerifierFailure,
     ClockJump,
     TransientClockJump,
 }
@@ -36,19 +38,23 @@ impl Generator {
         let (validators, correct) = (setup.list_validators(), setup.list_correct_validators());
         let spare_count = self.fault_limit - setup.byzantine.len();
         let minority = setup.byzantine | correct.draw_hosts(&mut self.random, spare_count);
+        // Two clocks of a healthy quorum may differ by nearly `max_clock_skew`.
+        let max_error_ms =
+            draw_one(&mut self.random, &[MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS, 800]);
         for host in validators.iter() {
-            let offset_ms = self.random.random_range(-MAX_CLOCK_ERROR_MS..=MAX_CLOCK_ERROR_MS);
+            let offset_ms = self.random.random_range(-max_error_ms..=max_error_ms);
             self.add_action(0, Action::SetClocks(HostSet::of([host]), offset_ms));
         }
         let byzantine = self.scenario.setup.byzantine;
         self.scenario.stopped =
             draw_one(&mut self.random, &[HostSet::EMPTY, minority, minority - byzantine]);
         let is_spared = self.has_spike() && self.random.random_bool(0.7);
-        match if is_spared { 0 } else { self.random.random_range(0..8) } {
+        match if is_spared { 0 } else { self.random.random_range(0..9) } {
             0 | 1 => {
                 self.add_action(0, Action::DeclareHealthy(validators - minority));
                 self.add_random_faults(minority, minority);
             }
+            8 => self.add_action(0, Action::DeclareHealthy(correct)),
             2 => self.add_rotating_quorum(),
             3 | 4 => self.add_contested_agreement(),
             _ => self.add_random_faults(validators, minority),
@@ -164,7 +170,13 @@ impl Generator {
             let duration_ms = if is_lasting { FOREVER_MS } else { magnitude_ms };
             let hosts = self.draw_targets(targets);
             let action = match kind {
-                FaultKind::Partition => Action::Isolate(hosts, duration_ms),
+                FaultKind::Partition => {
+                    if duration_ms > 4_000 {
+                        self.add_minority_submission(hosts, time_ms);
+                    }
+                    Action::Isolate(hosts, duration_ms)
+                }
+                FaultKind::UnstableBankLinks => Action::DisturbBankLinks(hosts),
                 FaultKind::OneWayCut => Action::DisturbLinks(
                     self.draw_link_rule(targets).with_fault(LinkFault::Cut),
                     duration_ms,
@@ -188,6 +200,7 @@ impl Generator {
                     self.draw_crash(targets, disk_fault)
                 }
                 FaultKind::Pause => Action::Pause(hosts, duration_ms),
+                FaultKind::VerifierFailure => Action::FailVerifiers(hosts, true),
                 FaultKind::SlowDisk => Action::SlowDisks(hosts, magnitude_ms / 8),
                 FaultKind::TransientClockJump => {
                     // Adjacent jumps would add up to a lasting one.

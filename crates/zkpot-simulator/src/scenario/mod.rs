@@ -3,6 +3,7 @@
 //! Each seed enables only some kinds of faults, so that the mild ones are not always masked by the
 //! severe ones. Most requests and faults fall near a deadline, where the protocol does its work.
 
+mod banks;
 mod faults;
 mod overload;
 mod workload;
@@ -12,6 +13,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use zkpot_ledger::{Round, get_fault_limit};
 
+use self::banks::BankMix;
+pub(crate) use self::faults::MAX_CLOCK_ERROR_MS;
 use crate::{Action, Behavior, Cluster, HostSet, Membership, Random, Setup, Violation};
 
 /// A period of faults, followed by one in which the cluster must make progress.
@@ -31,6 +34,7 @@ struct Generator {
     random: Random,
     scenario: Scenario,
     round_count: Round,
+    bank_mix: BankMix,
     /// The lowest f of any committee that can arise.
     fault_limit: usize,
 }
@@ -44,7 +48,13 @@ impl Scenario {
         let end_time_ms = round_count * setup.round_duration_ms + random.random_range(0..6_000);
         let scenario = Self { setup, actions: Vec::new(), end_time_ms, stopped: HostSet::EMPTY };
         let fault_limit = get_fault_limit(validator_count);
-        let mut generator = Generator { random, scenario, round_count, fault_limit };
+        let bank_mix = BankMix {
+            gateway_share: draw_one(&mut random, &[0.0, 0.3, 0.3, 1.0]),
+            standby_route_share: draw_one(&mut random, &[0.0, 0.3, 0.3, 1.0]),
+            faulty_share: draw_one(&mut random, &[0.0, 0.3, 0.9]),
+            restricted_share: draw_one(&mut random, &[0.0, 0.2, 0.7]),
+        };
+        let mut generator = Generator { random, scenario, round_count, bank_mix, fault_limit };
         if generator.random.random_ratio(1, 16) {
             generator.prepare_spike();
         }
@@ -77,6 +87,12 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     setup.latency_ms = draw_one(random, &[0..=1, 1..=10, 1..=10, 5..=60, 100..=125]);
     setup.max_disk_delay_ms = draw_one(random, &[0, 5, 5, 40]);
     setup.max_verification_delay_ms = draw_one(random, &[5, 50, 50, 1_500]);
+    setup.bank_latency_ms = draw_one(random, &[0..=1, 1..=10, 5..=60, 20..=150]);
+    setup.max_request_delay_ms = draw_one(random, &[0, 0, 10, 300]);
+    setup.starts_with_rules_1 = random.random_bool(0.3);
+    if setup.starts_with_rules_1 && random.random() {
+        setup.old_wire_hosts = setup.list_validators().draw_subset(random);
+    }
     setup
 }
 
@@ -116,6 +132,9 @@ impl Generator {
                 usize::from(matches!(edit, Membership::Add(_) | Membership::Replace(..)));
             let index = self.random.random_range(0..changes.len());
             changes[index].push(edit);
+        }
+        if setup.starts_with_rules_1 {
+            changes[0].push(Membership::RaiseRulesVersion);
         }
         self.fault_limit = get_fault_limit(min_count);
         changes

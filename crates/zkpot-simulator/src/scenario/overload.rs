@@ -25,11 +25,11 @@ impl Generator {
         self.scenario.setup.bank_count > BANK_COUNT
     }
 
-    /// The slowest verifiers take less than the drain timeout.
+    /// The slowest verifiers take less than the drain timeout, less than half a round, or more.
     pub(super) fn add_spike(&mut self, round: Round) {
         let (setup, deadline_ms) = (&self.scenario.setup, self.get_deadline_ms(round));
         let (validators, banks) = (setup.list_validators(), BANK_COUNT..setup.bank_count);
-        let backlog_ms = draw_one(&mut self.random, &[2_000, 4_000]);
+        let backlog_ms = draw_one(&mut self.random, &[4_000, 14_000, 14_000, 16_000, 30_000]);
         let cost_ms = backlog_ms / (banks.len() + MAX_REQUEST_COUNT / 4) as u64;
         let fast_cost_ms = cost_ms / draw_one(&mut self.random, &[1, 2, 1_000]);
         let slow_count = draw_one(&mut self.random, &[1, self.fault_limit + 1]);

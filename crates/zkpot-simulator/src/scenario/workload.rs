@@ -5,7 +5,7 @@ use zkpot_ledger::Round;
 
 use super::{Generator, draw_one};
 use crate::consortium::BANK_COUNT;
-use crate::{Action, Behavior, HostSet, Membership, Request, TransactionKind};
+use crate::{Action, HostSet, Membership, TransactionKind};
 
 /// With this many requests per round, spread over the banks, none reaches its submission limit.
 pub(super) const MAX_REQUEST_COUNT: usize = 10;
@@ -16,6 +16,9 @@ impl Generator {
             self.add_holdout_round();
         }
         for round in 1..=self.round_count {
+            if self.random.random_ratio(1, 40) {
+                self.add_equivocation(round);
+            }
             let first_bank = self.random.random_range(0..BANK_COUNT);
             let bank_count = draw_one(&mut self.random, &[3, BANK_COUNT]);
             for index in 0..self.random.random_range(0..=MAX_REQUEST_COUNT) {
@@ -59,26 +62,6 @@ impl Generator {
             let time_ms = self.random.random_range(times);
             self.add_action(time_ms, Action::ReleaseHoldout(hosts));
         }
-    }
-
-    pub(super) fn add_request(
-        &mut self,
-        time_ms: u64,
-        bank: usize,
-        round: Round,
-        kind: TransactionKind,
-    ) {
-        let setup = &self.scenario.setup;
-        let is_collusion = (self.has_behavior(Behavior::SkipChecks)
-            || self.has_behavior(Behavior::Equivocate))
-            && self.random.random_bool(0.4);
-        let gateways = if is_collusion { setup.byzantine } else { setup.list_validators() };
-        let gateway = gateways.draw_host(&mut self.random).unwrap_or_default();
-        let retry_count = draw_one(&mut self.random, &[0, 0, 1, 3]);
-        self.add_action(
-            time_ms,
-            Action::Submit(Request { bank, round, kind, gateway, retry_count }),
-        );
     }
 
     fn draw_kind(&mut self) -> TransactionKind {

@@ -161,6 +161,17 @@ fn timeouts_and_message_rates_stay_bounded_through_70_views() -> TestResult {
 }
 
 #[test]
+fn validators_that_take_each_other_for_stragglers_nullify_views_only_on_timeouts() -> TestResult {
+    // Only validator 0 receives `Closed`, so the others learn of it from its certificate.
+    let mut cluster = start_cluster(Setup::new(7))?;
+    cluster.cut_links(ALL, ALL - select_host(0), MessageKind::Closed)?;
+    cluster.cut_links(ALL, ALL, MessageKind::Proposal)?;
+    cluster.run_until(ROUND_MS + 4_500)?;
+    assert_eq!(cluster.get_coverage()[Counter::ViewNullified], 2);
+    cluster.finish_without(HostSet::EMPTY)
+}
+
+#[test]
 fn exactly_21_validators_in_different_views_converge() -> TestResult {
     let mut cluster = start_cluster(Setup::new(31))?;
     cluster.cut_links(ALL, ALL, MessageKind::Proposal)?;

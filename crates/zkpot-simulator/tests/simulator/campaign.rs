@@ -27,12 +27,6 @@ fn thirty_one_validators_keep_every_promise() {
     assert_no_failure(&run_campaign(0..4, 31..=31, 1));
 }
 
-/// Only `Closed` and a few other kinds are lost, so every validator sees the others as stragglers.
-#[test]
-fn the_seed_that_nullified_views_without_end_keeps_every_promise() {
-    assert_no_failure(&run_campaign(38_055_035..38_055_036, 7..=7, 1));
-}
-
 #[test]
 fn a_seed_determines_the_whole_trace() {
     let record_trace = |seed| run_seed(seed, 7, true).0.get_trace().to_owned();

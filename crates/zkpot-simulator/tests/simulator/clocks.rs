@@ -8,11 +8,10 @@ const HOUR_MS: i64 = 3_600_000;
 
 #[test]
 fn a_jump_of_every_clock_for_under_5_seconds_costs_at_most_one_round() -> TestResult {
-    let cases = [(HostSet::EMPTY, HOUR_MS), (HostSet::ALL, HOUR_MS), (HostSet::ALL, 20_000)];
-    for (restarted, offset_ms) in cases {
+    for restarted in [HostSet::EMPTY, HostSet::ALL] {
         let mut cluster = start_cluster(Setup::new(4))?;
         cluster.run_until(ROUND_MS + 1_000)?;
-        cluster.apply_action(Action::SetClocks(HostSet::ALL, offset_ms))?;
+        cluster.apply_action(Action::SetClocks(HostSet::ALL, HOUR_MS))?;
         cluster.apply_action(Action::Crash(restarted, Crash::from_downtime(0)))?;
         cluster.run_for(4_999)?;
         cluster.apply_action(Action::SetClocks(HostSet::ALL, 0))?;

@@ -1,12 +1,14 @@
 //! Short forms of the actions that directed scenarios share.
 
 use enumset::EnumSet;
+use zkpot_api::ErrorCode;
+use zkpot_client::SubmitOutcome;
 use zkpot_consensus::{Phase, Response};
 use zkpot_ledger::Round;
 use zkpot_ledger::claims::View;
 use zkpot_simulator::{
     Action, Cluster, Crash, FOREVER_MS, HostIndex, HostSet, LinkRule, MessageKind, Request,
-    RequestLog, Setup, TransactionKind, Violation,
+    RequestLog, Setup, Submission, TransactionKind, Violation,
 };
 
 pub type TestResult = Result<(), Violation>;
@@ -19,6 +21,24 @@ pub fn start_cluster(setup: Setup) -> Result<Cluster, Violation> {
     let mut cluster = Cluster::new(setup);
     cluster.run_until(1_000)?;
     Ok(cluster)
+}
+
+/// Returns a cluster whose correct validators are declared healthy, and have begun to owe receipts.
+pub fn start_healthy_cluster(setup: Setup) -> Result<Cluster, Violation> {
+    let healthy = setup.list_correct_validators();
+    let mut cluster = Cluster::new(setup);
+    cluster.apply_action(Action::DeclareHealthy(healthy))?;
+    cluster.run_until(3_000)?;
+    Ok(cluster)
+}
+
+/// Returns a valid submission of a correct bank for round 1.
+pub fn build_submission(bank: usize) -> Submission {
+    Submission::new(bank, 1, TransactionKind::Submission(50))
+}
+
+pub fn get_refusal_code(outcome: &SubmitOutcome) -> Option<ErrorCode> {
+    if let SubmitOutcome::Refused(error) = outcome { Some(error.code) } else { None }
 }
 
 /// The steps of a scenario.
@@ -40,6 +60,15 @@ pub trait Steps {
 
     /// Asserts that a valid submission gets a receipt, and returns the time that it took.
     fn save_submission(&mut self, bank: usize, gateway: HostIndex) -> Result<u64, Violation>;
+
+    /// Starts the production client, and returns the index of its process.
+    fn start_bank(&mut self, submission: Submission) -> Result<usize, Violation>;
+
+    /// Returns what a bank process reports, and the time that it took.
+    fn wait_for_outcome(&mut self, process: usize) -> Result<(SubmitOutcome, u64), Violation>;
+
+    /// Waits until `round` is reported, and returns the number of entries in its record.
+    fn count_entries(&mut self, round: Round) -> Result<usize, Violation>;
 
     /// Loses these messages until the links are repaired.
     fn cut_links(
@@ -96,6 +125,24 @@ impl Steps for Cluster {
         let (response, latency_ms) = self.wait_for_response(request)?;
         assert!(matches!(response, Response::Saved(_)), "expected a receipt, got {response:?}");
         Ok(latency_ms)
+    }
+
+    fn start_bank(&mut self, submission: Submission) -> Result<usize, Violation> {
+        self.apply_action(Action::StartBank(submission))?;
+        Ok(self.get_bank_processes().len() - 1)
+    }
+
+    fn wait_for_outcome(&mut self, process: usize) -> Result<(SubmitOutcome, u64), Violation> {
+        self.wait_until("an outcome", |c| c.get_bank_processes()[process].outcome.is_some())?;
+        let bank = &self.get_bank_processes()[process];
+        let (outcome, time_ms) = bank.outcome.clone().expect("the wait has ended");
+        Ok((outcome, time_ms - bank.started_at_ms))
+    }
+
+    fn count_entries(&mut self, round: Round) -> Result<usize, Violation> {
+        self.wait_until_reported(round)?;
+        let record = (0..).find_map(|host| self.read_record(host, round));
+        Ok(record.expect("the round is reported").record.entries.len())
     }
 
     fn cut_links(

@@ -1,14 +1,14 @@
-//! Banks and operators: their attempts, their retries, and the responses that they are owed.
+//! Senders that use one gateway at a time: their attempts, their retries and their responses.
 
 use rand::RngExt;
-use zkpot_consensus::{Event, Refusal, RequestId, Response};
+use zkpot_consensus::{Event, RequestId, Response};
 use zkpot_ledger::claims::Vote;
-use zkpot_ledger::{Attempt, Nonce, SignedAttempt, Signer, Transaction};
+use zkpot_ledger::{Attempt, BootId, Nonce, Round, SignedAttempt, Signer, Transaction};
 
 use super::{Cluster, Input, Task};
 use crate::consortium::{build_transaction, find_validator};
 use crate::crypto::PlainSigner;
-use crate::{Counter, HostIndex, Request, Violation, get_validator_signer};
+use crate::{Counter, HostIndex, Request, TransactionKind, Violation, get_validator_signer};
 
 /// One delivery of an attempt to a gateway.
 #[derive(Clone, Debug)]
@@ -48,10 +48,19 @@ impl Cluster {
         self.schedule_event(0, gateway, event);
     }
 
+    /// Signs a transaction under the newest configuration that its sender can know.
+    pub(super) fn sign_transaction(
+        &self,
+        bank: usize,
+        round: Round,
+        kind: &TransactionKind,
+    ) -> Transaction {
+        let round_log = self.monitor.get_round(round).unwrap_or(self.monitor.get_newest_round());
+        build_transaction(bank, round, kind, &round_log.context)
+    }
+
     pub(super) fn submit_request(&mut self, request: &Request) -> Result<(), Violation> {
-        let round_log = self.monitor.get_round(request.round);
-        let context = &round_log.unwrap_or(self.monitor.get_newest_round()).context;
-        let transaction = build_transaction(request, context);
+        let transaction = self.sign_transaction(request.bank, request.round, &request.kind);
         let is_forgery = request.kind.is_forgery();
         self.send_attempt(transaction, request.gateway, is_forgery, request.retry_count)
     }
@@ -72,7 +81,6 @@ impl Cluster {
         request_id: RequestId,
         response: Response,
     ) -> Result<(), Violation> {
-        self.write_trace(format_args!("{host} answers request {request_id}: {response:?}"));
         let log = &mut self.requests[request_id as usize];
         if log.response.replace((response.clone(), self.queue.get_time_ms())).is_some() {
             return Err(Violation::InvalidEffect { host, cause: "it answered a request twice" });
@@ -82,13 +90,8 @@ impl Cluster {
         }
         let log = &self.requests[request_id as usize];
         let vote = log.get_vote();
-        let is_excused = || {
-            !matches!(response, Response::Refused(Refusal::Late { .. }))
-                && self.is_overloaded(log.transaction.get_header(), log.sent_at_ms)
-        };
-        if log.is_receipt_owed && !matches!(response, Response::Saved(_)) && !is_excused() {
-            let (id, response) = (vote.transaction_id, Box::new(response));
-            return Err(Violation::ReceiptDenied { host, id, response });
+        if log.is_receipt_owed && !matches!(response, Response::Saved(_)) {
+            self.check_denial(host, log.transaction.get_header(), log.sent_at_ms, &response)?;
         }
         self.monitor.coverage.increment_if(Counter::OwedReceipt, log.is_receipt_owed);
         // The refusal of a replay says nothing about the first delivery.
@@ -108,13 +111,13 @@ impl Cluster {
         let attempt = Attempt {
             transaction_id: header.compute_id(),
             gateway: get_validator_signer(gateway).get_public_key(),
-            boot_id: self.hosts[gateway].boot_id,
+            boot_id: self.get_status(gateway).map_or(BootId([0; 16]), |status| status.boot_id),
             nonce: Nonce(self.random.random()),
         };
         let log = self.create_log(attempt.sign(&sender), transaction, gateway);
         let mut log = RequestLog { is_forgery, retry_count, ..log };
         let vote = log.get_vote();
-        self.monitor.observe_attempt(vote, &log.transaction, is_forgery, now_ms);
+        self.monitor.observe_attempt(attempt, &log.transaction, is_forgery, now_ms);
         log.is_receipt_owed = self.list_obliged_gateways(round).contains(gateway)
             && self.monitor.is_admissible(vote.transaction_id);
         if retry_count > 0 {
@@ -138,7 +141,8 @@ impl Cluster {
             self.monitor.observe_refusal(vote.attempt_id)?;
         }
         let boot_count = log.boot_count;
-        let input = Input::Event(Box::new(self.add_request(log)));
+        let input =
+            Input::Request(self.requests.len() as RequestId, Box::new(self.add_request(log)));
         boot_count.map_or(Ok(()), |boot_count| self.deliver(gateway, boot_count, input))
     }
 

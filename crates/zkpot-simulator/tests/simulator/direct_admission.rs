@@ -1,0 +1,177 @@
+//! The production client against the production validators.
+
+use std::time::Duration;
+
+use zkpot_api::ErrorCode;
+use zkpot_client::SubmitOutcome;
+use zkpot_client::admission::Route;
+use zkpot_simulator::{
+    Action, BankFault, Behavior, Counter, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet,
+    LinkRule, MessageKind, Setup, Submission, TransactionKind,
+};
+
+use crate::support::{
+    ROUND_MS, Steps, TestResult, build_submission, get_refusal_code, select_host, start_cluster,
+    start_healthy_cluster,
+};
+
+#[test]
+fn ten_failed_or_lying_validators_cost_the_client_no_timeout() -> TestResult {
+    let faulty = HostSet::of(0..10);
+    let cases = [
+        (None, Some(Action::Crash(faulty, Crash::from_downtime(FOREVER_MS)))),
+        (None, Some(Action::Pause(faulty, FOREVER_MS))),
+        (Some(Behavior::StallClients), None),
+        (Some(Behavior::LieToClients), None),
+    ];
+    for (behavior, action) in cases {
+        let setup = Setup {
+            byzantine: faulty,
+            behaviors: behavior.into_iter().collect(),
+            ..Setup::new(31)
+        };
+        let mut cluster = start_healthy_cluster(setup)?;
+        action.into_iter().try_for_each(|action| cluster.apply_action(action))?;
+        for bank in 0..8 {
+            let process = cluster.start_bank(build_submission(bank))?;
+            let (outcome, latency_ms) = cluster.wait_for_outcome(process)?;
+            assert!(matches!(outcome, SubmitOutcome::Saved(_)), "{outcome:?}");
+            // Three round trips, a verification, and two writes that each wait for another.
+            assert!(latency_ms <= 3 * 20 + 50 + 4 * 5, "the receipt took {latency_ms} ms");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bank_that_crashes_after_sending_to_21_validators_is_recorded() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(31))?;
+    cluster.stop_hosts(HostSet::of(21..31))?;
+    cluster.run_until(ROUND_MS - 40)?;
+    let fault = BankFault::CrashAfterSending;
+    cluster.start_bank(Submission { fault, ..build_submission(0) })?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    assert_eq!(cluster.get_coverage()[Counter::DirectAck], 0);
+    Ok(())
+}
+
+#[test]
+fn one_fast_clock_among_21_does_not_refuse_an_on_time_bank() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(31))?;
+    cluster.stop_hosts(HostSet::of(21..31))?;
+    cluster.apply_action(Action::SetClocks(select_host(0), 1_500))?;
+    cluster.run_until(ROUND_MS - 1_000)?;
+    let process = cluster.start_bank(build_submission(0))?;
+    assert!(matches!(cluster.wait_for_outcome(process)?.0, SubmitOutcome::Saved(_)));
+    assert_eq!(cluster.get_coverage()[Counter::RefusedLate], 1);
+    Ok(())
+}
+
+#[test]
+fn withheld_certificates_delay_the_record_by_round_trips_only() -> TestResult {
+    let mut cluster = start_healthy_cluster(Setup::new(31))?;
+    cluster.run_until(ROUND_MS - 150)?;
+    for bank in 0..8 {
+        let fault = BankFault::WithholdCertificate;
+        cluster.start_bank(Submission { fault, ..build_submission(bank) })?;
+    }
+    cluster.run_until(ROUND_MS + 200)?;
+    assert_eq!(cluster.read_record(0, 1).expect("round 1 is final").record.entries.len(), 8);
+    assert_eq!(cluster.get_coverage()[Counter::CertificateWithheld], 8);
+    Ok(())
+}
+
+#[test]
+fn a_15_to_16_split_gives_a_receipt_before_it_is_detected_and_no_quorum_after() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(31))?;
+    cluster.apply_action(Action::Isolate(HostSet::of(0..15), FOREVER_MS))?;
+    let retry_timeout = Some(Duration::ZERO);
+    let submission = Submission { retry_timeout, ..build_submission(0) };
+    let early = cluster.start_bank(submission.clone())?;
+    let reachable = HostSet::of(0..15);
+    let minority = cluster.start_bank(Submission { bank: 1, reachable, ..submission.clone() })?;
+    cluster.run_for(3_500)?;
+    let after_detection = cluster.start_bank(Submission { bank: 2, ..submission })?;
+    assert!(matches!(cluster.wait_for_outcome(early)?.0, SubmitOutcome::Saved(_)));
+    for process in [minority, after_detection] {
+        let (outcome, _) = cluster.wait_for_outcome(process)?;
+        assert_eq!(get_refusal_code(&outcome), Some(ErrorCode::NoQuorum));
+    }
+    cluster.finish_without(HostSet::EMPTY)?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_forwarder_that_certifies_and_restarts_does_not_make_the_bank_report_refused() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(4))?;
+    // The forwarder loses its certificate, and gets it back only after the bank's next requests.
+    let trigger = CrashTrigger::AfterSend(MessageKind::Admission.into());
+    let crash = Crash { trigger, disk_fault: DiskFault::Wipe, downtime_ms: 0 };
+    cluster.apply_action(Action::Crash(select_host(0), crash))?;
+    cluster.run_until(ROUND_MS - 500)?;
+    let rule = LinkRule::cut_links(HostSet::ALL, select_host(0)).with_kinds(MessageKind::Recovery);
+    cluster.apply_action(Action::DisturbLinks(rule, 15_000))?;
+    let process =
+        cluster.start_bank(Submission { reachable: select_host(0), ..build_submission(0) })?;
+    let (outcome, _) = cluster.wait_for_outcome(process)?;
+    assert_eq!(get_refusal_code(&outcome), None);
+    assert!(cluster.get_coverage()[Counter::RefusedRecovering] > 0);
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_byzantine_forwarder_cannot_keep_the_only_on_time_standby_from_the_record() -> TestResult {
+    let (byzantine, behaviors) = (select_host(0), Behavior::Equivocate | Behavior::Censor);
+    let mut checked_count = 0;
+    for seed in 0..200 {
+        let mut cluster =
+            start_healthy_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(4) })?;
+        cluster.apply_action(Action::SetClocks(HostSet::of([0, 1]), -300))?;
+        cluster.run_until(ROUND_MS - 100)?;
+        // Validator 1 must not learn early that the deadline has passed, or it forwards its standby.
+        let rule = LinkRule::cut_links(HostSet::ALL, HostSet::of([0, 1]));
+        cluster.apply_action(Action::DisturbLinks(rule.with_kinds(MessageKind::Closed), 400))?;
+        cluster.run_until(ROUND_MS)?;
+        let fault = BankFault::CrashAfterSending;
+        cluster.start_bank(Submission { fault, ..build_submission(0) })?;
+        cluster.wait_until_reported(1)?;
+        checked_count += cluster.get_coverage()[Counter::AcceptedByMinority];
+    }
+    assert!(checked_count > 100, "the monitor checked {checked_count} seeds");
+    Ok(())
+}
+
+#[test]
+fn standbys_that_lack_one_vote_do_not_hold_back_another_banks() -> TestResult {
+    let (byzantine, behaviors) = (select_host(3), Behavior::Idle | Behavior::CloseEarly);
+    let mut cluster = start_healthy_cluster(Setup { byzantine, behaviors, ..Setup::new(4) })?;
+    cluster.run_until(ROUND_MS - 1_500)?;
+    let fault = BankFault::CrashAfterSending;
+    for bank in 1..8 {
+        for score in 0..16 {
+            let reachable = HostSet::of(if score < 8 { 0..1 } else { 1..3 });
+            let kind = TransactionKind::Submission(score);
+            cluster.start_bank(Submission { kind, reachable, fault, ..build_submission(bank) })?;
+        }
+    }
+    cluster.run_until(ROUND_MS - 100)?;
+    cluster.start_bank(Submission { fault, ..build_submission(0) })?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn both_routes_work_over_links_of_the_old_wire_version() -> TestResult {
+    let mut cluster =
+        start_healthy_cluster(Setup { old_wire_hosts: HostSet::ALL, ..Setup::new(7) })?;
+    cluster.run_until(ROUND_MS - 400)?;
+    for (bank, route) in [Route::Direct, Route::Standby].into_iter().enumerate() {
+        cluster.start_bank(Submission { route, ..build_submission(bank) })?;
+    }
+    assert_eq!(cluster.count_entries(1)?, 2);
+    assert_eq!(cluster.get_coverage()[Counter::BankSaved], 2);
+    assert!(cluster.get_coverage()[Counter::MessageDroppedOnOldLink] > 0);
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Backlogs of proofs at the deadline.
+
+use zkpot_api::ErrorCode;
+use zkpot_client::SubmitOutcome;
+use zkpot_client::admission::Route;
+use zkpot_consensus::Response;
+use zkpot_simulator::{
+    Action, BankFault, Behavior, Cluster, HostSet, Setup, Submission, TransactionKind, Violation,
+};
+
+use crate::support::{
+    Steps, TestResult, build_submission, get_refusal_code, select_host, start_healthy_cluster,
+};
+
+const ROUND_MS: u64 = 60_000;
+const DRAIN_TIMEOUT_MS: u64 = 10_000;
+const BANK_COUNT: usize = 100;
+
+/// Returns a cluster half a second before the deadline. Its Byzantine validators close the round
+/// and never vote, and `slow_hosts` need `backlog_ms` for one proof of each bank.
+fn start_slow_cluster(slow_hosts: HostSet, backlog_ms: u64) -> Result<Cluster, Violation> {
+    let mut cluster = start_healthy_cluster(Setup {
+        round_duration_ms: ROUND_MS,
+        bank_count: BANK_COUNT,
+        byzantine: HostSet::of(5..7),
+        behaviors: Behavior::Idle | Behavior::CloseEarly | Behavior::StallClients,
+        ..Setup::new(7)
+    })?;
+    cluster.apply_action(Action::SlowVerifiers(slow_hosts, backlog_ms / BANK_COUNT as u64))?;
+    cluster.run_until(ROUND_MS - 500)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_backlog_of_under_half_a_round_loses_nothing_on_any_route() -> TestResult {
+    for slow_hosts in [select_host(0), HostSet::ALL] {
+        for route in [Route::Direct, Route::Standby] {
+            for fault in [BankFault::None, BankFault::CrashAfterSending] {
+                let mut cluster = start_slow_cluster(slow_hosts, 28_000)?;
+                for bank in 0..BANK_COUNT {
+                    cluster.start_bank(Submission { route, fault, ..build_submission(bank) })?;
+                }
+                let entry_count = cluster.count_entries(1)?;
+                assert_eq!(entry_count, BANK_COUNT, "{slow_hosts:?}, {route:?}, {fault:?}");
+            }
+        }
+        let mut cluster = start_slow_cluster(slow_hosts, 28_000)?;
+        (0..BANK_COUNT).try_for_each(|bank| cluster.send_submission(bank, 1).map(drop))?;
+        assert_eq!(cluster.count_entries(1)?, BANK_COUNT, "{slow_hosts:?}, one gateway");
+        let mut responses = cluster.get_requests().iter().map(|log| &log.response);
+        assert!(responses.all(|response| matches!(response, Some((Response::Saved(_), _)))));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_longer_backlog_ends_after_half_a_round_with_overloaded() -> TestResult {
+    let mut cluster = start_slow_cluster(select_host(0), 60_000)?;
+    (0..BANK_COUNT).try_for_each(|bank| cluster.start_bank(build_submission(bank)).map(drop))?;
+    let entry_count = cluster.count_entries(1)?;
+    let time_ms = cluster.get_time_ms() - ROUND_MS;
+    assert!((ROUND_MS / 2..ROUND_MS / 2 + 3_000).contains(&time_ms), "final after {time_ms} ms");
+    assert!((48..=52).contains(&entry_count), "{entry_count} entries");
+    for process in 0..BANK_COUNT {
+        let (outcome, _) = cluster.wait_for_outcome(process)?;
+        let is_overloaded = get_refusal_code(&outcome) == Some(ErrorCode::Overloaded);
+        assert!(is_overloaded || matches!(outcome, SubmitOutcome::Saved(_)), "{outcome:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn demoted_proofs_neither_extend_the_round_nor_delay_a_first_submission() -> TestResult {
+    let mut cluster = start_slow_cluster(HostSet::ALL, 50_000)?;
+    for bank in 1..9 {
+        for kind in (0..8).map(TransactionKind::Submission) {
+            cluster.start_bank(Submission { kind, ..build_submission(bank) })?;
+        }
+    }
+    cluster.run_for(100)?;
+    let process = cluster.start_bank(build_submission(0))?;
+    let (outcome, latency_ms) = cluster.wait_for_outcome(process)?;
+    assert!(get_refusal_code(&outcome).is_none() && latency_ms < 9 * 500 + 100, "{latency_ms} ms");
+    // The other 56 proofs would take 28 s.
+    cluster.run_until(ROUND_MS + 9 * 500 + DRAIN_TIMEOUT_MS + 3_000)?;
+    assert!(cluster.read_record(0, 1).is_some());
+    Ok(())
+}
