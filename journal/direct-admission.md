@@ -50,8 +50,11 @@ The simulator found the first two within minutes of the first build.
 
 ## Amplification
 
-With 500 standbys at each of four validators, all from crashed banks, 755 attempts were forwarded instead of 2,000. While banks deliver their
-certificates within `standby_delay`, none is forwarded before the deadline.
+With 500 standbys at each of four validators, all from crashed banks, 755 attempts were forwarded instead of 2,000.
+
+A fixed delay still feeds an overload: once the slowest of exactly q validators lags by `standby_delay`, the others forward to it. With 400
+banks and a 2 s backlog on one of five live validators, 243 attempts were forwarded. The delay now includes the smoothed time from a
+verdict to the bank's certificate, and none is. Banks can inflate that time to 2 s, which delays only standbys, and only before the deadline.
 
 ## Signatures before the core
 

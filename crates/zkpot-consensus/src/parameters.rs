@@ -18,7 +18,8 @@ pub struct Parameters {
     /// How long a gateway keeps counting on a suspected validator before it refuses attempts for
     /// lack of a quorum. With exactly q validators up, a short stall of one must refuse nothing.
     pub quorum_grace_period: Duration,
-    /// A standby is forwarded between one and two times this long after its verdict.
+    /// A standby is forwarded between one and two times this long after its bank's certificate was
+    /// expected.
     pub standby_delay: Duration,
     /// The most standbys that collect votes at once. The longest proof counts as all of them.
     pub max_forwarded_standbys: usize,

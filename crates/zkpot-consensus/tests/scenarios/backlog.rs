@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zkpot_consensus::{Refusal, RequestId, Response, RoundMessage};
+use zkpot_ledger::DirectRequest;
 use zkpot_ledger::testing::TestConsortium;
 
 use crate::bank::Bank;
@@ -94,4 +95,26 @@ fn standbys_at_every_validator_are_forwarded_less_than_twice_each() {
     }
     assert_eq!(cluster.wait_for_report(1, seconds(3)).len(), bank_count);
     assert!(message_count.get() / 3 < 2 * bank_count, "{message_count:?}");
+}
+
+#[test]
+fn no_standby_is_forwarded_while_a_slow_validator_delays_every_certificate() {
+    let bank_count = 400;
+    let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, bank_count), milliseconds(40));
+    (5..7).for_each(|index| cluster.stop(index));
+    cluster.run_for(seconds(1));
+    cluster.nodes[4].verification_cost = milliseconds(5);
+    let message_count =
+        cluster.count_messages(|message| matches!(message, RoundMessage::Attempt(..)));
+    let banks: Vec<_> =
+        (0..bank_count).map(|index| Bank::new(cluster.sign_submission(index, 1))).collect();
+    let requests: Vec<_> =
+        banks.iter().map(|bank| bank.send_standbys(&mut cluster, 0..5)).collect();
+    for (bank, request_ids) in banks.iter().zip(requests) {
+        let admission = bank.build_admission(&mut cluster, request_ids);
+        for index in 0..5 {
+            cluster.send_request(index, DirectRequest::Admission(admission.clone()));
+        }
+    }
+    assert_eq!(message_count.get(), 0);
 }

@@ -62,6 +62,12 @@ impl Bank {
         indexes: impl IntoIterator<Item = usize>,
     ) -> Admission {
         let request_ids = self.send_standbys(cluster, indexes);
+        self.build_admission(cluster, request_ids)
+    }
+
+    /// Builds an admission from the responses to the standbys `request_ids`.
+    #[track_caller]
+    pub fn build_admission(&self, cluster: &mut Cluster, request_ids: Vec<RequestId>) -> Admission {
         let certificate = collect_claims(cluster, request_ids, |progress| match progress {
             Progress::Vote { vote, .. } => Some(vote),
             _ => None,

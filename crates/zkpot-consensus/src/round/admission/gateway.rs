@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
@@ -29,6 +30,8 @@ pub(super) struct OwnAttempt {
     signed: SignedAttempt,
     transaction: Transaction,
     priority: Priority,
+    /// When its delay as a standby began.
+    scheduled_at: Option<Duration>,
     is_forwarded: bool,
     votes: QuorumCollector<Vote>,
     declines: Declines,
@@ -117,6 +120,7 @@ impl Gateway {
             signed,
             transaction: transaction.into_inner(),
             priority,
+            scheduled_at: None,
             is_forwarded: false,
             votes: QuorumCollector::default(),
             declines: Declines::default(),
@@ -161,11 +165,19 @@ impl Gateway {
 
     /// Starts the delay of the own attempt of the valid transaction `transaction_id`.
     pub fn schedule_standby(&mut self, transaction_id: TransactionId, round: &AdmissionContext) {
-        if let Some(attempt) = self.attempts.get(&transaction_id) {
+        if let Some(attempt) = self.attempts.get_mut(&transaction_id) {
+            attempt.scheduled_at = Some(round.context.clock.get_time());
             let OwnAttempt { priority, attempt_id, .. } = **attempt;
             let proof_length = attempt.transaction.proof.len();
             let standby = Standby { priority, attempt_id, transaction_id, proof_length };
             self.standbys.push_standby(standby, round.context);
+        }
+    }
+
+    /// Notes that the certificate of its sender's direct attempt has ended `attempt`.
+    pub fn record_direct_admission(&mut self, attempt: &OwnAttempt, round: &AdmissionContext) {
+        if let Some(time) = attempt.scheduled_at {
+            self.standbys.certificate_latency.add_sample(round.context.clock.get_time() - time);
         }
     }
 

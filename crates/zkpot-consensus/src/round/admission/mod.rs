@@ -175,10 +175,14 @@ impl Admitter {
         round.store.insert_admission(admission, round.scope);
         self.voter.handle_admitted(id, round);
         let Some(attempt) = self.gateway.remove_attempt(&id) else { return id };
+        let is_direct = self.accepted.is_direct_vote(vote, sender);
+        if is_direct {
+            self.gateway.record_direct_admission(&attempt, round);
+        }
         // The peers hear of it before `Closed`: from this gateway, or else by rule S2.
         if attempt.attempt_id == vote.attempt_id || !attempt.receipt_requests.is_empty() {
             self.receipts.collect_acks(id, attempt.receipt_requests, round);
-        } else if !self.accepted.is_direct_vote(vote, sender) {
+        } else if !is_direct {
             self.announced_ids.push(id);
         }
         for (request_id, _) in attempt.vote_requests {

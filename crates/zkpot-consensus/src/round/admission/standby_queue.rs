@@ -10,6 +10,7 @@ use zkpot_ledger::{AttemptId, TransactionId};
 use zkpot_model::MAX_PROOF_LENGTH;
 
 use crate::Priority;
+use crate::clock::LatencyEstimate;
 use crate::context::Context;
 
 /// The order of the fields is the order of forwarding. The attempt id is a hash that differs
@@ -31,7 +32,10 @@ struct Lease {
 
 #[derive(Debug, Default)]
 pub(super) struct StandbyQueue {
-    /// The standbys whose delay runs, by its end.
+    /// The time from a verdict until the bank's own certificate arrives. It lengthens every delay,
+    /// because forwarding cannot shorten the queue that such a certificate waits in.
+    pub certificate_latency: LatencyEstimate,
+    /// The standbys whose delay runs, by its end without that latency.
     delayed: BTreeSet<(Duration, Standby)>,
     due: BTreeSet<Standby>,
     leases: BTreeMap<TransactionId, Lease>,
@@ -58,8 +62,11 @@ impl StandbyQueue {
         is_held: impl Fn(&Standby) -> bool,
         context: &mut Context,
     ) -> Option<TransactionId> {
+        let latency = self.certificate_latency.get().unwrap_or_default();
         while let Some(&(due_at, standby)) = self.delayed.first()
-            && (is_deadline_passed || !is_held(&standby) || context.clock.has_reached(due_at))
+            && (is_deadline_passed
+                || !is_held(&standby)
+                || context.clock.has_reached(due_at + latency))
         {
             self.delayed.pop_first();
             self.due.extend(is_held(&standby).then_some(standby));
