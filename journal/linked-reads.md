@@ -29,7 +29,7 @@ history, and every audit uses them as trusted records (A5).
 
 ## The latest record needs evidence too
 
-The first plan took the highest certified round as the anchor. Going through the commands showed two ways around it.
+The first plan took the highest certified round as the anchor. Going through the commands showed ways around it.
 
 - A change does not name its round. With retired keys, a validator can show a new client the *approved* rotation at a much later
   round, so the old keys stay valid for that client. All correct validators then give answers that it rejects. Hence: if at most f
@@ -37,6 +37,9 @@ The first plan took the highest certified round as the anchor. Going through the
 - If the others are merely silent, a partition and that attack look the same. Refusing would end reads on the minority side, which
   the brief allows to be stale. So such a record is provisional: it is never stored, and nothing that moves money or releases rows
   accepts it.
+- Two holes were left in the first version, and found by going through the commands again. Stale correct validators made a read count
+  as confirmed while a faulty one supplied a later round by retired keys; such a record now needs f + 1 identical answers. And an
+  export ends where it likes, so an auditor who knows that its keys are retired now needs a trusted hash.
 
 Switching to the branch that more validators confirm would repair a misled client by itself. It was rejected: a network attacker
 with retired keys could then move an up-to-date client back. The remedy stays a checkpoint.

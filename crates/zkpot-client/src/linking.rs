@@ -11,7 +11,10 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use futures::{StreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
 use zkpot_files::{Access, FileFormat, IfExists};
-use zkpot_ledger::{Configuration, FinalHeader, RecordHash, RecordHeader, Round, Verified};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Configuration, FinalHeader, RecordHash, RecordHeader, Round, Verified,
+    get_fault_limit, get_quorum_size,
+};
 
 use crate::config::get_directory;
 use crate::files::create_directory;
@@ -113,7 +116,25 @@ impl Client {
         }
         // The query may have learned that another configuration governs `round`.
         let header = self.get_chain().verify_header(header.into_inner())?;
+        self.check_signers(round, 1, read.validator_count)?;
         self.link_latest(&header.header, read.is_confirmed()).await
+    }
+
+    /// Checks that a record of `round`, which `answer_count` validators supplied, can count as the
+    /// latest. If retired keys can have signed it, a correct validator must be among those.
+    pub(crate) fn check_signers(
+        &self,
+        round: Round,
+        answer_count: usize,
+        validator_count: usize,
+    ) -> Result<(), ReadError> {
+        // The last rounds of a configuration become final while its successor's are open.
+        let settled_round = self.get_open_round().saturating_sub(ACTIVATION_DELAY).max(round);
+        let [signing, current] = [round, settled_round].map(|round| self.get_configuration(round));
+        if can_retired_keys_sign(&signing, &current) {
+            QuorumRead { value: (), answer_count, validator_count }.require_confirmation()?;
+        }
+        Ok(())
     }
 
     /// Checks that `header` and the confirmed record are on one hash chain, and makes the later one
@@ -216,6 +237,14 @@ impl Client {
         let resource = format!("the headers of rounds {} to {}", rounds.start(), rounds.end());
         self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await
     }
+}
+
+/// Returns whether the keys that `current` has retired and f others are a quorum of `earlier`.
+pub(crate) fn can_retired_keys_sign(earlier: &Configuration, current: &Configuration) -> bool {
+    let (validators, validator_count) = (earlier.validators.iter(), earlier.validators.len());
+    let retired = validators.filter(|v| current.find_validator_index(&v.public_key).is_none());
+    earlier.activation_round < current.activation_round
+        && retired.count() + get_fault_limit(validator_count) >= get_quorum_size(validator_count)
 }
 
 /// Describes an answer that contradicts the linked hashes.

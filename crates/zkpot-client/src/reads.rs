@@ -73,7 +73,9 @@ impl Client {
         let headers = read.value.iter().flatten().filter(|header| is_current(header));
         let latest = headers.clone().max_by_key(|header| header.header.round).cloned();
         if let Some(latest) = latest.as_ref().map(|latest| RecordReference::from(&latest.header)) {
-            for other in headers.filter(|other| other.header.round == latest.round) {
+            let others = headers.filter(|other| other.header.round == latest.round);
+            self.check_signers(latest.round, others.clone().count(), read.validator_count)?;
+            for other in others {
                 check_same_record(latest, RecordReference::from(&other.header))?;
             }
         }

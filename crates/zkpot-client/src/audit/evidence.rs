@@ -13,8 +13,10 @@ use zkpot_ledger::{
     RecordHash, Round, TransactionId,
 };
 
+use super::checks::replay_round;
 use super::source::read_round;
 use super::{AuditError, AuditErrorKind, Export, Source};
+use crate::linking::can_retired_keys_sign;
 use crate::{Client, verify_admission};
 
 /// A record hash from a source that the auditor trusts. Its text form is `HASH` or `ROUND:HASH`.
@@ -55,6 +57,11 @@ pub enum EvidenceError {
     OmittedTransaction(TransactionId),
     #[error("the export ends before this round, for which a hash or receipt was given")]
     AfterExport,
+    #[error(
+        "the keys that signed this round have been retired, so the export needs a trusted hash of \
+         its record; `ledger export` and `ledger show` print it"
+    )]
+    RetiredKeys,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +76,10 @@ enum Fact {
 pub struct Evidence {
     facts: BTreeMap<Round, Vec<Fact>>,
     hashes_without_round: BTreeSet<RecordHash>,
+    newest_configuration: Option<Arc<Configuration>>,
+    /// The first checked round that retired keys can have signed, and that neither a trusted hash nor
+    /// a later certificate confirms.
+    first_unconfirmed_round: Option<Round>,
 }
 
 impl Evidence {
@@ -91,6 +102,7 @@ impl Evidence {
 
     /// Adds the records and configurations up to `last_round` that `client` has verified.
     pub fn add_verified_history(&mut self, client: &Client, last_round: Round) {
+        self.newest_configuration = Some(Arc::clone(client.get_chain().get_newest()));
         let hashes = client.links.lock_hashes();
         for record in hashes.list_confirmed().take_while(|record| record.round <= last_round) {
             self.add_fact(record.round, Fact::Record(record.hash));
@@ -111,8 +123,16 @@ impl Evidence {
         configuration: &Arc<Configuration>,
         record: &Record,
     ) -> Result<(), EvidenceError> {
-        self.hashes_without_round.remove(&record.header.compute_hash());
         let facts = self.facts.remove(&record.header.round).unwrap_or_default();
+        let is_trusted = self.hashes_without_round.remove(&record.header.compute_hash())
+            || facts.iter().any(|fact| matches!(fact, Fact::Record(_)));
+        let newest = self.newest_configuration.as_ref();
+        if !is_trusted && newest.is_some_and(|newest| can_retired_keys_sign(configuration, newest))
+        {
+            self.first_unconfirmed_round.get_or_insert(record.header.round);
+        } else {
+            self.first_unconfirmed_round = None;
+        }
         facts.iter().try_for_each(|fact| fact.check_record(configuration, record))
     }
 
@@ -134,7 +154,12 @@ impl Evidence {
             return Err(AuditError::new(round, EvidenceError::AfterExport));
         }
         let unknown = self.hashes_without_round.first().copied().map(EvidenceError::UnknownRecord);
-        unknown.map_or(Ok(()), |error| Err(AuditError::new(round, error)))
+        unknown.map_or(Ok(()), |error| Err(AuditError::new(round, error)))?;
+        let is_unconfirmed = self.first_unconfirmed_round.is_some_and(|r| r <= state.get_round());
+        if is_unconfirmed && matches!(source, Source::Export(_)) {
+            return Err(AuditError::new(state.get_round(), EvidenceError::RetiredKeys));
+        }
+        Ok(())
     }
 
     /// Sets `round` to the last round that was checked.
@@ -171,11 +196,9 @@ impl Evidence {
             && !(self.facts.is_empty() && self.hashes_without_round.is_empty())
         {
             *round += 1;
-            let record =
-                read_round(export.get_round_path(*round), false).await?.final_record.record;
-            let next_state = state.apply_record(&record)?;
-            self.check_record(state.get_configuration(), &record)?;
-            state = next_state;
+            let data = read_round(export.get_round_path(*round), false).await?;
+            let replayed = replay_round(&mut state, data, false)?;
+            self.check_record(replayed.context.get_configuration(), &replayed.record)?;
         }
         Ok(())
     }

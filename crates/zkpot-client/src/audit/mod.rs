@@ -88,7 +88,9 @@ impl AuditError {
         match &self.kind {
             AuditErrorKind::Read(error) => !matches!(error, ReadError::Fork { .. }),
             AuditErrorKind::MissingTransactions
-            | AuditErrorKind::Evidence(EvidenceError::AfterExport) => true,
+            | AuditErrorKind::Evidence(EvidenceError::AfterExport | EvidenceError::RetiredKeys) => {
+                true
+            }
             _ => false,
         }
     }

@@ -129,6 +129,33 @@ async fn a_receipt_by_retired_keys_does_not_save_a_transaction() {
 }
 
 #[tokio::test]
+async fn retired_keys_cannot_supply_the_latest_record_while_correct_validators_are_stale() {
+    let cluster = start_with_retired_keys().await;
+    let client = cluster.create_client();
+    client.synchronize().await.unwrap();
+    cluster.set_behaviours(&[Stale(9), Stale(8), Stale(8), Failing, Failing, Failing, Failing]);
+    let result = client.fetch_record(9).await;
+    assert!(matches!(result, Err(ReadError::Unconfirmed { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_export_that_retired_keys_can_sign_needs_a_trusted_record() {
+    let (cluster, directory) = (start_with_retired_keys().await, tempfile::tempdir().unwrap());
+    let export = export_rounds(&cluster.create_client(), directory.path(), 1..=9, |_| {}).await;
+    let (client, source) = (cluster.create_client(), Source::Export(export.unwrap()));
+    client.fetch_final_round().await.unwrap();
+    for trusted_round in [8, 9] {
+        let hash = cluster.lock_ledger().states[trusted_round].get_record_hash();
+        let (genesis, mut evidence) = (Arc::clone(&cluster.genesis), Evidence::default());
+        evidence.add_verified_history(&client, 9);
+        evidence.add_record(TrustedRecord { round: None, hash });
+        let audit = Audit { genesis, source: source.clone(), rounds: 1..=9, evidence };
+        let error = audit.check_ledger(|_, _, _| {}).await.err();
+        assert_eq!(error.map(|error| error.is_incomplete()), (trusted_round == 8).then_some(true));
+    }
+}
+
+#[tokio::test]
 async fn links_an_old_round_once_and_then_with_at_most_one_page() {
     let (cluster, directory) = (MockCluster::start(1_001).await, tempfile::tempdir().unwrap());
     (0..1_000).for_each(|_| cluster.lock_ledger().append_round(&[]));
