@@ -61,7 +61,7 @@ pub struct Scenario {
     pub consortium: Consortium,
     pub public_benchmark: Arc<Benchmark>,
     pub holdout_benchmark: Option<Arc<Benchmark>>,
-    /// The validator that each bank contacts first.
+    /// Each bank's home validator, which decides only the targets of `select = "busiest"`.
     pub gateways: Vec<ValidatorIndex>,
     /// Each bank's index in `workload.models`.
     pub model_indexes: Vec<usize>,

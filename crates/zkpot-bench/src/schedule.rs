@@ -54,7 +54,7 @@ pub struct ScheduledRequest {
     pub offset_us: i64,
     pub bank: usize,
     pub key_generation: usize,
-    /// The first-choice gateway, or the only validator that is contacted.
+    /// The validator of a request that goes to only one.
     pub validator: ValidatorIndex,
     /// The proof that the request carries, or that it is derived from.
     pub proof: Option<ProofSpec>,
@@ -190,7 +190,7 @@ impl TrafficGenerator<'_> {
         let ScheduledRequest { round, bank, key_generation, .. } = request;
         let mut proof = ProofSpec { round, bank, key_generation, model_variant: 0 };
         match kind {
-            Resubmission | SingleGateway => {
+            Resubmission | SingleGateway | CrashedBank | WithheldCertificate => {
                 let variant_count = self.variant_counts.entry(bank).or_default();
                 *variant_count += 1;
                 proof.model_variant = *variant_count;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use zkpot_client::Route;
 use zkpot_ledger::{ACTIVATION_DELAY, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
 use zkpot_model::{Architecture, MAX_ROW_COUNT};
 
@@ -37,6 +38,11 @@ pub struct Workload {
     /// By default `round_trip_ms`.
     bank_round_trip_ms: Option<f64>,
     pub bank_uplink_mbit_s: Option<f64>,
+    /// How long before its honest submission a bank connects, as it does while it proves.
+    #[serde(default)]
+    pub connect_ahead_seconds: f64,
+    /// By default the client's choice.
+    pub route: Option<Route>,
     #[serde(default)]
     pub loss_percent: f64,
     pub models: Vec<ModelShare>,
@@ -95,6 +101,8 @@ pub enum TrafficKind {
     Duplicate,
     Resubmission,
     SingleGateway,
+    CrashedBank,
+    WithheldCertificate,
     CopiedProof,
     ReplayedRound,
     InflatedScore,
@@ -258,6 +266,7 @@ impl Workload {
         let bank_round_trip_ms = self.bank_round_trip_ms.unwrap_or(0.0);
         check_range("bank_round_trip_ms", bank_round_trip_ms, 0.0..=MAX_DELAY_MS)?;
         check_range("bank_uplink_mbit_s", self.bank_uplink_mbit_s.unwrap_or(1.0), 0.01..=1e6)?;
+        check_range("connect_ahead_seconds", self.connect_ahead_seconds, 0.0..=MAX_SECONDS)?;
         check_range("loss_percent", self.loss_percent, 0.0..100.0)?;
         check_shares("models", self.models.iter().map(|model| model.share))?;
         check_shares("arrivals", self.arrivals.iter().map(|arrival| arrival.share))?;

@@ -80,6 +80,8 @@ pub struct AttemptEvent {
     pub time: TimeRange,
     /// The answer.
     pub answer: AttemptAnswer,
+    /// When the gateway's vote arrived.
+    pub vote_us: Option<u64>,
 }
 
 /// A gateway's answer to an attempt.

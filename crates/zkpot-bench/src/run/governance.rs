@@ -110,8 +110,10 @@ pub async fn submit_changes(session: &Session) -> anyhow::Result<()> {
 
         session.sleep_until(spec.round, spec.at).await;
         let (client, options) = (session.create_client(key), SubmitOptions::default());
-        let outcome =
-            session.submit_transaction(&client, key, &transaction, &options, true).await?.outcome;
+        let outcome = session
+            .submit_transaction(&client, key, &transaction, &options, true, |_| false)
+            .await?
+            .outcome;
         if !matches!(outcome, SubmitOutcome::Saved(_)) {
             let failure = format!("the change of round {} was not saved: {outcome:?}", spec.round);
             session.lock_history().failures.push(failure);

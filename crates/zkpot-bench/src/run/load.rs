@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use zkpot_client::admission::SubmissionMachine;
 use zkpot_client::{Client, RequestError, SubmitOptions, SubmitOutcome};
 
 use super::session::{ReadScope, Session, SubmitResult};
@@ -50,6 +51,7 @@ pub async fn send_requests(
     // A thread wakes within microseconds of the scheduled time; a Tokio timer takes a millisecond.
     thread::spawn(move || {
         let mut flooding_clients = BTreeMap::new();
+        let lead_us = (session.scenario.workload.connect_ahead_seconds * 1e6) as i64;
         let tasks = requests.into_iter().map(|request| {
             let ScheduledRequest { offset_us, bank, key_generation, is_flood, .. } =
                 request.scheduled;
@@ -62,7 +64,7 @@ pub async fn send_requests(
             } else {
                 create_client()
             };
-            thread::sleep(get_duration_until(session.get_time_us(offset_us)));
+            thread::sleep(get_duration_until(session.get_time_us(offset_us - lead_us)));
             runtime.spawn(send_request(Arc::clone(&session), client, request))
         });
         // The receiver is gone only if the run was interrupted.
@@ -76,10 +78,22 @@ async fn send_request(
     client: Client,
     request: Request,
 ) -> anyhow::Result<Measurement> {
-    let (scheduled, start_us) = (request.scheduled, get_time_us());
+    let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
+    let scheduled_us = session.get_time_us(scheduled.offset_us);
+    let mut options = SubmitOptions { route: workload.route, ..SubmitOptions::default() };
+    if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {
+        options.allowed_gateways = vec![scheduled.validator];
+        options.retry_timeout = Some(Duration::ZERO);
+    }
+    if workload.connect_ahead_seconds > 0.0 {
+        let is_honest = scheduled.purpose == Purpose::Honest;
+        let _guard = is_honest.then(|| client.keep_connected(scheduled.round, &options));
+        tokio::time::sleep(get_duration_until(scheduled_us)).await;
+    }
+    let start_us = get_time_us();
     let mut measurement = Measurement {
         request: scheduled,
-        scheduled_us: session.get_time_us(scheduled.offset_us),
+        scheduled_us,
         start_us,
         end_us: start_us,
         outcome: "answered".into(),
@@ -94,14 +108,10 @@ async fn send_request(
     };
     let cutoff_record_hash = session.fetch_cutoff_record_hash(scheduled.round).await;
     let transaction = &transaction.bind_to_cutoff(&request.key, cutoff_record_hash);
-    let mut options = SubmitOptions::default();
-    if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {
-        options.allowed_gateways = vec![scheduled.validator];
-        options.retry_timeout = Some(Duration::ZERO);
-    }
+    let should_stop = |machine: &_| has_bank_stopped(scheduled.purpose, machine);
     let is_authentic = request.is_authentic();
     let SubmitResult { outcome, end_us, submission_index } = session
-        .submit_transaction(&client, &request.key, transaction, &options, is_authentic)
+        .submit_transaction(&client, &request.key, transaction, &options, is_authentic, should_stop)
         .await?;
     measurement.is_refused = matches!(outcome, SubmitOutcome::Refused(_));
     measurement.outcome = match outcome {
@@ -112,6 +122,19 @@ async fn send_request(
     }
     .to_owned();
     Ok(Measurement { end_us, submission_index: Some(submission_index), ..measurement })
+}
+
+/// A crashing bank stops at its first vote, and a withholding one when it has the certificate.
+fn has_bank_stopped(purpose: Purpose, machine: &SubmissionMachine) -> bool {
+    match purpose {
+        Purpose::Extra(TrafficKind::CrashedBank) => {
+            machine.get_attempts().iter().any(|attempt| attempt.vote_time.is_some())
+        }
+        Purpose::Extra(TrafficKind::WithheldCertificate) => {
+            machine.get_certificate_time().is_some()
+        }
+        _ => false,
+    }
 }
 
 async fn send_read(

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::{OnceCell, watch};
+use zkpot_client::admission::SubmissionMachine;
 use zkpot_client::{
     Answer, Client, RequestError, RoundSelector, SubmitOptions, SubmitOutcome, TcpConnector,
 };
@@ -134,7 +135,7 @@ impl Session {
         client
     }
 
-    /// Submits `transaction` through the real client, and records the call.
+    /// Submits `transaction` through the real client until `should_stop`, and records the call.
     pub async fn submit_transaction(
         &self,
         client: &Client,
@@ -142,9 +143,10 @@ impl Session {
         transaction: &Transaction,
         options: &SubmitOptions,
         is_authentic: bool,
+        should_stop: impl Fn(&SubmissionMachine) -> bool,
     ) -> anyhow::Result<SubmitResult> {
         let start_us = options.allowed_gateways.is_empty().then(get_time_us);
-        let report = client.submit(key, transaction, options).await?;
+        let report = client.submit_until(key, transaction, options, should_stop).await?;
         let end_us = get_time_us();
         let header = transaction.get_header().clone();
         let convert_offset = |offset| convert_instant(report.start_time + offset);
@@ -164,7 +166,12 @@ impl Session {
                 .iter()
                 .position(|v| v.public_key == attempt.gateway)
                 .expect("every validator has a process");
-            Some(AttemptEvent { gateway, time: TimeRange { start_us, end_us }, answer })
+            Some(AttemptEvent {
+                gateway,
+                time: TimeRange { start_us, end_us },
+                answer,
+                vote_us: attempt.vote_time.map(convert_offset),
+            })
         });
         let outcome = match &report.outcome {
             SubmitOutcome::Saved(proof) => SubmissionOutcome::Saved(proof.clone()),

@@ -19,6 +19,7 @@ pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
                 "gateway": attempt.gateway,
                 "start_ms": get_offset_ms(attempt.time.start_us),
                 "end_ms": get_offset_ms(attempt.time.end_us),
+                "vote_ms": attempt.vote_us.map(get_offset_ms),
                 "answer": attempt.answer,
             })
         });
@@ -27,11 +28,11 @@ pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
             "round": request.round,
             "bank": request.bank,
             "transaction_id": submission.header.compute_id(),
-            "preferred_gateway": request.validator,
             "scheduled_unix_us": scheduled_us,
             "deadline_ms": get_offset_ms(record.history.get_deadline_us(request.round)),
             "start_ms": get_offset_ms(measurement.start_us),
             "end_ms": get_offset_ms(measurement.end_us),
+            "certificate_ms": submission.certificate_us.map(get_offset_ms),
             "outcome": measurement.outcome,
             "attempts": attempts.collect::<Vec<_>>(),
         });

@@ -8,7 +8,8 @@ use zkpot_ledger::{Transaction, ValidatorIndex};
 const MAX_DIRECT_LENGTH: usize = 64 << 10;
 
 /// Who collects the votes and acks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Route {
     /// The sender does. It uploads the transaction to every validator.
     Direct,

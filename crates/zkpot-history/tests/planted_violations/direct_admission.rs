@@ -10,8 +10,9 @@ const NO_QUORUM: AttemptAnswer = AttemptAnswer::Error(ErrorCode::NoQuorum);
 fn set_answers(call: &mut SubmissionEvent, answers: &[AttemptAnswer]) {
     let time = call.attempts[0].time;
     let answers = answers.iter().enumerate();
-    call.attempts =
-        answers.map(|(gateway, &answer)| AttemptEvent { gateway, time, answer }).collect();
+    call.attempts = answers
+        .map(|(gateway, &answer)| AttemptEvent { gateway, time, answer, vote_us: None })
+        .collect();
     call.start_us = Some(time.start_us);
 }
 

@@ -95,8 +95,12 @@ impl Fixture {
             answer if answer.is_refusal() => SubmissionOutcome::Refused,
             _ => SubmissionOutcome::Unknown,
         };
-        let attempts =
-            vec![AttemptEvent { gateway: 0, time: create_time(second, second + 6), answer }];
+        let attempts = vec![AttemptEvent {
+            gateway: 0,
+            time: create_time(second, second + 6),
+            answer,
+            vote_us: None,
+        }];
         self.history.submissions.push_mut(SubmissionEvent {
             header,
             is_authentic: true,
