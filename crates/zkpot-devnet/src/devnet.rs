@@ -74,6 +74,7 @@ impl Devnet {
         }
         let genesis = Arc::new(Configuration::try_from(settings)?);
 
+        let layout = layout.share_machine(genesis.validators.len());
         layout.create_directory()?;
         let directory_lock = lock_directory(&layout)?;
         check_absent(&layout.get_genesis_path())?;

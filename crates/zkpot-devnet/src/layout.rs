@@ -12,6 +12,7 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
@@ -28,17 +29,28 @@ use crate::{Consortium, DevnetError, ValidatorKeys};
 const GENESIS_FILE: &str = "genesis.zkc";
 const BENCHMARK_FILE: &str = "benchmark.zkb";
 const DATA_DIRECTORY: &str = "data";
+/// The cores of a production validator.
+const MAX_THREAD_COUNT: usize = 4;
+/// The verifiers must also yield to the clients' threads, or a burst is sent late.
+const SHARED_VERIFIER_NICENESS: u8 = 10;
 
 /// The paths under a devnet's directory.
 #[derive(Clone, Debug)]
 pub struct Layout {
     directory: PathBuf,
+    local_validator_count: usize,
 }
 
 impl Layout {
     /// Describes `directory`, which need not exist.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into() }
+        Self { directory: directory.into(), local_validator_count: 1 }
+    }
+
+    /// Makes the validators that are written later share this machine's cores among
+    /// `local_validator_count` of them. A validator's own defaults assume a whole machine.
+    pub fn share_machine(self, local_validator_count: usize) -> Self {
+        Self { local_validator_count, ..self }
     }
 
     /// Returns the top directory.
@@ -128,6 +140,13 @@ impl Layout {
             api_address,
         );
         config.benchmarks = self.find_benchmark_paths();
+        if self.local_validator_count > 1 {
+            let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+            let thread_count = (core_count / self.local_validator_count).clamp(1, MAX_THREAD_COUNT);
+            config.api_threads = NonZeroUsize::new(thread_count);
+            config.verifier_threads = NonZeroUsize::new(thread_count.max(2));
+            config.verifier_niceness = Some(SHARED_VERIFIER_NICENESS);
+        }
         // On loopback the default follows the `api_url` in the ledger, which a validator that has
         // yet to join cannot know.
         if listen_address.is_loopback() {

@@ -9,6 +9,12 @@ use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
 use crate::NodeError;
+use crate::workers::WorkerSettings;
+
+/// More threads would outrun the single consensus thread.
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+/// A verifier then has a third of the weight of a thread that receives requests.
+const DEFAULT_VERIFIER_NICENESS: u8 = 5;
 
 /// The content of `validator.toml`. Relative paths start at the directory of that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,9 +41,16 @@ pub struct ValidatorConfig {
     /// `api_listen_address` is a loopback address and the validator's `api_url` is known to be HTTP.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_access: Option<ApiAccess>,
-    /// The number of threads that verify proofs. By default it is the core count, at most 8.
+    /// The number of threads that serve the API. By default it is the core count, at most 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_threads: Option<NonZeroUsize>,
+    /// The number of threads that verify proofs and clients' signatures. By default it is the core
+    /// count, from 2 to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verifier_threads: Option<NonZeroUsize>,
+    /// What those threads add to the nice value of the process. By default it is 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verifier_niceness: Option<u8>,
     /// Current validators to catch up from if those of the genesis have been replaced. What they
     /// send is verified like any other record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -84,7 +97,9 @@ impl ValidatorConfig {
             api_listen_address,
             benchmarks: Vec::new(),
             api_access: None,
+            api_threads: None,
             verifier_threads: None,
+            verifier_niceness: None,
             bootstrap_peers: Vec::new(),
         }
     }
@@ -98,6 +113,19 @@ impl ValidatorConfig {
             *path = directory.join(&path);
         }
         Ok(config)
+    }
+
+    pub(crate) fn get_api_thread_count(&self) -> usize {
+        self.api_threads.map_or_else(get_default_thread_count, NonZeroUsize::get)
+    }
+
+    pub(crate) fn get_worker_settings(&self) -> WorkerSettings {
+        // Even on one core, a second thread lets a receipt preempt a background job.
+        let default_count = get_default_thread_count().max(2);
+        WorkerSettings {
+            thread_count: self.verifier_threads.map_or(default_count, NonZeroUsize::get),
+            niceness: self.verifier_niceness.unwrap_or(DEFAULT_VERIFIER_NICENESS),
+        }
     }
 
     /// Returns the protection of the API, given the validator's `api_url` in the configuration.
@@ -121,6 +149,10 @@ impl ValidatorConfig {
             }
         }
     }
+}
+
+fn get_default_thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_DEFAULT_THREAD_COUNT)
 }
 
 #[cfg(test)]

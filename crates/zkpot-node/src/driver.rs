@@ -14,15 +14,15 @@ use zkpot_consensus::{
 use zkpot_ledger::{Balances, PublicKey, Round, UnsupportedRules, Validator};
 
 use crate::benchmarks::BenchmarkStore;
-use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
+use crate::inbox::{CheckedRequest, Clock, Envelope, InboxReceiver, Input};
 use crate::metrics::Metrics;
 use crate::requests::{ClientRequest, RequestBacklog};
 use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::get_own_cpu_time;
+use crate::threads::measure_cpu_time;
 use crate::transport::{PeerEndpoint, PeerMessage, Transport};
-use crate::verifier::VerifierPool;
 use crate::view::View;
+use crate::workers::{TableService, WorkerPool};
 use crate::{MessageDecorator, PeerAddress};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
@@ -34,7 +34,8 @@ const MAX_UNREPORTED_BALANCE_COUNT: usize = 32;
 pub(crate) struct Services {
     pub transport: Transport,
     pub storage: StorageService,
-    pub verifiers: VerifierPool,
+    pub workers: WorkerPool,
+    pub tables: TableService,
     pub benchmarks: Arc<BenchmarkStore>,
     pub requests: RequestBacklog,
     pub view: Arc<View>,
@@ -70,69 +71,107 @@ impl Driver {
     /// Runs until [`Input::Stop`] or a failure of any other part.
     pub fn run(mut self, envelopes: &InboxReceiver, supervisor: &Supervisor) {
         while !supervisor.has_failed() {
-            while let Some(effect) = self.replica.poll_effect() {
-                self.perform_effect(effect);
-            }
+            self.perform_effects();
             if self.last_publication.elapsed() >= STATUS_INTERVAL {
                 self.publish_state();
             }
             if let Err(error) = self.check_rules_supported() {
                 return supervisor.report_failure(error.into());
             }
-            let envelope = envelopes.try_receive().or_else(|| self.wait_idle(envelopes));
-            if envelope.is_some_and(|envelope| self.handle_envelope(envelope).is_break()) {
-                return;
+            // The two queues take turns, so that neither peers nor clients can starve the others.
+            let request = envelopes.try_receive_request();
+            let is_idle = request.is_none();
+            if let Some(request) = request {
+                self.handle_request(request);
+            }
+            let envelope = envelopes.try_receive();
+            let envelope = envelope.or_else(|| is_idle.then(|| self.wait_idle(envelopes))?);
+            match envelope.map(|envelope| self.handle_envelope(envelope)) {
+                Some(ControlFlow::Break(())) => return,
+                Some(ControlFlow::Continue(())) => {}
+                None => self.handle_due_timeout(),
             }
         }
     }
 
-    /// Returns the next event, or `None` if the wait ends without one. Timeouts fire only here, with
-    /// an empty queue, so the replica has seen everything that arrived before them.
+    fn perform_effects(&mut self) {
+        while let Some(effect) = self.replica.poll_effect() {
+            self.perform_effect(effect);
+        }
+    }
+
+    /// Returns the next envelope, or `None` if the wait ends without one.
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.publish_state();
         let now = self.clock.get_timestamp().monotonic;
-        let timeout_at = self.replica.poll_timeout();
-        let envelope = envelopes.wait_for_urgent(timeout_at.saturating_sub(now));
+        envelopes.wait_for_urgent(self.replica.poll_timeout().saturating_sub(now))
+    }
+
+    /// It is called only while no envelope waits, so no peer is suspected because of a backlog.
+    fn handle_due_timeout(&mut self) {
         let now = self.clock.get_timestamp();
-        if envelope.is_none() && now.monotonic >= timeout_at {
-            self.replica.set_request_backlog(self.services.requests.get_oldest_arrival());
+        if now.monotonic >= self.replica.poll_timeout() {
+            self.update_request_backlog();
             self.replica.handle_timeout(now);
         }
-        envelope
+    }
+
+    fn update_request_backlog(&mut self) {
+        self.replica.set_request_backlog(self.services.requests.get_oldest_arrival());
+    }
+
+    fn handle_request(&mut self, (event, request): CheckedRequest) {
+        let ClientRequest { arrival, responder, .. } = request;
+        let arrival_time = arrival.time;
+        self.responders.insert(arrival.request_id, responder);
+        drop(arrival);
+        self.services.metrics.request_wait_seconds.observe(self.measure_wait_seconds(arrival_time));
+        self.update_request_backlog();
+        self.replica.handle_checked_event(arrival_time, event);
     }
 
     fn handle_envelope(
         &mut self,
         Envelope { arrival_time, input, permit }: Envelope,
     ) -> ControlFlow<()> {
-        let (arrival_time, event) = match input {
-            Input::Event(event) => (arrival_time, event),
-            Input::Request(event, ClientRequest { arrival, responder, .. }) => {
-                self.responders.insert(arrival.request_id, responder);
-                (arrival.time, event)
+        // A heartbeat may have been deferred, so its wait says nothing about the load.
+        if !matches!(input, Input::Event(Event::Message(_, Message::Heartbeat(_)))) {
+            self.services
+                .metrics
+                .event_wait_seconds
+                .observe(self.measure_wait_seconds(arrival_time));
+        }
+        self.update_request_backlog();
+        match input {
+            Input::CheckedMessage(peer, event) => {
+                self.run_for_peer(peer, |replica| {
+                    replica.handle_checked_event(arrival_time, event)
+                });
+            }
+            Input::Event(event @ Event::Message(peer, _)) => {
+                self.run_for_peer(peer, |replica| replica.handle_event(arrival_time, event));
+            }
+            Input::Event(event) => {
+                if let Event::BenchmarkAvailable(digest) = event {
+                    self.services.tables.prepare_benchmark(digest);
+                }
+                self.replica.handle_event(arrival_time, event);
             }
             Input::Stop => return ControlFlow::Break(()),
-        };
-        self.replica.set_request_backlog(self.services.requests.get_oldest_arrival());
-        // A heartbeat may have been deferred, so its wait says nothing about the load.
-        if !matches!(event, Event::Message(_, Message::Heartbeat(_))) {
-            let delay = self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic);
-            self.services.metrics.event_wait_seconds.observe(delay.as_secs_f64());
-        }
-        match event {
-            Event::Message(peer, _) => self.handle_peer_event(peer, arrival_time, event),
-            _ => self.replica.handle_event(arrival_time, event),
         }
         drop(permit);
         ControlFlow::Continue(())
     }
 
-    /// Charges `peer` for its message, unless that extends the ledger, as catch-up does.
-    fn handle_peer_event(&mut self, peer: PublicKey, arrival_time: Timestamp, event: Event) {
-        let (final_round, start_time) = (self.replica.get_ledger().get_round(), get_own_cpu_time());
-        self.replica.handle_event(arrival_time, event);
+    fn measure_wait_seconds(&self, arrival_time: Timestamp) -> f64 {
+        self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic).as_secs_f64()
+    }
+
+    /// Charges `peer` for `handle`, unless that extends the ledger, as catch-up does.
+    fn run_for_peer(&mut self, peer: PublicKey, handle: impl FnOnce(&mut Replica)) {
+        let final_round = self.replica.get_ledger().get_round();
+        let ((), cpu_time) = measure_cpu_time(|| handle(&mut self.replica));
         if self.replica.get_ledger().get_round() == final_round {
-            let cpu_time = get_own_cpu_time().saturating_sub(start_time);
             self.services.transport.charge_cpu_time(&peer, cpu_time);
         }
     }
@@ -154,8 +193,8 @@ impl Driver {
                 self.services.storage.start_write(writes);
             }
             Effect::Read(read) => self.services.storage.start_read(read),
-            Effect::Verify(job) => self.services.verifiers.start_verification(job),
-            Effect::DeferVerification(id) => self.services.verifiers.defer_verification(id),
+            Effect::Verify(job) => self.services.workers.start_verification(job),
+            Effect::DeferVerification(id) => self.services.workers.defer_verification(id),
             Effect::Respond(request_id, response) => {
                 let responder = self.responders.remove(&request_id);
                 // The client may have disconnected.
@@ -210,13 +249,13 @@ impl Driver {
     fn publish_state(&mut self) {
         self.last_publication = Instant::now();
         let (status, ledger) = (self.replica.get_status(), self.replica.get_ledger());
-        let Services { view, benchmarks, verifiers, .. } = &self.services;
+        let Services { view, benchmarks, tables, .. } = &self.services;
         let reported_round = (!status.is_recovering).then_some(self.reported_round);
         view.ledger.send_if_modified(|view| {
             if view.ledger.get_round() != ledger.get_round() {
                 view.ledger = Arc::new(ledger.clone());
                 let digests = benchmarks.follow_schedule(ledger);
-                digests.into_iter().for_each(|digest| verifiers.start_preload(digest));
+                digests.into_iter().for_each(|digest| tables.prepare_benchmark(digest));
             }
             let is_reported = |(round, _): &mut (Round, _)| Some(*round) <= reported_round;
             while let Some(balances) = self.unreported_balances.pop_front_if(is_reported) {

@@ -4,6 +4,8 @@
 //! limit: each event from the network holds a permit of its connection until it is handled, and
 //! every other event answers an effect of the replica.
 //!
+//! Clients' requests have a queue of their own, so that a burst of them delays no peer's message.
+//!
 //! The stamp also lets a routine heartbeat wait until the thread wakes for another reason, which
 //! spares an idle validator most of its wake-ups. See `journal/idle-cost.md`.
 
@@ -13,7 +15,9 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use tokio::sync::OwnedSemaphorePermit;
-use zkpot_consensus::{Event, Timestamp};
+use zkpot_consensus::{CheckedEvent, Event, Timestamp};
+
+use zkpot_ledger::PublicKey;
 
 use crate::WallClock;
 use crate::requests::ClientRequest;
@@ -38,9 +42,12 @@ impl Clock {
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
     Event(Event),
-    Request(Event, ClientRequest),
+    /// A peer's message whose signatures have been checked.
+    CheckedMessage(PublicKey, CheckedEvent),
     Stop,
 }
+
+pub(crate) type CheckedRequest = (CheckedEvent, ClientRequest);
 
 pub(crate) struct Envelope {
     pub arrival_time: Timestamp,
@@ -52,6 +59,7 @@ pub(crate) struct Envelope {
 #[derive(Clone)]
 pub(crate) struct Inbox {
     sender: Sender<Envelope>,
+    request_sender: Sender<CheckedRequest>,
     receiving_thread: Arc<OnceLock<Thread>>,
     clock: Clock,
 }
@@ -59,8 +67,9 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn new(clock: Clock) -> (Self, InboxReceiver) {
         let ((sender, receiver), thread) = (mpsc::channel(), Arc::default());
-        let inbox = Self { sender, receiving_thread: Arc::clone(&thread), clock };
-        (inbox, InboxReceiver { receiver, thread })
+        let (request_sender, requests) = mpsc::channel();
+        let inbox = Self { sender, request_sender, receiving_thread: Arc::clone(&thread), clock };
+        (inbox, InboxReceiver { receiver, requests, thread })
     }
 
     pub fn get_clock(&self) -> &Clock {
@@ -77,6 +86,23 @@ impl Inbox {
 
     pub fn send_envelope(&self, envelope: Envelope) {
         self.send_deferrable(envelope);
+        self.wake_receiver();
+    }
+
+    pub fn send_events(&self, events: impl Iterator<Item = Event>) {
+        let arrival_time = self.clock.get_timestamp();
+        for input in events.map(Input::Event) {
+            self.send_deferrable(Envelope { arrival_time, input, permit: None });
+        }
+        self.wake_receiver();
+    }
+
+    pub fn send_requests(&self, requests: impl Iterator<Item = CheckedRequest>) {
+        requests.for_each(|request| _ = self.request_sender.send(request));
+        self.wake_receiver();
+    }
+
+    pub fn wake_receiver(&self) {
         self.receiving_thread.get().inspect(|thread| thread.unpark());
     }
 
@@ -89,6 +115,7 @@ impl Inbox {
 /// The receiving end, for one thread.
 pub(crate) struct InboxReceiver {
     receiver: Receiver<Envelope>,
+    requests: Receiver<CheckedRequest>,
     thread: Arc<OnceLock<Thread>>,
 }
 
@@ -103,8 +130,14 @@ impl InboxReceiver {
         self.receiver.recv_timeout(timeout).ok()
     }
 
-    /// Like [`wait_for_any`](Self::wait_for_any), but a deferrable envelope does not end the wait.
-    /// It may return early.
+    pub fn try_receive_request(&self) -> Option<CheckedRequest> {
+        // The thread must be known before this check, or a request after it would not end the wait.
+        self.thread.get_or_init(thread::current);
+        self.requests.try_recv().ok()
+    }
+
+    /// Returns the oldest envelope, or `None` after `timeout`, on a client's request or spuriously.
+    /// A deferrable envelope does not end the wait.
     pub fn wait_for_urgent(&self, timeout: Duration) -> Option<Envelope> {
         self.thread.get_or_init(thread::current);
         self.try_receive().or_else(|| {

@@ -15,19 +15,22 @@ use tokio_util::sync::CancellationToken;
 /// A remote end that can hold leases.
 #[derive(Clone, Debug)]
 pub(crate) struct Holder {
-    source: IpAddr,
+    pub source: IpAddr,
     /// Cancelled when the connection must close.
     pub evicted: CancellationToken,
 }
 
 impl Holder {
     pub fn new(address: IpAddr) -> Self {
-        // One IPv6 host controls a whole /64 network.
-        let source = match address.to_canonical() {
+        Self { source: Self::compute_source(address), evicted: CancellationToken::new() }
+    }
+
+    /// Returns `address`, or for IPv6 its /64 network, all of which one host controls.
+    pub fn compute_source(address: IpAddr) -> IpAddr {
+        match address.to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
-        };
-        Self { source, evicted: CancellationToken::new() }
+        }
     }
 }
 
@@ -78,6 +81,13 @@ impl LeasePool {
             state.remove_lease(evicted_key).inspect(|evicted| evicted.cancel());
         }
         Lease { key, state: Arc::clone(&self.state) }
+    }
+
+    /// Returns whether another lease of `source` would evict one of its own.
+    pub fn is_share_exhausted(&self, source: IpAddr) -> bool {
+        let state = self.state.lock();
+        let max_cost = state.sources_by_cost.last().map(|(cost, _)| cost);
+        state.total_cost >= state.capacity && state.cost_by_source.get(&source) == max_cost
     }
 
     pub fn get_total_cost(&self) -> usize {

@@ -3,10 +3,10 @@
 //! | Module | Threads | Job |
 //! | --- | --- | --- |
 //! | `driver` | 1 | owns the replica, and turns its effects into work for the others |
-//! | `transport` | 2 | TLS links to the other validators |
+//! | `transport` | 2 | TLS links to the other validators, and their signatures |
 //! | `storage` | 2, and up to 2 readers | the log, its index and catch-up reads |
-//! | `verifier` | on demand | proof verification |
-//! | `api` | 2, and up to 4 readers | the HTTP API |
+//! | `workers` | one per core | clients' signatures and proof verification |
+//! | `api` | one per core, 1 in the background, and up to 4 readers | the HTTP API |
 //!
 //! Results come back to the driver as events in its `inbox`. A failed write or a panic in any of
 //! them stops the whole validator.
@@ -17,6 +17,7 @@ mod config;
 mod driver;
 mod environment;
 mod error;
+mod fair_queue;
 mod inbox;
 mod lease;
 mod listener;
@@ -29,10 +30,10 @@ mod storage;
 mod supervisor;
 #[cfg(test)]
 mod tests;
-mod thread_pool;
+mod threads;
 mod transport;
-mod verifier;
 mod view;
+mod workers;
 
 pub use config::{ApiAccess, PeerAddress, ValidatorConfig};
 pub use environment::{

@@ -4,10 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 
-/// Every bank or every peer may connect at the same moment.
-const BACKLOG: u32 = 4096;
+/// Every bank may connect at the same moment. Linux lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Listens on `address`, even if connections of an earlier process linger there. It must be called
@@ -19,10 +19,12 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Returns the next connection. A failure, such as a lack of file descriptors, is retried.
-pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+/// Returns the next connection from `accept`. A failure, such as a lack of file descriptors, is retried.
+pub(crate) async fn retry_accept<T, F: Future<Output = io::Result<T>>>(
+    accept: impl Fn() -> F,
+) -> T {
     loop {
-        match listener.accept().await {
+        match accept().await {
             Ok(connection) => return connection,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

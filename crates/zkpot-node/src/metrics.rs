@@ -54,6 +54,10 @@ define_metrics! {
     attempts: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
     /// The requests past their client's quota, which were served at a low priority.
     requests_past_quota: Counter = Counter::default(),
+    /// The TLS handshakes that ran at a low priority, because their address had no credit.
+    background_handshakes: Counter = Counter::default(),
+    /// The API connections that were closed before their handshake, because too many waited.
+    refused_connections: Counter = Counter::default(),
     /// The proofs that failed verification.
     invalid_proofs: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.
@@ -74,6 +78,8 @@ define_metrics! {
     vote_seconds: Histogram = create_latency_histogram(),
     /// The time from the arrival of a sender's admission certificate to its durable ack.
     ack_seconds: Histogram = create_latency_histogram(),
+    /// The time from a client request's arrival, through its signature check, to the consensus thread.
+    request_wait_seconds: Histogram = create_latency_histogram(),
     /// The time that an event waits for the consensus thread.
     event_wait_seconds: Histogram = create_latency_histogram(),
     /// The time that a proof waits for a verifier thread.

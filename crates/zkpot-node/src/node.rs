@@ -1,14 +1,12 @@
-//! Assembles a validator, and takes it apart again.
+//! Starts and stops a validator's threads, runtimes and listeners.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, Ed25519, SecretKey, Signer};
@@ -22,16 +20,15 @@ use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
 use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
 use crate::supervisor::Supervisor;
-use crate::thread_pool::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::{Transport, TransportSettings};
-use crate::verifier::VerifierPool;
 use crate::view::View;
+use crate::workers::{TableService, WorkerContext, WorkerPool};
 use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_signal};
 
-const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 8;
 /// Names are resolved on the blocking threads, and one slow name server must not occupy them all.
 const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking: 64 };
-const API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking: 8 };
+const MAX_API_BLOCKING_THREAD_COUNT: usize = 8;
 const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
@@ -49,7 +46,10 @@ pub fn run_validator(config: &ValidatorConfig, environment: Environment) -> Resu
 /// A running validator. It must be started and stopped outside a Tokio runtime.
 pub struct Node {
     runtimes: Vec<Runtime>,
-    inbox: Inbox,
+    pub(crate) inbox: Inbox,
+    pub(crate) requests: RequestBacklog,
+    pub(crate) metrics: Arc<Metrics>,
+    workers: WorkerPool,
     supervisor: Supervisor,
     /// Unlocked last.
     directory: DataDirectory,
@@ -87,16 +87,30 @@ impl Node {
         let directory = DataDirectory::open(&config.data_directory, identity)?;
         let files = decorate_files(directory.open_store_files()?);
         let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
+        let api_thread_counts = ThreadCounts {
+            workers: config.get_api_thread_count(),
+            max_blocking: MAX_API_BLOCKING_THREAD_COUNT,
+        };
         // Clients have their own threads, so a flood of requests delays no peer's message.
         let runtimes = vec![
             create_runtime("peer-network", PEER_THREAD_COUNTS)?,
-            create_runtime("api", API_THREAD_COUNTS)?,
+            create_runtime("api", api_thread_counts)?,
             create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS)?,
         ];
         // The only worker starts the blocking threads, which inherit its priority.
         runtimes[2].spawn(async { lower_thread_priority(BACKGROUND_NICENESS) });
         let (inbox, envelopes) = Inbox::new(Clock::new(Arc::clone(&environment.clock)));
-        let node = Self { runtimes, inbox, supervisor: Supervisor::default(), directory };
+        let workers = WorkerPool::new(config.get_worker_settings());
+        let (requests, metrics) = (RequestBacklog::default(), Arc::new(Metrics::new()));
+        let node = Self {
+            runtimes,
+            inbox,
+            requests,
+            metrics,
+            workers,
+            supervisor: Supervisor::default(),
+            directory,
+        };
         let driver = node.assemble_driver(config, environment, credentials, writer)?;
         let supervisor = node.supervisor.clone();
         node.supervisor.spawn_thread("consensus", move || {
@@ -118,6 +132,7 @@ impl Node {
 
     fn stop_threads(&mut self) -> Result<(), NodeError> {
         self.inbox.send_input(Input::Stop, None);
+        self.workers.stop_threads();
         for runtime in self.runtimes.drain(..).rev() {
             runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
         }
@@ -132,28 +147,35 @@ impl Node {
         Credentials { genesis, secret_key }: Credentials,
         writer: StoreWriter,
     ) -> Result<Driver, NodeError> {
-        let Self { runtimes, inbox, supervisor, .. } = self;
+        let Self { runtimes, inbox, workers, supervisor, .. } = self;
         let (peer_runtime, api_runtime) = (runtimes[0].handle(), runtimes[1].handle());
         let file_descriptor_limit = raise_file_descriptor_limit();
         let store = Arc::clone(writer.get_store());
         let durable_state = store.load_state()?;
-        let benchmarks = self.open_benchmarks(config, &durable_state.ledger)?;
+        let benchmarks = self.open_benchmarks(config)?;
 
         let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
         let tls_identity = zkpot_tls::Identity::from_seed(secret_key.expose_seed());
         let signer = Arc::new(secret_key);
         let identity = zkpot_consensus::Identity { signer, scheme: &Ed25519, boot_id };
         let now = inbox.get_clock().get_timestamp();
-        let (parameters, requests) = (Parameters::default(), RequestBacklog::default());
+        let (parameters, metrics) = (Parameters::default(), Arc::clone(&self.metrics));
         let replica = Replica::new(identity, parameters.clone(), durable_state, now);
         let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
-        let metrics = Arc::new(Metrics::new());
         let own_entry = view.get_ledger_view().find_validator(&public_key);
         let access = config.resolve_api_access(own_entry.as_ref().map(|v| v.api_url.as_str()))?;
-        let peer_listener =
-            register_listener(&runtimes[0], "peer_listen_address", config.peer_listen_address)?;
-        let api_listener =
-            register_listener(&runtimes[1], "api_listen_address", config.api_listen_address)?;
+        let peer_listener = register_listener(
+            peer_runtime,
+            "peer_listen_address",
+            config.peer_listen_address,
+            bind_listener,
+        )?;
+        let api_listener = register_listener(
+            api_runtime,
+            "api_listen_address",
+            config.api_listen_address,
+            api::bind_api_listener,
+        )?;
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
         let settings = TransportSettings {
@@ -161,6 +183,7 @@ impl Node {
             genesis_hash: genesis.get_hash(),
             boot_id,
             parameters,
+            checker: Some(replica.get_checker()),
             stream_decorator: environment.stream_decorator,
             inbox: inbox.clone(),
             benchmark_messages,
@@ -177,8 +200,9 @@ impl Node {
             file_descriptor_limit,
             background_runtime: runtimes[2].handle().clone(),
             inbox: inbox.clone(),
-            requests: requests.clone(),
+            requests: self.requests.clone(),
             response_decorator: environment.response_decorator,
+            workers: workers.clone(),
             view: Arc::clone(&view),
             genesis: Arc::clone(&genesis),
             store,
@@ -189,6 +213,13 @@ impl Node {
         supervisor.spawn_task(api_runtime, "API listener", api::serve_api(settings, api_listener));
         log_start(config, &view, public_key, access);
 
+        let context = WorkerContext {
+            checker: replica.get_checker(),
+            benchmarks: Arc::clone(&benchmarks),
+            inbox: inbox.clone(),
+            metrics: Arc::clone(&metrics),
+        };
+        workers.start_threads(context, supervisor)?;
         let services = Services {
             storage: StorageService::start(
                 writer,
@@ -196,45 +227,31 @@ impl Node {
                 Arc::clone(&metrics),
                 supervisor,
             )?,
-            verifiers: self.start_verifier_pool(config, &benchmarks, &metrics)?,
+            workers: workers.clone(),
+            tables: TableService::start(
+                config.get_worker_settings(),
+                Arc::clone(&benchmarks),
+                Arc::clone(&view),
+                supervisor,
+            )?,
             message_decorator: environment.message_decorator,
             bootstrap_peers: config.bootstrap_peers.clone(),
             transport,
             benchmarks,
-            requests,
+            requests: self.requests.clone(),
             view,
             metrics,
         };
         Ok(Driver::new(replica, inbox.get_clock().clone(), services))
     }
 
-    /// Imports the configured benchmarks, and starts to build the tables that the first proof needs.
-    fn open_benchmarks(
-        &self,
-        config: &ValidatorConfig,
-        ledger: &zkpot_ledger::LedgerState,
-    ) -> Result<Arc<BenchmarkStore>, NodeError> {
+    /// Opens the stored benchmarks, and imports the configured ones.
+    fn open_benchmarks(&self, config: &ValidatorConfig) -> Result<Arc<BenchmarkStore>, NodeError> {
         let directory = self.directory.get_benchmark_directory();
         let benchmarks = BenchmarkStore::open(directory, self.inbox.clone(), &self.supervisor);
         let benchmarks = benchmarks.map_err(StorageError::Io)?;
         config.benchmarks.iter().try_for_each(|path| benchmarks.import_file(path))?;
-        for digest in benchmarks.follow_schedule(ledger) {
-            benchmarks.load_verifier(digest);
-        }
         Ok(Arc::new(benchmarks))
-    }
-
-    fn start_verifier_pool(
-        &self,
-        config: &ValidatorConfig,
-        benchmarks: &Arc<BenchmarkStore>,
-        metrics: &Arc<Metrics>,
-    ) -> Result<VerifierPool, NodeError> {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let default_count = core_count.min(MAX_DEFAULT_VERIFIER_THREAD_COUNT);
-        let thread_count = config.verifier_threads.map_or(default_count, NonZeroUsize::get);
-        let (benchmarks, metrics) = (Arc::clone(benchmarks), Arc::clone(metrics));
-        VerifierPool::start(thread_count, benchmarks, self.inbox.clone(), metrics, &self.supervisor)
     }
 }
 
@@ -289,13 +306,14 @@ fn create_runtime(name: &str, thread_counts: ThreadCounts) -> Result<Runtime, No
         .map_err(NodeError::Resources)
 }
 
-fn register_listener(
-    runtime: &Runtime,
+fn register_listener<T>(
+    runtime: &Handle,
     setting: &'static str,
     address: SocketAddr,
-) -> Result<TcpListener, NodeError> {
+    bind: fn(SocketAddr) -> std::io::Result<T>,
+) -> Result<T, NodeError> {
     let _guard = runtime.enter();
-    bind_listener(address).map_err(|cause| NodeError::Listen { setting, address, cause })
+    bind(address).map_err(|cause| NodeError::Listen { setting, address, cause })
 }
 
 /// Raises the soft limit, which is often 1,024, towards the hard one, and returns it.

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zkpot_consensus::{RequestId, Response, Timestamp};
 
+use crate::api::Quota;
 use crate::inbox::Clock;
 
 /// The requests that have arrived but have not reached the replica. The replica does not close a
@@ -27,11 +28,14 @@ pub(crate) struct Arrival {
     backlog: RequestBacklog,
 }
 
-/// What the replica's thread needs to answer a request.
+/// What accompanies a request's event on its way to the replica.
 pub(crate) struct ClientRequest {
     pub arrival: Arrival,
     pub responder: oneshot::Sender<Response>,
-    _queue_slot: OwnedSemaphorePermit,
+    pub quota: Arc<Quota>,
+    /// Whether its connection has exceeded the quota.
+    pub is_demoted: bool,
+    pub _queue_slot: OwnedSemaphorePermit,
 }
 
 impl RequestBacklog {
@@ -52,15 +56,5 @@ impl RequestBacklog {
 impl Drop for Arrival {
     fn drop(&mut self) {
         self.backlog.0.lock().arrival_times.remove(&self.request_id);
-    }
-}
-
-impl ClientRequest {
-    pub fn new(
-        arrival: Arrival,
-        queue_slot: OwnedSemaphorePermit,
-    ) -> (Self, oneshot::Receiver<Response>) {
-        let (responder, response) = oneshot::channel();
-        (Self { arrival, responder, _queue_slot: queue_slot }, response)
     }
 }

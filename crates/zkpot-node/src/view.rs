@@ -1,6 +1,7 @@
 //! What the consensus thread publishes for the API, so that no read runs on that thread.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ pub(crate) struct LedgerView {
 pub(crate) struct View {
     pub ledger: watch::Sender<LedgerView>,
     status: Mutex<Arc<Status>>,
+    is_warmed_up: AtomicBool,
 }
 
 impl View {
@@ -33,7 +35,7 @@ impl View {
         // A validator without peers has recovered at once, and must not be ready but refuse reads.
         let reported_round = (!status.is_recovering).then_some(status.reported_round);
         let ledger = watch::Sender::new(LedgerView { ledger, reported_round, balances: None });
-        Self { ledger, status: Mutex::new(Arc::new(status)) }
+        Self { ledger, status: Mutex::new(Arc::new(status)), is_warmed_up: false.into() }
     }
 
     pub fn get_ledger_view(&self) -> LedgerView {
@@ -46,6 +48,20 @@ impl View {
 
     pub fn set_status(&self, status: Status) {
         *self.status.lock() = Arc::new(status);
+    }
+
+    /// Returns the number of member banks in the newest configuration.
+    pub fn count_banks(&self) -> usize {
+        self.ledger.borrow().ledger.get_newest_configuration().get_member_count()
+    }
+
+    /// Returns whether the verifier's tables have been built since the start.
+    pub fn is_warmed_up(&self) -> bool {
+        self.is_warmed_up.load(Ordering::Relaxed)
+    }
+
+    pub fn finish_warm_up(&self) {
+        self.is_warmed_up.store(true, Ordering::Relaxed);
     }
 
     /// Waits at most `timeout` for `round` to be reported, and returns the last reported round.

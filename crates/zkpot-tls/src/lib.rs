@@ -96,10 +96,7 @@ pub fn create_client_config(
     identity: Option<&Identity>,
     server_key: PublicKeyBytes,
 ) -> ClientConfig {
-    let mut provider = create_provider();
-    // A rustls server selects P-384 whenever it is offered, which adds milliseconds to a handshake.
-    // X25519 has the same security level as the Ed25519 keys.
-    Arc::make_mut(&mut provider).kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    let provider = create_provider();
     let verifier = ServerKeyVerifier::new(server_key, &provider);
     let builder = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
@@ -147,7 +144,11 @@ pub fn get_peer_key(connection: &CommonState) -> Option<PublicKeyBytes> {
     reason = "only for lack of post-quantum algorithms; see journal/safety-review.md"
 )]
 fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A rustls server selects P-384 whenever both sides offer it, which costs a round trip and four
+    // times the CPU time. X25519 has the same security level as the Ed25519 keys.
+    provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    Arc::new(provider)
 }
 
 fn create_certificate(seed: &[u8; 32]) -> (KeyPair, rcgen::Certificate) {

@@ -133,3 +133,16 @@ fn encodes_the_certificate_and_the_key_as_pem() {
     let private_key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).unwrap();
     CertifiedKey::from_der(vec![certificate], private_key, &create_provider()).unwrap();
 }
+
+/// curl and Python offer P-256 and P-384 too. `run_handshake` asserts the group.
+#[test]
+fn selects_x25519_for_a_client_that_offers_every_group() {
+    let server = create_identity(1);
+    let kx_groups = rustls::crypto::ring::ALL_KX_GROUPS.to_vec();
+    let provider = CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(create_provider()) };
+    let verifier = ServerKeyVerifier::new(server.get_public_key(), &provider);
+    let builder = ClientConfig::builder_with_provider(provider.into());
+    let builder = builder.with_protocol_versions(&[&TLS13]).unwrap().dangerous();
+    let config = builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth();
+    assert!(run_handshake(config, create_server_config(&server, ClientPolicy::Optional)).is_ok());
+}

@@ -9,6 +9,7 @@ use axum::response::Response as HttpResponse;
 use borsh::BorshDeserialize;
 use futures::future::ready;
 use futures::{FutureExt, TryFutureExt};
+use tokio::sync::oneshot;
 use zkpot_api::{AdmissionProof, ApiError, AttemptRequest, ErrorCode, paths};
 use zkpot_consensus::{Event, Refusal, Response};
 use zkpot_ledger::{
@@ -18,7 +19,7 @@ use zkpot_ledger::{
 use super::request::{read_body, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
-use super::{Api, ApiState};
+use super::{ATTEMPT_BUDGET, Api, ApiState};
 use crate::requests::{Arrival, ClientRequest};
 
 /// How long a resend for a final round waits for that round to be reported.
@@ -138,6 +139,7 @@ async fn read_request<T: BorshDeserialize>(
     body: Body,
     max_length: usize,
 ) -> ApiResult<(T, Arrival)> {
+    api.attempt_bytes.set_capacity(ATTEMPT_BUDGET * (1 + api.view.count_banks() / 2_048));
     let (bytes, _lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
     let arrival = api.requests.stamp_arrival(api.inbox.get_clock());
     let request = borsh::from_slice(&bytes)
@@ -147,9 +149,11 @@ async fn read_request<T: BorshDeserialize>(
 
 async fn query_replica(api: &Api, client: &Client, arrival: Arrival, event: Event) -> Response {
     let arrival_time = arrival.time.monotonic;
-    let slot = client.quota.acquire_queue_slot().await;
-    let (request, response) = ClientRequest::new(arrival, slot);
-    api.inbox.send_input(crate::inbox::Input::Request(event, request), None);
+    let (quota, is_demoted) = (Arc::clone(&client.quota), client.demoted.is_cancelled());
+    let (_queue_slot, (responder, response)) =
+        (quota.acquire_queue_slot().await, oneshot::channel());
+    let request = ClientRequest { arrival, responder, quota, is_demoted, _queue_slot };
+    api.workers.check_request(event, request);
     let response = response.await.unwrap_or(Response::Unknown);
     let histogram = match response {
         Response::Saved(_) => &api.metrics.receipt_seconds,

@@ -1,8 +1,10 @@
 //! The HTTP API. `docs/api.md` describes it for clients.
 
+mod acceptor;
 mod admission;
 mod benchmarks;
 mod former_members;
+mod handshake_queue;
 mod ledger;
 mod operations;
 mod quota;
@@ -11,6 +13,7 @@ mod response;
 mod server;
 mod upload;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -32,20 +35,23 @@ use zkpot_tls::Identity;
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
 use self::quota::MemberQuotas;
+pub(crate) use self::quota::Quota;
 use self::response::{ApiResult, Failure};
 use self::server::Client;
 use self::upload::UploadBudgets;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::lease::LeasePool;
+use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
 use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
 use crate::view::View;
+use crate::workers::WorkerPool;
 use crate::{ApiAccess, ResponseDecorator, StorageError};
 
-/// The bytes of all attempts that are being received or wait for the consensus thread.
+/// The bytes of all attempts that are being received, for each 2,048 banks.
 const ATTEMPT_BUDGET: usize = 64 << 20;
 /// The bytes of all responses that clients have not received yet.
 const RESPONSE_BUDGET: usize = 64 << 20;
@@ -62,6 +68,7 @@ pub(crate) struct ApiSettings {
     pub inbox: Inbox,
     pub requests: RequestBacklog,
     pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
+    pub workers: WorkerPool,
     pub view: Arc<View>,
     pub genesis: Arc<Configuration>,
     pub store: Arc<Store>,
@@ -75,6 +82,8 @@ struct Api {
     settings: ApiSettings,
     public_key: PublicKey,
     connections: LeasePool,
+    /// Those whose handshake ran in the background, and proved no member within its quota.
+    background_connections: LeasePool,
     attempt_bytes: LeasePool,
     upload_budgets: UploadBudgets,
     response_bytes: LeasePool,
@@ -95,12 +104,20 @@ type ApiState = State<Arc<Api>>;
 ))]
 struct ApiDocument;
 
+/// Listens on `address`. It must be called inside the API's runtime.
+pub(crate) fn bind_api_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let listener = bind_listener(address)?;
+    server::configure_listener(&listener)?;
+    Ok(listener)
+}
+
 /// Serves clients until the task is dropped.
 pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
     let api = Arc::new(Api {
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
-        connections: LeasePool::new(server::MIN_CONNECTION_LIMIT),
+        connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
+        background_connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
         attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
         upload_budgets: UploadBudgets::default(),
         response_bytes: LeasePool::new(RESPONSE_BUDGET),
@@ -110,7 +127,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
         record_cache: RecordCache::default(),
         former_members: FormerMemberCache::default(),
     });
-    server::accept_clients(&api, build_router(&api), listener).await;
+    acceptor::accept_clients(Arc::clone(&api), build_router(&api), listener).await;
 }
 
 fn build_router(api: &Arc<Api>) -> Router {

@@ -26,7 +26,7 @@ impl Api {
         let lacks_benchmark = (view.find_benchmark(open_round.max(1)))
             .is_some_and(|digest| !self.benchmarks.contains_benchmark(digest));
         let availability = match round_status {
-            _ if status.is_recovering => Availability::Recovering,
+            _ if status.is_recovering || !self.view.is_warmed_up() => Availability::Recovering,
             _ if status.has_quorum && lacks_benchmark => Availability::NoBenchmark,
             _ if status.has_quorum => Availability::Ready,
             Some(round) if !round.is_member => Availability::NotMember,
@@ -128,7 +128,9 @@ pub(super) async fn get_health() -> &'static str {
 pub(super) async fn get_readiness(State(api): ApiState) -> Response {
     let (code, message) = match api.build_gateway_status(&api.view.get_status()).availability {
         Availability::Ready => return "ready\n".into_response(),
-        Availability::Recovering => (ErrorCode::Recovering, "the validator is recovering"),
+        Availability::Recovering => {
+            (ErrorCode::Recovering, "the validator is recovering or building its tables")
+        }
         Availability::NoQuorum => (ErrorCode::NoQuorum, "the validator cannot reach a quorum"),
         Availability::NotMember => (ErrorCode::NoQuorum, "the validator is not in the committee"),
         // A 503 would make a load balancer block the upload of that benchmark.
@@ -156,7 +158,10 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     set_gauge(&metrics.pending_verifications, status.pending_verification_count);
     set_gauge(&metrics.reachable_peers, status.peers.iter().filter(|p| !p.is_suspected).count());
     set_gauge(&metrics.peer_queued_bytes, api.transport.count_queued_bytes());
-    set_gauge(&metrics.api_connections, api.connections.get_total_cost());
+    set_gauge(
+        &metrics.api_connections,
+        api.connections.get_total_cost() + api.background_connections.get_total_cost(),
+    );
     ([(header::CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], metrics.encode_text()).into_response()
 }
 

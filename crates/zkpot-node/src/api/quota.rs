@@ -14,13 +14,15 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::TokenBucket;
 use zkpot_ledger::PublicKey;
 
-/// While it retries, a submission sends one gateway at most 17 attempts a second.
+/// It also applies to connections, because each attempt may need a new one.
 const ATTEMPT_RATE: Rate = Rate { per_second: 32, burst: 128 };
 const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
 /// The time of a read counts this many times against [`REQUEST_RATE`]: a twentieth of a core.
 const READ_TIME_FACTOR: u32 = 20;
-/// One client's attempts in front of another's in the consensus thread's queue.
-const MAX_QUEUED_ATTEMPT_COUNT: usize = 4;
+/// The most requests of one client between the API and the replica.
+const MAX_QUEUED_REQUEST_COUNT: usize = 4;
+/// How long after an invalid signature a client counts as past its quota.
+const DEMOTION_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -40,11 +42,13 @@ impl Rate {
 
 /// The quota that all connections of a member's key share. Any other connection has its own.
 #[derive(Debug)]
-pub(super) struct Quota {
+pub(crate) struct Quota {
     origin: Instant,
     attempts: Mutex<TokenBucket>,
+    connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
-    attempt_slots: Arc<Semaphore>,
+    last_invalid_signature: Mutex<Option<Instant>>,
+    queue_slots: Arc<Semaphore>,
 }
 
 impl Default for Quota {
@@ -52,16 +56,29 @@ impl Default for Quota {
         Self {
             origin: Instant::now(),
             attempts: Mutex::default(),
+            connections: Mutex::default(),
             requests: Mutex::default(),
-            attempt_slots: Arc::new(Semaphore::new(MAX_QUEUED_ATTEMPT_COUNT)),
+            last_invalid_signature: Mutex::default(),
+            queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
         }
     }
 }
 
 impl Quota {
-    /// Counts a request of any kind, and returns whether it is within the rate.
+    /// Counts a request of any kind, and returns whether it keeps its priority.
     pub fn charge_request(&self) -> bool {
         self.try_charge(&self.requests, REQUEST_RATE)
+            && self.last_invalid_signature.lock().is_none_or(|time| time.elapsed() > DEMOTION_TIME)
+    }
+
+    /// Counts a handshake, and returns whether it is within the rate.
+    pub fn charge_connection(&self) -> bool {
+        self.try_charge(&self.connections, ATTEMPT_RATE)
+    }
+
+    /// Demotes the client, so that it cannot make other clients' batches of signatures fail again.
+    pub fn record_invalid_signature(&self) {
+        *self.last_invalid_signature.lock() = Some(Instant::now());
     }
 
     /// Counts the `duration` of a read against the rate of requests.
@@ -85,7 +102,7 @@ impl Quota {
 
     /// Waits until this client may queue another request for the replica.
     pub async fn acquire_queue_slot(&self) -> OwnedSemaphorePermit {
-        let slot = Arc::clone(&self.attempt_slots).acquire_owned().await;
+        let slot = Arc::clone(&self.queue_slots).acquire_owned().await;
         slot.expect("the semaphore is never closed")
     }
 
@@ -114,7 +131,7 @@ mod tests {
     fn queues_only_a_few_attempts_of_one_client_at_a_time() {
         let quota = Quota::default();
         let slots: Vec<_> = (0..8).map(|_| quota.acquire_queue_slot().now_or_never()).collect();
-        assert_eq!(slots.iter().flatten().count(), MAX_QUEUED_ATTEMPT_COUNT);
+        assert_eq!(slots.iter().flatten().count(), MAX_QUEUED_REQUEST_COUNT);
     }
 
     #[test]

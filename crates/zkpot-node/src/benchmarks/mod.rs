@@ -19,7 +19,6 @@ use zkpot_proof::Verifier;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
-use crate::thread_pool::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::{NodeError, StorageError};
 
 /// Two open rounds, the last final one and one that is being backfilled.
@@ -250,7 +249,7 @@ impl BenchmarkStore {
         Ok(())
     }
 
-    pub fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
+    fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
         let mut cache = self.cache.lock();
         let index = cache.iter().position(|v| v.get_benchmark().get_digest() == digest.0)?;
         let verifier = cache.remove(index)?;
@@ -260,13 +259,6 @@ impl BenchmarkStore {
 
     fn cache_verifier(&self, benchmark: Benchmark) -> Verifier {
         let verifier = Verifier::new(Arc::new(benchmark));
-        // Recovery does not wait for the tables, and a verification builds any that it lacks. The
-        // pool has one thread, so that validators which share a machine leave it cores for receipts.
-        let (builder, shared) = (rayon::ThreadPoolBuilder::new().num_threads(1), verifier.clone());
-        match builder.start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS)).build() {
-            Ok(pool) => pool.spawn(move || shared.warm_up()),
-            Err(error) => tracing::warn!(%error, "cannot build the verifier's tables in advance"),
-        }
         let mut cache = self.cache.lock();
         if cache.len() == CACHE_CAPACITY {
             cache.pop_front();
@@ -278,15 +270,13 @@ impl BenchmarkStore {
 
 #[cfg(test)]
 mod tests {
-    use zkpot_consensus::{Priority, VerificationJob};
-    use zkpot_ledger::testing::TestConsortium;
-
     use super::*;
     use crate::SystemClock;
     use crate::inbox::Clock;
     use crate::metrics::Metrics;
     use crate::tests::wait_until;
-    use crate::verifier::VerifierPool;
+    use crate::workers::testing::{build_job, create_checker};
+    use crate::workers::{WorkerContext, WorkerPool, WorkerSettings};
 
     /// The job keeps its priority when its round becomes final and its benchmark leaves the
     /// schedule, and the backfill waits for that job.
@@ -296,18 +286,13 @@ mod tests {
         let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
         let store = BenchmarkStore::open(directory.path().into(), inbox.clone(), &supervisor);
         let (store, metrics) = (Arc::new(store.unwrap()), Arc::new(Metrics::new()));
-        let verifiers =
-            VerifierPool::start(1, Arc::clone(&store), inbox, metrics, &supervisor).unwrap();
-        let consortium = TestConsortium::new(1, 1, 1);
-        let transaction = consortium.sign_submission(0, 1, 50, Default::default());
-        let (header, benchmark_digest) = (transaction.get_header(), BenchmarkDigest([5; 32]));
-        verifiers.start_verification(VerificationJob {
-            transaction_id: header.compute_id(),
-            benchmark_digest,
-            statement: consortium.build_genesis().build_statement(header).unwrap(),
-            proof: transaction.proof.clone(),
-            priority: Priority::Receipt,
-        });
-        wait_until(|| store.inventory.borrow().required.contains(&benchmark_digest));
+        let workers = WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0 });
+        let (checker, benchmarks) = (create_checker(), Arc::clone(&store));
+        let context = WorkerContext { checker, benchmarks, inbox, metrics };
+        workers.start_threads(context, &supervisor).unwrap();
+        let job = build_job(1);
+        workers.start_verification(job.clone());
+        wait_until(|| store.inventory.borrow().required.contains(&job.benchmark_digest));
+        workers.stop_threads();
     }
 }

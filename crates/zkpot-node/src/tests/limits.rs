@@ -147,13 +147,19 @@ fn answers_every_poll_of_a_connection_past_its_quota() {
     assert!(!count.starts_with('0'));
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn admits_the_attempt_of_a_client_that_closes_right_after_sending() {
     let cluster = TestCluster::start(1);
     let transactions = [0, 1, 2, 3].map(|bank| cluster.prove_score(bank, 1));
     for transaction in &transactions {
         let body = borsh::to_vec(&cluster.sign_attempt(0, transaction)).unwrap();
-        drop(cluster.send_raw(&[build_head(body.len()), body].concat()));
+        let head = format!("POST /v1/attempts HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
+        let mut stream = cluster.send_raw(head.as_bytes());
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        // The end of the stream then arrives in the same segment as the body.
+        socket2::SockRef::from(&stream).set_tcp_cork(true).unwrap();
+        stream.write_all(&body).unwrap();
     }
     wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_admitted_transactions 4\n"));
 }

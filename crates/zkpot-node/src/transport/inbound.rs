@@ -5,12 +5,13 @@ use std::io::ErrorKind::{HostUnreachable, InvalidData, NetworkUnreachable, Timed
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_consensus::{Event, Heartbeat, Message, Parameters, TrafficClass};
+use zkpot_consensus::{Event, Heartbeat, Message, Parameters, Timestamp, TrafficClass};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
@@ -22,7 +23,8 @@ use super::{Context, Peer};
 use crate::ByteStream;
 use crate::inbox::{Envelope, Input};
 use crate::lease::{Holder, LeasePool};
-use crate::listener::accept_connection;
+use crate::listener::retry_accept;
+use crate::threads::measure_cpu_time;
 
 /// Enough for every connection of the largest committee at once.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -33,8 +35,8 @@ const MIN_MESSAGE_COST: usize = RECEIVE_WINDOW / 32;
 /// The bytes of all frames in reception that are longer than the window. Beyond it the largest is
 /// evicted: in a queue, a faulty peer could block the others' frames by withholding its own.
 pub(super) const LARGE_FRAME_BUDGET: usize = 512 << 20;
-/// A longer frame is decoded on another thread, so that it delays no vote.
-const MAX_INLINE_DECODE_LENGTH: usize = 256 << 10;
+/// The most bytes that a network thread decodes or checks at once. They hold under 1,000 signatures.
+const MAX_INLINE_LENGTH: usize = 64 << 10;
 
 type Connection = TlsStream<Box<dyn ByteStream>>;
 
@@ -47,7 +49,7 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let acceptor = TlsAcceptor::from(Arc::new(tls_config));
     let handshakes = LeasePool::new(MAX_HANDSHAKE_COUNT);
     loop {
-        let (stream, address) = accept_connection(&listener).await;
+        let (stream, address) = retry_accept(|| listener.accept()).await;
         let holder = Holder::new(address.ip());
         let lease = handshakes.acquire_lease(&holder, 1);
         let (context, acceptor) = (Arc::clone(&context), acceptor.clone());
@@ -91,8 +93,8 @@ async fn accept_handshake(
 
 /// Reads frames until the connection fails, is replaced, or its peer is removed.
 async fn serve_connection(
-    context: &Context,
-    peer: &Peer,
+    context: &Arc<Context>,
+    peer: &Arc<Peer>,
     holder: &Holder,
     hello: Hello,
     connection: Connection,
@@ -151,66 +153,113 @@ impl HeartbeatFilter {
     }
 }
 
+/// A decoded frame, with its share of the connection's receive window.
+struct Received {
+    message: PeerMessage,
+    length: usize,
+    arrival_time: Timestamp,
+    permit: OwnedSemaphorePermit,
+}
+
 async fn read_frames(
-    context: &Context,
-    peer: &Peer,
+    context: &Arc<Context>,
+    peer: &Arc<Peer>,
     holder: &Holder,
     class: TrafficClass,
-    mut connection: Connection,
+    connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
+    let frames = stream::try_unfold(connection, |mut connection| async move {
+        let frame = read_frame(context, peer, holder, class, &mut connection).await;
+        frame.map(|frame| Some((frame, connection)))
+    });
+    let mut batches = frames.try_ready_chunks(RECEIVE_WINDOW / MIN_MESSAGE_COST).boxed();
     let mut heartbeats = HeartbeatFilter::default();
-    loop {
-        let length = connection.read_u32_le().await? as usize;
-        check_frame_length(length, class)?;
-        let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
-        let min_cost = if is_over_share { RECEIVE_WINDOW } else { MIN_MESSAGE_COST };
-        let cost = length.clamp(min_cost, RECEIVE_WINDOW) as u32;
-        let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
-        let permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
-        let is_large = length > RECEIVE_WINDOW;
-        let _lease = is_large.then(|| context.large_frames.acquire_lease(holder, length));
-        let frame = read_frame(&mut connection, length).await?;
-        let arrival_time = context.inbox.get_clock().get_timestamp();
-        context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
-        match decode_frame(frame).await? {
-            message if message.get_class() != class => return Err(ConnectionError::WrongProtocol),
-            PeerMessage::Consensus(message) => {
-                let is_routine = heartbeats.check_repetition(
-                    &message,
-                    arrival_time.monotonic,
-                    &context.parameters,
-                );
-                let input = Input::Event(Event::Message(peer.public_key, message));
-                let envelope = Envelope { arrival_time, input, permit: Some(permit) };
-                // A deferred message keeps its permit, which must not be the whole window.
-                if is_routine && !is_over_share {
-                    context.inbox.send_deferrable(envelope);
-                } else {
-                    context.inbox.send_envelope(envelope);
+    while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
+        let (mut envelopes, mut batch_length, mut is_urgent) = (Vec::new(), 0, false);
+        for Received { message, length, arrival_time, permit } in batch {
+            let message = match message {
+                PeerMessage::Consensus(message) => message,
+                PeerMessage::Benchmark(message) => {
+                    // The receiver is gone only during shutdown.
+                    let _ = context.benchmark_messages.send((peer.public_key, message, permit));
+                    continue;
                 }
-            }
-            PeerMessage::Benchmark(message) => {
-                // The receiver is gone only during shutdown.
-                let _ = context.benchmark_messages.send((peer.public_key, message, permit));
-            }
+            };
+            let now = arrival_time.monotonic;
+            // A deferred message keeps its permit, which must not be the whole window.
+            is_urgent |= !heartbeats.check_repetition(&message, now, &context.parameters)
+                || permit.num_permits() == RECEIVE_WINDOW;
+            batch_length += length;
+            envelopes.push((Event::Message(peer.public_key, message), (arrival_time, permit)));
         }
+        let (context, peer) = (Arc::clone(context), Arc::clone(peer));
+        let deliver = move || deliver_messages(&context, &peer, envelopes, is_urgent);
+        run_sized_job(batch_length, deliver).await?;
+        tokio::task::yield_now().await;
+    }
+    Err(ConnectionError::Closed)
+}
+
+/// Checks the signatures of one connection's messages together, and queues them in order.
+fn deliver_messages(
+    context: &Context,
+    peer: &Peer,
+    messages: Vec<(Event, (Timestamp, OwnedSemaphorePermit))>,
+    is_urgent: bool,
+) {
+    let (events, stamps): (Vec<_>, Vec<_>) = messages.into_iter().unzip();
+    let inputs: Vec<_> = match &context.checker {
+        Some(checker) if events.iter().any(Event::has_signatures) => {
+            let (events, cpu_time) = measure_cpu_time(|| checker.check_batch(events));
+            peer.cpu_share.charge_time(cpu_time, context.get_monotonic_time());
+            events.into_iter().map(|event| Input::CheckedMessage(peer.public_key, event)).collect()
+        }
+        _ => events.into_iter().map(Input::Event).collect(),
+    };
+    for (input, (arrival_time, permit)) in inputs.into_iter().zip(stamps) {
+        context.inbox.send_deferrable(Envelope { arrival_time, input, permit: Some(permit) });
+    }
+    if is_urgent {
+        context.inbox.wake_receiver();
     }
 }
 
 async fn read_frame(
+    context: &Context,
+    peer: &Peer,
+    holder: &Holder,
+    class: TrafficClass,
     connection: &mut Connection,
-    length: usize,
-) -> Result<Vec<u8>, ConnectionError> {
+) -> Result<Received, ConnectionError> {
+    let length = connection.read_u32_le().await? as usize;
+    check_frame_length(length, class)?;
+    let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
+    let min_cost = if is_over_share { RECEIVE_WINDOW } else { MIN_MESSAGE_COST };
+    let cost = length.clamp(min_cost, RECEIVE_WINDOW) as u32;
+    let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
+    let permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
+    let is_large = length > RECEIVE_WINDOW;
+    let _lease = is_large.then(|| context.large_frames.acquire_lease(holder, length));
     let mut frame = vec![0; length];
     connection.read_exact(&mut frame).await?;
-    Ok(frame)
+    let arrival_time = context.inbox.get_clock().get_timestamp();
+    context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
+    let message: PeerMessage = run_sized_job(length, move || borsh::from_slice(&frame)).await??;
+    if message.get_class() != class {
+        return Err(ConnectionError::WrongProtocol);
+    }
+    Ok(Received { message, length, arrival_time, permit })
 }
 
-async fn decode_frame(frame: Vec<u8>) -> std::io::Result<PeerMessage> {
-    if frame.len() <= MAX_INLINE_DECODE_LENGTH {
-        return borsh::from_slice(&frame);
+/// Runs `job`, which processes `length` bytes, on another thread if it could delay a vote.
+async fn run_sized_job<T: Send + 'static>(
+    length: usize,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> std::io::Result<T> {
+    if length <= MAX_INLINE_LENGTH {
+        return Ok(job());
     }
-    tokio::task::spawn_blocking(move || borsh::from_slice(&frame)).await?
+    Ok(tokio::task::spawn_blocking(job).await?)
 }
 
 #[cfg(test)]

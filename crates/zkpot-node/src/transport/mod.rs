@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::{Parameters, TrafficClass};
+use zkpot_consensus::{Checker, Parameters, TrafficClass};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 use zkpot_tls::Identity;
 
@@ -51,6 +51,8 @@ pub(crate) struct TransportSettings {
     pub genesis_hash: ConfigurationHash,
     pub boot_id: BootId,
     pub parameters: Parameters,
+    /// `None` leaves the signatures to the replica, for tests that read the messages.
+    pub checker: Option<Checker>,
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     pub inbox: Inbox,
     pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,

@@ -76,6 +76,7 @@ impl TestNetwork {
             genesis_hash: GENESIS_HASH,
             boot_id: BootId(rand::random()),
             parameters: Parameters::default(),
+            checker: None,
             stream_decorator,
             inbox,
             benchmark_messages: mpsc::unbounded_channel().0,

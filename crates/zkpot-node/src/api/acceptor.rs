@@ -1,0 +1,253 @@
+//! Accepts clients' connections, authenticates them, and chooses the runtime that serves each.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use zkpot_ledger::PublicKey;
+use zkpot_tls::ClientPolicy;
+
+use super::Api;
+use super::handshake_queue::{HandshakeQueue, Placement};
+use super::quota::Quota;
+use super::server::{BUFFER_LENGTH, Client, serve_requests};
+use crate::lease::{Holder, Lease};
+use crate::listener::retry_accept;
+use crate::{ApiAccess, ByteStream};
+
+/// The limit on the background connections, and the least one on the others.
+pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
+/// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
+const CONNECTIONS_PER_BANK: usize = 3;
+/// The descriptors of peers, their handshakes, storage, downloads and background connections.
+const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
+/// One in this many of the other descriptors is for the connections that await a handshake.
+const QUEUE_SHARE_DIVISOR: usize = 8;
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+#[cfg(target_os = "linux")]
+const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
+#[cfg(not(target_os = "linux"))]
+const CLOSED_FLAG: PollFlags = PollFlags::HUP;
+
+/// An accepted connection and its source. The foreground runtime receives its readiness events,
+/// whichever runtime serves it.
+type Incoming = (TcpStream, IpAddr);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    Foreground,
+    Background,
+}
+
+struct Acceptor {
+    api: Arc<Api>,
+    router: Router,
+    tls_acceptor: Option<TlsAcceptor>,
+    foreground_runtime: Handle,
+    queue: Mutex<HandshakeQueue<Incoming>>,
+    connection_queued: Notify,
+    max_connection_count: usize,
+}
+
+pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: TcpListener) {
+    let acceptor = Arc::new(Acceptor::new(Arc::clone(&api), router));
+    api.background_runtime.spawn(Arc::clone(&acceptor).serve_queue());
+    loop {
+        let (stream, address) = retry_accept(|| listener.accept()).await;
+        let source = Holder::compute_source(address.ip());
+        let placement = match acceptor.tls_acceptor {
+            Some(_) => acceptor.queue.lock().push_connection(source, (stream, source)),
+            None => Placement::Foreground((stream, source)),
+        };
+        match placement {
+            Placement::Foreground(incoming) => acceptor.start_task(incoming, Priority::Foreground),
+            Placement::Queued { evicted } => {
+                api.metrics.refused_connections.inc_by(evicted.is_some().into());
+                acceptor.connection_queued.notify_one();
+            }
+        }
+    }
+}
+
+impl Acceptor {
+    fn new(api: Arc<Api>, router: Router) -> Self {
+        let tls_acceptor = (api.access != ApiAccess::Plaintext).then(|| {
+            let tls_config = zkpot_tls::create_server_config(&api.identity, ClientPolicy::Optional);
+            TlsAcceptor::from(Arc::new(tls_config))
+        });
+        let limit = api.file_descriptor_limit;
+        let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
+        let queue_capacity = descriptor_count / QUEUE_SHARE_DIVISOR;
+        api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
+        Self {
+            api,
+            router,
+            tls_acceptor,
+            foreground_runtime: Handle::current(),
+            queue: Mutex::new(HandshakeQueue::new(queue_capacity)),
+            connection_queued: Notify::new(),
+            max_connection_count: descriptor_count - queue_capacity,
+        }
+    }
+
+    /// Starts one queued connection each time that the background thread has run its other tasks.
+    async fn serve_queue(self: Arc<Self>) {
+        // An address that evicts its own connections would otherwise repeat their handshakes forever.
+        let replacement_quota = Quota::default();
+        loop {
+            let Some((stream, source)) = self.queue.lock().pop_connection() else {
+                self.connection_queued.notified().await;
+                continue;
+            };
+            let is_replacement = self.api.background_connections.is_share_exhausted(source);
+            if is_replacement && !replacement_quota.charge_connection() {
+                self.api.metrics.refused_connections.inc();
+            } else {
+                self.api.metrics.background_handshakes.inc();
+                self.start_task((stream, source), Priority::Background);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn get_runtime(&self, priority: Priority) -> &Handle {
+        match priority {
+            Priority::Foreground => &self.foreground_runtime,
+            Priority::Background => &self.api.background_runtime,
+        }
+    }
+
+    fn acquire_lease(&self, holder: &Holder, priority: Priority) -> Lease {
+        let Self { api, max_connection_count, .. } = self;
+        if priority == Priority::Background {
+            return api.background_connections.acquire_lease(holder, 1);
+        }
+        let needed_count = MIN_CONNECTION_LIMIT + CONNECTIONS_PER_BANK * api.view.count_banks();
+        api.connections.set_capacity(needed_count.min(*max_connection_count));
+        api.connections.acquire_lease(holder, 1)
+    }
+
+    fn start_task(self: &Arc<Self>, (stream, source): Incoming, priority: Priority) {
+        let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
+        let lease = self.acquire_lease(&holder, priority);
+        self.get_runtime(priority).spawn(async move {
+            let handshake = Box::pin(acceptor.open_stream(stream));
+            match holder.evicted.run_until_cancelled(handshake).await {
+                Some(Ok((stream, key))) => {
+                    acceptor.serve_client(stream, key, holder, lease, priority).await;
+                }
+                Some(Err(error)) => tracing::debug!(%source, %error, "a client's handshake failed"),
+                None => tracing::debug!(%source, "evicted a client during its handshake"),
+            }
+        });
+    }
+
+    /// Returns the stream of plaintext, and the key that the client has proved to hold.
+    async fn open_stream(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(Box<dyn ByteStream>, Option<PublicKey>)> {
+        let Some(tls_acceptor) = &self.tls_acceptor else { return Ok((Box::new(stream), None)) };
+        let handshake = accept_unless_closed(tls_acceptor, stream);
+        let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
+        stream.get_mut().1.set_buffer_limit(Some(BUFFER_LENGTH));
+        let public_key = zkpot_tls::get_peer_key(stream.get_ref().1).map(PublicKey);
+        Ok((Box::new(stream), public_key))
+    }
+
+    /// Promotes a member that is within its quota, and serves its requests.
+    async fn serve_client(
+        self: &Arc<Self>,
+        stream: Box<dyn ByteStream>,
+        public_key: Option<PublicKey>,
+        holder: Holder,
+        mut lease: Lease,
+        handshake_priority: Priority,
+    ) {
+        let api = Arc::clone(&self.api);
+        let member_key = public_key.filter(|key| api.view.ledger.borrow().is_participant(key));
+        let quota = member_key.map_or_else(Arc::default, |key| api.member_quotas.get_quota(key));
+        let client = Client { public_key, holder, quota, demoted: Default::default() };
+        let (source, demoted) = (client.holder.source, client.demoted.clone());
+        if member_key.is_some() && client.quota.charge_connection() {
+            let promoted = self.queue.lock().record_authentication(source);
+            promoted.into_iter().for_each(|other| self.start_task(other, Priority::Foreground));
+            if handshake_priority == Priority::Background {
+                lease = self.acquire_lease(&client.holder, Priority::Foreground);
+            }
+        } else if handshake_priority == Priority::Background {
+            demoted.cancel();
+        }
+
+        let (router, evicted) = (self.router.clone(), client.holder.evicted.clone());
+        let mut connection = Box::pin(evicted.run_until_cancelled_owned(async move {
+            if let Err(error) = serve_requests(stream, router, client, lease, &api).await {
+                tracing::debug!(%source, %error, "a client's connection failed");
+            }
+        }));
+        let background_runtime = self.api.background_runtime.clone();
+        let is_promoted = handshake_priority == Priority::Background && !demoted.is_cancelled();
+        let serve_until_demotion = async move {
+            if demoted.run_until_cancelled(&mut connection).await.is_none() {
+                background_runtime.spawn(connection);
+            }
+        };
+        if is_promoted {
+            self.foreground_runtime.spawn(serve_until_demotion);
+        } else {
+            serve_until_demotion.await;
+        }
+    }
+}
+
+/// After a pause, the listen queue holds thousands of connections whose clients have given up. A
+/// handshake with each would delay the clients behind them by seconds.
+async fn accept_unless_closed(
+    acceptor: &TlsAcceptor,
+    stream: TcpStream,
+) -> std::io::Result<TlsStream<TcpStream>> {
+    // Tokio's cached readiness does not yet include the close, so this asks the kernel.
+    let mut descriptors = [PollFd::new(&stream, CLOSED_FLAG)];
+    if poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0) {
+        return Err(std::io::ErrorKind::ConnectionAborted.into());
+    }
+    acceptor.accept(stream).await
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::{ErrorKind, Write};
+
+    use zkpot_tls::Identity;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn starts_no_handshake_with_a_client_that_has_closed() {
+        let config =
+            zkpot_tls::create_server_config(&Identity::from_seed(&[1; 32]), ClientPolicy::Optional);
+        let acceptor = TlsAcceptor::from(Arc::new(config));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // A handshake reads the bytes, and finds that they are not TLS.
+        for (is_closed, expected) in
+            [(false, ErrorKind::InvalidData), (true, ErrorKind::ConnectionAborted)]
+        {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(b"not a handshake").unwrap();
+            let _open_client = (!is_closed).then_some(client);
+            let (stream, _) = listener.accept().await.unwrap();
+            let error = accept_unless_closed(&acceptor, stream).await.unwrap_err();
+            assert_eq!(error.kind(), expected);
+        }
+    }
+}

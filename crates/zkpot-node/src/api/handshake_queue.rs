@@ -1,0 +1,134 @@
+//! Decides, before any cryptography, which connections get a handshake at normal priority.
+//!
+//! Such a handshake costs its source address one credit. A member that authenticates within its
+//! quota earns its address two, so any number of banks can share one. Every other connection waits
+//! for the background thread, which serves the addresses in turn. See `journal/connection-floods.md`.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+
+use crate::fair_queue::FairQueue;
+
+const CREDITS_PER_AUTHENTICATION: usize = 2;
+/// The limit of each balance, and so of the handshakes that a former member's address can waste.
+const MAX_CREDIT_COUNT: usize = 4_096;
+/// A balance is forgotten after between one and two times this many other addresses have connected.
+const GENERATION_LENGTH: usize = 1 << 16;
+
+/// `T` is a connection.
+pub(super) struct HandshakeQueue<T> {
+    balances: HashMap<IpAddr, usize>,
+    previous_balances: HashMap<IpAddr, usize>,
+    /// Pays for the first connection of each address. Every authentication adds to it.
+    shared_balance: usize,
+    waiting_connections: FairQueue<IpAddr, T>,
+    capacity: usize,
+}
+
+/// The result of [`HandshakeQueue::push_connection`].
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Placement<T> {
+    /// The connection has paid for a handshake at normal priority.
+    Foreground(T),
+    /// It waits, in place of `evicted` if the queue was full.
+    Queued { evicted: Option<T> },
+}
+
+impl<T> HandshakeQueue<T> {
+    /// Creates a queue in which at most `capacity` connections wait.
+    pub fn new(capacity: usize) -> Self {
+        let (balances, previous_balances, waiting_connections) = Default::default();
+        let shared_balance = MAX_CREDIT_COUNT;
+        Self { balances, previous_balances, shared_balance, waiting_connections, capacity }
+    }
+
+    pub fn push_connection(&mut self, source: IpAddr, connection: T) -> Placement<T> {
+        let balance = self.get_balance_mut(source);
+        if *balance > 0 {
+            *balance -= 1;
+            return Placement::Foreground(connection);
+        }
+        self.waiting_connections.push_item(source, connection);
+        let is_full = self.waiting_connections.len() > self.capacity;
+        let evicted = is_full.then(|| self.waiting_connections.pop_from_longest()).flatten();
+        Placement::Queued { evicted }
+    }
+
+    /// Returns the next connection for the background thread.
+    pub fn pop_connection(&mut self) -> Option<T> {
+        self.waiting_connections.pop_in_turn()
+    }
+
+    /// Credits `source`, and returns its waiting connections that have now paid.
+    pub fn record_authentication(&mut self, source: IpAddr) -> Vec<T> {
+        let waiting = std::iter::from_fn(|| self.waiting_connections.pop_from_source(source));
+        let connections: Vec<_> = waiting.take(CREDITS_PER_AUTHENTICATION).collect();
+        let balance = self.get_balance_mut(source);
+        *balance = MAX_CREDIT_COUNT.min(*balance + CREDITS_PER_AUTHENTICATION - connections.len());
+        self.shared_balance =
+            MAX_CREDIT_COUNT.min(self.shared_balance + CREDITS_PER_AUTHENTICATION);
+        connections
+    }
+
+    fn get_balance_mut(&mut self, source: IpAddr) -> &mut usize {
+        if self.balances.len() >= GENERATION_LENGTH {
+            self.previous_balances = std::mem::take(&mut self.balances);
+        }
+        self.balances.entry(source).or_insert_with(|| {
+            self.previous_balances.remove(&source).unwrap_or_else(|| {
+                let first_balance = self.shared_balance.min(1);
+                self.shared_balance -= first_balance;
+                first_balance
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    fn get_address(index: usize) -> IpAddr {
+        Ipv4Addr::from_bits(index as u32).into()
+    }
+
+    /// Pushes a connection from each of the addresses, and returns how many are in the foreground.
+    fn push_connections(
+        queue: &mut HandshakeQueue<usize>,
+        indexes: impl IntoIterator<Item = usize>,
+    ) -> usize {
+        let placements = indexes.into_iter().map(|i| queue.push_connection(get_address(i), i));
+        placements.filter(|placement| matches!(placement, Placement::Foreground(_))).count()
+    }
+
+    #[test]
+    fn a_flood_gets_one_foreground_handshake_per_address_and_evicts_only_itself() {
+        let mut queue = HandshakeQueue::new(512);
+        assert_eq!(push_connections(&mut queue, [999, 999]), 1);
+        assert_eq!(push_connections(&mut queue, (0..256).cycle().take(20_000)), 256);
+        assert_eq!(push_connections(&mut queue, [1_000]), 1);
+        let waiting: Vec<_> = std::iter::from_fn(|| queue.pop_connection()).collect();
+        assert_eq!((waiting.len(), waiting[256]), (512, 999));
+    }
+
+    #[test]
+    fn authentications_promote_waiting_connections_and_then_pay_for_new_ones() {
+        let mut queue = HandshakeQueue::new(512);
+        assert_eq!(push_connections(&mut queue, [1; 4]), 1);
+        let counts = [(); 3].map(|()| queue.record_authentication(get_address(1)).len());
+        assert_eq!(counts, [2, 1, 0]);
+        assert_eq!(push_connections(&mut queue, [1; 9]), 3);
+    }
+
+    #[test]
+    fn a_flood_of_new_addresses_has_a_bounded_cost_and_leaves_a_members_credits() {
+        let mut queue = HandshakeQueue::new(512);
+        assert_eq!(push_connections(&mut queue, 0..3 * GENERATION_LENGTH), MAX_CREDIT_COUNT);
+        assert!(queue.balances.len() + queue.previous_balances.len() <= 2 * GENERATION_LENGTH);
+        queue.record_authentication(get_address(usize::MAX));
+        assert_eq!(push_connections(&mut queue, 0..GENERATION_LENGTH), 2);
+        assert_eq!(push_connections(&mut queue, [usize::MAX; 3]), 2);
+    }
+}

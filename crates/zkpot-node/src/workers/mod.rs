@@ -1,0 +1,171 @@
+//! A fixed set of threads that check clients' signatures and verify proofs, from one queue.
+//!
+//! They have a lower priority than the threads that receive requests, so a backlog forms here,
+//! after the arrival stamp, where it makes nothing late. It also makes the batches larger and each
+//! job cheaper. See `journal/worker-pool.md`.
+
+mod proofs;
+mod queue;
+mod tables;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use zkpot_consensus::{Checker, Event, VerificationJob};
+use zkpot_ledger::TransactionId;
+
+use self::queue::{Batch, JobQueue, QueuedProof};
+pub(crate) use self::tables::TableService;
+use crate::NodeError;
+use crate::benchmarks::BenchmarkStore;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::requests::ClientRequest;
+use crate::supervisor::Supervisor;
+use crate::threads::lower_thread_priority;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WorkerSettings {
+    pub thread_count: usize,
+    /// What each thread adds to the nice value of the process.
+    pub niceness: u8,
+}
+
+/// What the jobs read, and where their results go.
+pub(crate) struct WorkerContext {
+    pub checker: Checker,
+    pub benchmarks: Arc<BenchmarkStore>,
+    pub inbox: Inbox,
+    pub metrics: Arc<Metrics>,
+}
+
+/// A handle of the queue.
+#[derive(Clone)]
+pub(crate) struct WorkerPool(Arc<Shared>);
+
+struct Shared {
+    settings: WorkerSettings,
+    /// `None` once the pool is stopped.
+    queue: Mutex<Option<JobQueue<(Event, ClientRequest)>>>,
+    job_available: Condvar,
+}
+
+impl WorkerPool {
+    pub fn new(settings: WorkerSettings) -> Self {
+        let queue = Mutex::new(Some(JobQueue::new(settings.thread_count)));
+        Self(Arc::new(Shared { settings, queue, job_available: Condvar::new() }))
+    }
+
+    pub fn start_threads(
+        &self,
+        context: WorkerContext,
+        supervisor: &Supervisor,
+    ) -> Result<(), NodeError> {
+        let WorkerSettings { thread_count, niceness } = self.0.settings;
+        for (pool, context) in vec![(self.clone(), Arc::new(context)); thread_count] {
+            supervisor.spawn_thread("verifier", move || {
+                lower_thread_priority(niceness);
+                pool.run_worker(&context);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Discards the queued jobs. Each thread ends after its current batch.
+    pub fn stop_threads(&self) {
+        self.0.queue.lock().take();
+        self.0.job_available.notify_all();
+    }
+
+    /// Checks the signatures in `event`, and then passes it to the replica's thread.
+    pub fn check_request(&self, event: Event, request: ClientRequest) {
+        let (client_id, is_demoted) = (Arc::as_ptr(&request.quota).addr(), request.is_demoted);
+        self.edit_queue(|queue| queue.push_request(client_id, is_demoted, (event, request)));
+    }
+
+    /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
+    pub fn start_verification(&self, job: VerificationJob) {
+        self.edit_queue(|queue| queue.push_proof(QueuedProof { job, queue_time: Instant::now() }));
+    }
+
+    /// Moves the job of an admitted transaction behind those for which a receipt still waits.
+    pub fn defer_verification(&self, id: TransactionId) {
+        self.edit_queue(|queue| queue.defer_proof(id));
+    }
+
+    fn edit_queue(&self, edit: impl FnOnce(&mut JobQueue<(Event, ClientRequest)>)) {
+        let has_batch = self.0.queue.lock().as_mut().is_some_and(|queue| {
+            edit(queue);
+            queue.has_batch()
+        });
+        if has_batch {
+            self.0.job_available.notify_one();
+        }
+    }
+
+    fn run_worker(&self, context: &WorkerContext) {
+        let mut guard = self.0.queue.lock();
+        while let Some(queue) = &mut *guard {
+            let Some((class, batch)) = queue.start_batch() else {
+                self.0.job_available.wait(&mut guard);
+                continue;
+            };
+            if queue.has_batch() {
+                self.0.job_available.notify_one();
+            }
+            MutexGuard::unlocked(&mut guard, || match batch {
+                Batch::Requests(requests) => context.check_requests(requests),
+                Batch::Proofs(proofs) => context.verify_proofs(&proofs),
+            });
+            guard.iter_mut().for_each(|queue| queue.finish_batch(class));
+        }
+    }
+}
+
+impl WorkerContext {
+    fn check_requests(&self, requests: Vec<(Event, ClientRequest)>) {
+        let (events, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+        let checked_requests = self.checker.check_batch(events).into_iter().zip(requests);
+        self.inbox.send_requests(checked_requests.inspect(|(event, request)| {
+            if event.is_invalid() {
+                request.quota.record_invalid_signature();
+            }
+        }));
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod testing {
+    use zkpot_consensus::{Identity, MemoryStorage, Parameters, Priority, Replica, Timestamp};
+    use zkpot_ledger::testing::{TestConsortium, derive_key};
+    use zkpot_ledger::{BootId, Ed25519};
+
+    use super::*;
+
+    /// Returns a job without a proof, whose transaction id repeats `id_byte`.
+    pub fn build_job(id_byte: u8) -> VerificationJob {
+        let consortium = TestConsortium::new(1, 1, 1);
+        let transaction = consortium.sign_submission(0, 1, 50, Default::default());
+        VerificationJob {
+            transaction_id: TransactionId([id_byte; 32]),
+            benchmark_digest: [5; 32].into(),
+            statement: consortium
+                .build_genesis()
+                .build_statement(transaction.get_header())
+                .unwrap(),
+            proof: transaction.proof,
+            priority: Priority::Receipt,
+        }
+    }
+
+    /// Returns the checker of a validator that has just started on a genesis.
+    pub fn create_checker() -> Checker {
+        let state = MemoryStorage::new(TestConsortium::new(1, 1, 1).build_genesis()).load_state();
+        let signer = Arc::new(derive_key(1, "validator", 0));
+        let identity = Identity { signer, scheme: &Ed25519, boot_id: BootId([1; 16]) };
+        let now = Timestamp { monotonic: Default::default(), wall_ms: 0 };
+        Replica::new(identity, Parameters::default(), state, now).get_checker()
+    }
+}
