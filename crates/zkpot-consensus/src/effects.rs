@@ -109,6 +109,11 @@ impl EffectQueue {
         self.hold_output(Output::Local(event));
     }
 
+    /// Emits `effect` once all writes so far are durable.
+    pub fn emit_when_durable(&mut self, effect: Effect) {
+        self.hold_output(Output::Effect(effect));
+    }
+
     /// Returns when the host began the batch that it is writing, if there is one.
     pub fn get_write_start(&self) -> Option<Duration> {
         self.held_for_current_batch.as_ref().map(|_| self.current_batch_started_at)

@@ -1,10 +1,12 @@
 //! The inputs and outputs of a [`Replica`](crate::Replica).
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    BenchmarkDigest, Certificate, DirectRequest, Progress, PublicKey, Round, SignedAttempt,
-    Transaction, TransactionId, Validator,
+    BenchmarkDigest, Certificate, DirectRequest, FinalRecord, Progress, PublicKey, Round,
+    SignedAttempt, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Statement;
 
@@ -49,6 +51,10 @@ pub enum Event {
     ProofVerified(TransactionId, Verdict),
     /// The host now holds this benchmark durably, so the proofs that waited for it are retried.
     BenchmarkAvailable(BenchmarkDigest),
+    /// The second verifier accepts every proof of this round's [`Effect::ConfirmRewards`].
+    RewardsConfirmed(Round),
+    /// The second verifier rejects the proof of this transaction, whose verdict was valid.
+    ProofDisputed(Round, TransactionId),
 }
 
 impl Event {
@@ -93,6 +99,9 @@ pub enum Effect {
     /// This transaction is admitted, so no receipt waits for its verdict any more. The host may
     /// verify other proofs first (rule A13).
     DeferVerification(TransactionId),
+    /// Verify the stored proofs that this record rewards on a second, independent verifier, and
+    /// report [`Event::RewardsConfirmed`] or [`Event::ProofDisputed`] (rule P4).
+    ConfirmRewards(Arc<FinalRecord>),
     /// Answer a client.
     Respond(RequestId, Response),
     /// Show the rounds up to this one to readers. The value only grows, even across restarts.

@@ -213,6 +213,10 @@ impl Replica {
                 self.backfill.handle_scan(result, context);
             }
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
+            Event::RewardsConfirmed(round) => self.reporter.handle_confirmation(round),
+            Event::ProofDisputed(round, id) => {
+                self.reporter.handle_dispute(round, id, &mut context.effects);
+            }
             Event::BenchmarkAvailable(digest) => {
                 context.verifications.handle_benchmark_available(digest, &mut context.effects);
             }
@@ -332,11 +336,9 @@ impl Replica {
         context.verifications.retain_jobs(|job_round: Round, id| {
             job_round > round || self.backfill.is_missing(job_round, id)
         });
-        context.effects.queue_write(Write::Record {
-            record: Arc::new(record),
-            state,
-            discarded_transactions,
-        });
+        let record = Arc::new(record);
+        self.reporter.require_confirmation(&record);
+        context.effects.queue_write(Write::Record { record, state, discarded_transactions });
         context.effects.notify_when_durable(LocalEvent::RecordStored(round));
         self.reporter.handle_record(
             committee,

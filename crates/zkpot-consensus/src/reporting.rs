@@ -1,9 +1,10 @@
-//! What follows finalization: reporting a round (rules P1 to P3) and retiring validators (rule V3).
+//! What follows finalization: reporting a round (rules P1 to P4) and retiring validators (rule V3).
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 
-use zkpot_ledger::{Committee, LedgerState, Round, TransactionId, Validator};
+use zkpot_ledger::{Committee, FinalRecord, LedgerState, Outcome, Round, TransactionId, Validator};
 
 use crate::backfill::Backfill;
 use crate::context::Context;
@@ -19,7 +20,11 @@ pub(crate) struct Reporter {
     pub stored: Checkpoint,
     /// For each round that is not backfilled, one admitted transaction whose proof was invalid.
     invalid_admissions: BTreeMap<Round, TransactionId>,
-    /// The round whose journal holds those.
+    /// The earliest transaction on whose proof the host's two verifiers disagree.
+    disputed_proof: Option<(Round, TransactionId)>,
+    /// The last final round if its rewards are unconfirmed, with its record until the host has it.
+    unconfirmed_round: Option<(Round, Option<Arc<FinalRecord>>)>,
+    /// The round whose journal holds the invalid admissions and the disputed proof.
     first_open_round: Round,
     /// The last checkpoint that was queued for writing.
     written: Checkpoint,
@@ -40,10 +45,16 @@ impl Reporter {
             JournalEntry::InvalidAdmission(round, id) => Some((*round, *id)),
             _ => None,
         });
+        let disputed_proofs = journal.iter().filter_map(|(_, entry)| match entry {
+            JournalEntry::DisputedProof(round, id) => Some((*round, *id)),
+            _ => None,
+        });
         Self {
             stored_round,
             stored: checkpoint.clone(),
             invalid_admissions: invalid_admissions.collect(),
+            disputed_proof: disputed_proofs.min(),
+            unconfirmed_round: None,
             first_open_round: stored_round + 1,
             written: checkpoint.clone(),
             current: checkpoint,
@@ -75,6 +86,9 @@ impl Reporter {
         for (round, id) in mem::take(&mut self.invalid_admissions) {
             self.stop_reporting(round, id, effects);
         }
+        if let Some((round, id)) = self.disputed_proof.take() {
+            self.handle_dispute(round, id, effects);
+        }
         if committee.get_configuration_hash() != next.get_configuration_hash() {
             let validators = committee.get_configuration().validators.iter();
             let leaving = validators.filter(|entry| next.find_index(&entry.public_key).is_none());
@@ -94,8 +108,31 @@ impl Reporter {
         });
     }
 
+    /// Withholds the report of `record` until the host has confirmed its rewards (rule P4).
+    pub fn require_confirmation(&mut self, record: &Arc<FinalRecord>) {
+        let mut outcomes = record.record.entries.iter().map(|entry| entry.outcome);
+        let has_reward =
+            outcomes.any(|outcome| matches!(outcome, Outcome::Scored { reward: 1.., .. }));
+        self.unconfirmed_round =
+            has_reward.then(|| (record.record.header.round, Some(Arc::clone(record))));
+    }
+
+    pub fn handle_confirmation(&mut self, round: Round) {
+        self.unconfirmed_round.take_if(|(unconfirmed_round, _)| *unconfirmed_round == round);
+    }
+
+    /// Stops reporting at `round` for as long as this disk is in use (rule P4).
+    pub fn handle_dispute(&mut self, round: Round, id: TransactionId, effects: &mut EffectQueue) {
+        if self.disputed_proof.is_none_or(|(earliest_round, _)| round < earliest_round) {
+            self.disputed_proof = Some((round, id));
+            let entry = JournalEntry::DisputedProof(round, id);
+            effects.queue_write(Write::Journal(self.first_open_round, entry));
+        }
+    }
+
     pub fn get_invalid_admission(&self) -> Option<(Round, TransactionId)> {
-        self.invalid_admissions.first_key_value().map(|(round, id)| (*round, *id))
+        let invalid = self.invalid_admissions.first_key_value().map(|(round, id)| (*round, *id));
+        invalid.into_iter().chain(self.disputed_proof).min()
     }
 
     pub fn handle_recovery_ended(&mut self, final_round: Round) {
@@ -126,6 +163,11 @@ impl Reporter {
     ) -> bool {
         self.current.backfilled_round = backfill.get_backfilled_round();
         self.invalid_admissions.retain(|round, _| *round > self.current.backfilled_round);
+        if let Some((round, record)) = &mut self.unconfirmed_round
+            && let Some(record) = record.take_if(|_| backfill.is_verified(*round))
+        {
+            context.effects.emit_when_durable(Effect::ConfirmRewards(record));
+        }
         if !context.is_recovering && self.current.reported_round < self.stored_round {
             let round = self.find_reportable_round(next, backfill, context);
             self.current.reported_round = self.current.reported_round.max(round);
@@ -166,6 +208,9 @@ impl Reporter {
         // Rule P2: it has verified the proofs itself, unless it missed the round.
         let is_missed = Some(round) <= self.recovered_round || round + 1 < next.get_round();
         let round = if is_missed || backfill.is_verified(round) { round } else { round - 1 };
+        // Rule P4: likewise, its second verifier has confirmed the rewarded proofs.
+        let is_unconfirmed = self.unconfirmed_round.as_ref().is_some_and(|(r, _)| *r == round);
+        let round = if is_unconfirmed && !is_missed { round - 1 } else { round };
         self.get_invalid_admission()
             .map_or(round, |(invalid_round, _)| round.min(invalid_round - 1))
     }

@@ -58,6 +58,8 @@ pub enum JournalEntry {
     /// An admitted transaction, of any round, whose proof this validator found invalid (rule P2).
     /// It is written again whenever a record deletes the journal that holds it.
     InvalidAdmission(Round, TransactionId),
+    /// The host's two verifiers disagree on this transaction of this round (rule P4).
+    DisputedProof(Round, TransactionId),
 }
 
 /// How far the work that follows finalization has come.

@@ -35,6 +35,11 @@ pub(crate) struct Award {
 }
 
 impl RewardRule {
+    /// Returns the number of positions that have a weight.
+    pub fn count_positions(&self, member_count: usize) -> usize {
+        self.rank_weights.as_ref().map_or(member_count.div_ceil(10).max(3), Vec::len)
+    }
+
     /// Returns the award of each of `scores`, which has one element per bank.
     ///
     /// Tied banks share a rank and split the weights of the positions that they cover. Each reward
@@ -46,7 +51,7 @@ impl RewardRule {
     ) -> Vec<Award> {
         let weights: Vec<u128> = match &self.rank_weights {
             Some(weights) => weights.iter().copied().map(u128::from).collect(),
-            None => (1..=member_count.div_ceil(10).max(3) as u128).rev().collect(),
+            None => (1..=self.count_positions(member_count) as u128).rev().collect(),
         };
         let total_weight: u128 = weights.iter().sum();
         let mut ranking: Vec<_> =

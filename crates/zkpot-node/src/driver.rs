@@ -3,6 +3,7 @@
 //! Nothing here blocks except the wait for the next event.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use zkpot_consensus::{
 use zkpot_ledger::{Balances, PublicKey, Round, UnsupportedRules, Validator};
 
 use crate::benchmarks::BenchmarkStore;
-use crate::inbox::{CheckedRequest, Clock, Envelope, InboxReceiver, Input};
+use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
 use crate::metrics::Metrics;
 use crate::requests::{ClientRequest, RequestBacklog};
 use crate::storage::StorageService;
@@ -22,7 +23,7 @@ use crate::supervisor::Supervisor;
 use crate::threads::measure_cpu_time;
 use crate::transport::{PeerEndpoint, PeerMessage, Transport};
 use crate::view::View;
-use crate::workers::{TableService, WorkerPool};
+use crate::workers::{Candidate, TableService, WorkerPool};
 use crate::{MessageDecorator, PeerAddress};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
@@ -46,24 +47,27 @@ pub(crate) struct Services {
 
 pub(crate) struct Driver {
     replica: Replica,
-    clock: Clock,
+    inbox: Inbox,
     services: Services,
     responders: BTreeMap<RequestId, oneshot::Sender<Response>>,
     reported_round: Round,
     unreported_balances: VecDeque<(Round, Arc<Balances>)>,
+    /// The submissions in the current write that may earn a reward.
+    candidates: Vec<Candidate>,
     last_publication: Instant,
 }
 
 impl Driver {
-    pub fn new(replica: Replica, clock: Clock, services: Services) -> Self {
+    pub fn new(replica: Replica, inbox: Inbox, services: Services) -> Self {
         let ledger = replica.get_ledger();
         Self {
             unreported_balances: [(ledger.get_round(), Arc::clone(ledger.get_balances()))].into(),
             reported_round: replica.get_status().reported_round,
             replica,
-            clock,
+            inbox,
             services,
             responders: BTreeMap::new(),
+            candidates: Vec::new(),
             last_publication: Instant::now(),
         }
     }
@@ -103,13 +107,13 @@ impl Driver {
     /// Returns the next envelope, or `None` if the wait ends without one.
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.publish_state();
-        let now = self.clock.get_timestamp().monotonic;
+        let now = self.inbox.get_clock().get_timestamp().monotonic;
         envelopes.wait_for_urgent(self.replica.poll_timeout().saturating_sub(now))
     }
 
     /// It is called only while no envelope waits, so no peer is suspected because of a backlog.
     fn handle_due_timeout(&mut self) {
-        let now = self.clock.get_timestamp();
+        let now = self.inbox.get_clock().get_timestamp();
         if now.monotonic >= self.replica.poll_timeout() {
             self.update_request_backlog();
             self.replica.handle_timeout(now);
@@ -152,8 +156,13 @@ impl Driver {
                 self.run_for_peer(peer, |replica| replica.handle_event(arrival_time, event));
             }
             Input::Event(event) => {
-                if let Event::BenchmarkAvailable(digest) = event {
-                    self.services.tables.prepare_benchmark(digest);
+                let Services { tables, workers, .. } = &self.services;
+                match event {
+                    Event::BenchmarkAvailable(digest) => tables.prepare_benchmark(digest),
+                    Event::WriteCompleted => {
+                        workers.add_candidates(mem::take(&mut self.candidates))
+                    }
+                    _ => {}
                 }
                 self.replica.handle_event(arrival_time, event);
             }
@@ -164,7 +173,12 @@ impl Driver {
     }
 
     fn measure_wait_seconds(&self, arrival_time: Timestamp) -> f64 {
-        self.clock.get_timestamp().monotonic.saturating_sub(arrival_time.monotonic).as_secs_f64()
+        self.inbox
+            .get_clock()
+            .get_timestamp()
+            .monotonic
+            .saturating_sub(arrival_time.monotonic)
+            .as_secs_f64()
     }
 
     /// Charges `peer` for `handle`, unless that extends the ledger, as catch-up does.
@@ -189,12 +203,15 @@ impl Driver {
         match effect {
             Effect::Send(recipients, message) => self.send_message(&recipients, message),
             Effect::Write(writes) => {
-                self.remember_balances(&writes);
+                writes.iter().for_each(|write| self.observe_write(write));
                 self.services.storage.start_write(writes);
             }
             Effect::Read(read) => self.services.storage.start_read(read),
             Effect::Verify(job) => self.services.workers.start_verification(job),
             Effect::DeferVerification(id) => self.services.workers.defer_verification(id),
+            Effect::ConfirmRewards(record) => {
+                self.services.workers.confirm_rewards(&record.record, &self.inbox);
+            }
             Effect::Respond(request_id, response) => {
                 let responder = self.responders.remove(&request_id);
                 // The client may have disconnected.
@@ -234,15 +251,26 @@ impl Driver {
         self.services.transport.set_peers(endpoints);
     }
 
-    fn remember_balances(&mut self, writes: &[Write]) {
-        for write in writes {
-            if let Write::Record { state, .. } = write {
+    fn observe_write(&mut self, write: &Write) {
+        let ledger = self.replica.get_ledger();
+        match write {
+            Write::Record { state, .. } => {
                 if self.unreported_balances.len() == MAX_UNREPORTED_BALANCE_COUNT {
                     self.unreported_balances.pop_front();
                 }
                 let balances = Arc::clone(state.get_balances());
                 self.unreported_balances.push_back((state.get_round(), balances));
+                self.services.workers.discard_confirmations(state.get_round());
             }
+            Write::Transaction(round, id, transaction) if *round > ledger.get_round() => {
+                let configuration = match *round - ledger.get_round() {
+                    1 => ledger.get_configuration(),
+                    _ => ledger.get_newest_configuration(),
+                };
+                let header = transaction.get_header();
+                self.candidates.extend(Candidate::from_header(*id, header, configuration));
+            }
+            _ => {}
         }
     }
 

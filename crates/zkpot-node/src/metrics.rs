@@ -60,6 +60,8 @@ define_metrics! {
     refused_connections: Counter = Counter::default(),
     /// The proofs that failed verification.
     invalid_proofs: Counter = Counter::default(),
+    /// The proofs of leaders and rewarded banks that were verified again on curve25519-dalek.
+    confirmed_proofs: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.
     storage_read_errors: Counter = Counter::default(),
     /// The bytes of the frames sent to peers.

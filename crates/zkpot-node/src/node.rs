@@ -205,7 +205,7 @@ impl Node {
             workers: workers.clone(),
             view: Arc::clone(&view),
             genesis: Arc::clone(&genesis),
-            store,
+            store: Arc::clone(&store),
             benchmarks: Arc::clone(&benchmarks),
             transport: transport.clone(),
             metrics: Arc::clone(&metrics),
@@ -215,6 +215,7 @@ impl Node {
 
         let context = WorkerContext {
             checker: replica.get_checker(),
+            store,
             benchmarks: Arc::clone(&benchmarks),
             inbox: inbox.clone(),
             metrics: Arc::clone(&metrics),
@@ -242,7 +243,7 @@ impl Node {
             view,
             metrics,
         };
-        Ok(Driver::new(replica, inbox.get_clock().clone(), services))
+        Ok(Driver::new(replica, inbox.clone(), services))
     }
 
     /// Opens the stored benchmarks, and imports the configured ones.

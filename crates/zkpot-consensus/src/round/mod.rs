@@ -203,7 +203,7 @@ impl OpenRound {
             JournalEntry::BallotCertificate(certificate) => {
                 decider.ballots.insert_certificate(certificate)
             }
-            JournalEntry::InvalidAdmission(..) => {}
+            JournalEntry::InvalidAdmission(..) | JournalEntry::DisputedProof(..) => {}
         }
     }
 

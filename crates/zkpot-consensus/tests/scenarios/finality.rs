@@ -111,6 +111,30 @@ fn does_not_report_a_round_before_it_has_verified_the_proofs() {
 }
 
 #[test]
+fn does_not_report_a_round_before_its_rewards_are_confirmed() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[3].confirms_rewards = false;
+    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.run_to(ROUND_DURATION + seconds(5));
+    assert_eq!((cluster.get_status(3).final_round, cluster.nodes[3].reported_round), (1, 0));
+    cluster.deliver(3, Event::RewardsConfirmed(1));
+    cluster.wait_for_report(1, milliseconds(20));
+}
+
+#[test]
+fn a_disputed_proof_stops_reporting_across_later_rounds_and_a_restart() {
+    let mut cluster = Cluster::start(4);
+    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.deliver(3, Event::ProofDisputed(1, id));
+    cluster.run_to(3 * ROUND_DURATION + seconds(5));
+    cluster.restart(3);
+    cluster.run_to(4 * ROUND_DURATION + seconds(5));
+    let status = cluster.get_status(3);
+    assert_eq!((status.final_round, status.reported_round), (4, 0));
+    assert_eq!(status.invalid_admission, Some((1, id)));
+}
+
+#[test]
 fn does_not_report_a_round_before_a_quorum_has_stored_it() {
     let mut cluster = Cluster::start(4);
     cluster.drop_messages(|from, _, message| {

@@ -68,7 +68,7 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
             (status.missing_transaction_count, status.pending_verification_count);
         return Some(format!(
             "round {round}: final, and waiting for a quorum to store it, for {missing} missing \
-             transactions and for {pending} verifications"
+             transactions, for {pending} verifications and for the confirmation of its rewards"
         ));
     }
     let oldest = status.open_rounds.first().filter(|oldest| oldest.deadline_ms <= time_ms)?;

@@ -273,10 +273,9 @@ mod tests {
     use super::*;
     use crate::SystemClock;
     use crate::inbox::Clock;
-    use crate::metrics::Metrics;
     use crate::tests::wait_until;
-    use crate::workers::testing::{build_job, create_checker};
-    use crate::workers::{WorkerContext, WorkerPool, WorkerSettings};
+    use crate::workers::testing::{build_job, create_context};
+    use crate::workers::{WorkerPool, WorkerSettings};
 
     /// The job keeps its priority when its round becomes final and its benchmark leaves the
     /// schedule, and the backfill waits for that job.
@@ -285,11 +284,9 @@ mod tests {
         let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
         let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
         let store = BenchmarkStore::open(directory.path().into(), inbox.clone(), &supervisor);
-        let (store, metrics) = (Arc::new(store.unwrap()), Arc::new(Metrics::new()));
+        let store = Arc::new(store.unwrap());
         let workers = WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0 });
-        let (checker, benchmarks) = (create_checker(), Arc::clone(&store));
-        let context = WorkerContext { checker, benchmarks, inbox, metrics };
-        workers.start_threads(context, &supervisor).unwrap();
+        workers.start_threads(create_context(Arc::clone(&store), inbox), &supervisor).unwrap();
         let job = build_job(1);
         workers.start_verification(job.clone());
         wait_until(|| store.inventory.borrow().required.contains(&job.benchmark_digest));

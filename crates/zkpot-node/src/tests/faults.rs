@@ -6,17 +6,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use zkpot_api::{Availability, ErrorCode};
 use zkpot_client::RoundSelector;
-use zkpot_consensus::{Message, RoundMessage};
-use zkpot_ledger::PublicKey;
+use zkpot_consensus::{Message, RoundMessage, Write};
+use zkpot_ledger::{PublicKey, Transaction};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
+use crate::storage::StoreWriter;
 use crate::storage::tests::simulated_disk::{EIO, ENOSPC, SimulatedDisk};
 use crate::{ApiAccess, Environment, MessageDecorator, Node, NodeError, StorageError};
 
 /// Records the name of each signed admission message that a validator sends.
 #[derive(Default)]
-struct SignatureMonitor(Mutex<Vec<&'static str>>);
+pub struct SignatureMonitor(Mutex<Vec<&'static str>>);
 
 impl MessageDecorator for SignatureMonitor {
     fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
@@ -29,7 +30,7 @@ impl MessageDecorator for SignatureMonitor {
     }
 }
 
-fn start_on_disk(
+pub fn start_on_disk(
     cluster: &mut TestCluster,
     index: usize,
     disk: &SimulatedDisk,
@@ -174,4 +175,28 @@ fn refuses_a_second_start_and_an_occupied_port() {
     cluster.configs[1].api_listen_address = cluster.configs[0].api_listen_address;
     let error = Node::start(&cluster.configs[1], cluster.prepare_start()).err().unwrap();
     assert!(error.to_string().starts_with("cannot listen on api_listen_address"), "{error}");
+}
+
+/// A stored transaction counts as verified, so storing a forgery imitates a faulty fast verifier.
+#[test]
+fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
+    let (mut cluster, disk) = (TestCluster::new(1, ApiAccess::Plaintext), SimulatedDisk::default());
+    let (genesis, honest) = (cluster.consortium.build_genesis(), cluster.prove_score(0, 1));
+    let mut statement = genesis.build_statement(honest.get_header()).unwrap();
+    let score = &mut statement.score;
+    score.true_positives += std::mem::take(&mut score.false_negatives);
+    score.true_negatives += std::mem::take(&mut score.false_positives);
+    let (key, digest) = (&cluster.consortium.bank_keys[0], cluster.benchmark.get_digest().into());
+    let forgery = Transaction::sign_submission(key, digest, &statement, honest.proof);
+    let id = forgery.get_header().compute_id();
+    let writer = StoreWriter::open(disk.get_files(), genesis).unwrap();
+    writer.commit_writes(vec![Write::Transaction(1, id, forgery.clone())], || {}).unwrap();
+
+    start_on_disk(&mut cluster, 0, &disk);
+    cluster.start_nodes([0]);
+    cluster.submit_to(0, &forgery).unwrap();
+    cluster.pass_deadline(1);
+    let fetch_reason = || cluster.fetch_json("/v1/status").1["stall_reason"].to_string();
+    wait_until(|| fetch_reason().contains(&id.to_string()));
+    assert_eq!(cluster.fetch_json("/v1/records/1").1["code"], "not_final");
 }

@@ -6,6 +6,8 @@
 mod access;
 mod aged_ledger;
 mod cluster;
+mod connections;
+mod direct;
 mod faults;
 mod holdout;
 mod limits;

@@ -4,6 +4,7 @@
 //! after the arrival stamp, where it makes nothing late. It also makes the batches larger and each
 //! job cheaper. See `journal/worker-pool.md`.
 
+mod confirmations;
 mod proofs;
 mod queue;
 mod tables;
@@ -13,8 +14,10 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use zkpot_consensus::{Checker, Event, VerificationJob};
-use zkpot_ledger::TransactionId;
+use zkpot_ledger::{Record, Round, TransactionId};
 
+pub(crate) use self::confirmations::Candidate;
+use self::confirmations::ConfirmationJob;
 use self::queue::{Batch, JobQueue, QueuedProof};
 pub(crate) use self::tables::TableService;
 use crate::NodeError;
@@ -22,6 +25,7 @@ use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::requests::ClientRequest;
+use crate::storage::Store;
 use crate::supervisor::Supervisor;
 use crate::threads::lower_thread_priority;
 
@@ -36,6 +40,7 @@ pub(crate) struct WorkerSettings {
 pub(crate) struct WorkerContext {
     pub checker: Checker,
     pub benchmarks: Arc<BenchmarkStore>,
+    pub store: Arc<Store>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -95,6 +100,41 @@ impl WorkerPool {
         self.edit_queue(|queue| queue.defer_proof(id));
     }
 
+    /// Lets idle workers confirm the best of `candidates`, whose transactions are stored.
+    pub fn add_candidates(&self, candidates: Vec<Candidate>) {
+        if !candidates.is_empty() {
+            self.edit_queue(|queue| {
+                candidates.into_iter().for_each(|entry| queue.confirmations.add_candidate(entry));
+            });
+        }
+    }
+
+    /// Forgets the confirmations of the rounds before `final_round`.
+    pub fn discard_confirmations(&self, final_round: Round) {
+        self.edit_queue(|queue| queue.confirmations.discard_older_rounds(final_round));
+    }
+
+    /// Sends [`Event::RewardsConfirmed`] once dalek has accepted every proof that `record` rewards.
+    pub fn confirm_rewards(&self, record: &Record, inbox: &Inbox) {
+        self.edit_queue(|queue| {
+            if queue.confirmations.require_rewards(record) {
+                inbox.send_event(Event::RewardsConfirmed(record.header.round));
+            }
+        });
+    }
+
+    fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {
+        for jobs in jobs.chunk_by(|left, right| left.round == right.round) {
+            for job in context.confirm_proofs(jobs) {
+                self.edit_queue(|queue| {
+                    if queue.confirmations.record_confirmation(&job) {
+                        context.inbox.send_event(Event::RewardsConfirmed(job.round));
+                    }
+                });
+            }
+        }
+    }
+
     fn edit_queue(&self, edit: impl FnOnce(&mut JobQueue<(Event, ClientRequest)>)) {
         let has_batch = self.0.queue.lock().as_mut().is_some_and(|queue| {
             edit(queue);
@@ -118,6 +158,7 @@ impl WorkerPool {
             MutexGuard::unlocked(&mut guard, || match batch {
                 Batch::Requests(requests) => context.check_requests(requests),
                 Batch::Proofs(proofs) => context.verify_proofs(&proofs),
+                Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
             });
             guard.iter_mut().for_each(|queue| queue.finish_batch(class));
         }
@@ -138,11 +179,13 @@ impl WorkerContext {
 
 #[cfg(test)]
 pub(crate) mod testing {
-    use zkpot_consensus::{Identity, MemoryStorage, Parameters, Priority, Replica, Timestamp};
+    use zkpot_consensus::{Identity, MemoryStorage, Parameters, Priority, Replica};
     use zkpot_ledger::testing::{TestConsortium, derive_key};
     use zkpot_ledger::{BootId, Ed25519};
 
     use super::*;
+    use crate::storage::StoreWriter;
+    use crate::storage::tests::simulated_disk::SimulatedDisk;
 
     /// Returns a job without a proof, whose transaction id repeats `id_byte`.
     pub fn build_job(id_byte: u8) -> VerificationJob {
@@ -160,12 +203,16 @@ pub(crate) mod testing {
         }
     }
 
-    /// Returns the checker of a validator that has just started on a genesis.
-    pub fn create_checker() -> Checker {
-        let state = MemoryStorage::new(TestConsortium::new(1, 1, 1).build_genesis()).load_state();
+    /// Returns the context of a validator that has just started on a genesis.
+    pub fn create_context(benchmarks: Arc<BenchmarkStore>, inbox: Inbox) -> WorkerContext {
+        let genesis = TestConsortium::new(1, 1, 1).build_genesis();
+        let state = MemoryStorage::new(Arc::clone(&genesis)).load_state();
         let signer = Arc::new(derive_key(1, "validator", 0));
         let identity = Identity { signer, scheme: &Ed25519, boot_id: BootId([1; 16]) };
-        let now = Timestamp { monotonic: Default::default(), wall_ms: 0 };
-        Replica::new(identity, Parameters::default(), state, now).get_checker()
+        let now = inbox.get_clock().get_timestamp();
+        let checker = Replica::new(identity, Parameters::default(), state, now).get_checker();
+        let writer = StoreWriter::open(SimulatedDisk::default().get_files(), genesis).unwrap();
+        let (store, metrics) = (Arc::clone(writer.get_store()), Arc::new(Metrics::new()));
+        WorkerContext { checker, benchmarks, store, inbox, metrics }
     }
 }

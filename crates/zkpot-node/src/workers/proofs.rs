@@ -7,7 +7,9 @@ use zkpot_consensus::{Event, Verdict};
 use zkpot_proof::{Statement, VerifyError};
 
 use super::WorkerContext;
+use super::confirmations::ConfirmationJob;
 use super::queue::QueuedProof;
+use crate::storage::report_damage;
 
 /// A statement with its proof.
 pub(super) type Claim<'a> = (&'a Statement, &'a [u8]);
@@ -43,6 +45,37 @@ impl WorkerContext {
             self.metrics.verification_seconds.observe(seconds_per_proof);
             self.metrics.invalid_proofs.inc_by((verdict == Verdict::Invalid).into());
         }
+    }
+
+    /// Verifies the stored proofs of `jobs`, which have one round, on dalek, and returns the jobs
+    /// whose proof is valid. An invalid one is a dispute.
+    pub(super) fn confirm_proofs(&self, jobs: &[ConfirmationJob]) -> Vec<ConfirmationJob> {
+        let read_submission = |job: &ConfirmationJob| {
+            let stored = self.store.read_transaction(job.round, job.id);
+            let transaction =
+                stored.inspect_err(|error| report_damage(error, &self.metrics)).ok()??;
+            Some((*job, transaction.get_header().build_statement(job.bank_id)?, transaction))
+        };
+        let submissions: Vec<_> = jobs.iter().filter_map(read_submission).collect();
+        let first = submissions.first().and_then(|(.., first)| first.get_header().get_submission());
+        let verifier =
+            first.and_then(|first| self.benchmarks.load_verifier(first.benchmark_digest));
+        let Some(verifier) = verifier else { return Vec::new() };
+        let claims =
+            submissions.iter().map(|(_, statement, stored)| (statement, &stored.proof[..]));
+        let verify = |claims: &[Claim]| verifier.verify_batch_with_dalek(claims);
+        let verdicts = compute_verdicts(&claims.collect::<Vec<_>>(), &verify);
+        let mut confirmed_jobs = Vec::new();
+        for ((job, ..), verdict) in submissions.into_iter().zip(verdicts) {
+            if verdict == Verdict::Valid {
+                self.metrics.confirmed_proofs.inc();
+                confirmed_jobs.push(job);
+            } else if verdict == Verdict::Invalid {
+                tracing::error!(job.round, %job.id, "the two verifiers disagree on a proof");
+                self.inbox.send_event(Event::ProofDisputed(job.round, job.id));
+            }
+        }
+        confirmed_jobs
     }
 
     fn send_verdicts(&self, proofs: &[QueuedProof], verdicts: impl Iterator<Item = Verdict>) {

@@ -7,6 +7,7 @@ use zkpot_consensus::{Priority, VerificationJob};
 use zkpot_ledger::TransactionId;
 use zkpot_proof::PREFERRED_BATCH_SIZE;
 
+use super::confirmations::{ConfirmationJob, Confirmations};
 use crate::fair_queue::FairQueue;
 
 /// The most requests whose signatures are checked together.
@@ -14,6 +15,8 @@ const MAX_REQUEST_BATCH_SIZE: usize = 2 * PREFERRED_BATCH_SIZE;
 /// The most bytes of proofs in a batch, unless it has only one. The time of a verification is
 /// linear in the proof's length, so this bounds how long a batch delays other jobs.
 const MAX_PROOF_BATCH_LENGTH: usize = PREFERRED_BATCH_SIZE * (13 << 10);
+/// A proof takes ten times as long on dalek, where larger batches also gain little.
+const MAX_CONFIRMATION_BATCH_SIZE: usize = PREFERRED_BATCH_SIZE / 8;
 
 /// Identifies the client of a request.
 pub(super) type ClientId = usize;
@@ -28,6 +31,7 @@ pub(super) enum Batch<R> {
     Requests(Vec<R>),
     /// They have the same benchmark.
     Proofs(Vec<QueuedProof>),
+    Confirmations(Vec<ConfirmationJob>),
 }
 
 /// A class of jobs.
@@ -40,17 +44,22 @@ pub(super) enum JobClass {
     AdmittedProof,
     DemotedRequest,
     DemotedProof,
+    /// The second verification of a rewarded proof, for which a report waits.
+    Reward,
+    /// The same for a proof that is likely to be rewarded.
+    Leader,
 }
 
 impl JobClass {
     /// These precede all others, in this order.
     const FOREGROUND: [Self; 2] = [Self::Request, Self::AwaitedProof];
     /// These take turns, because some have no bound on their arrivals.
-    const BACKGROUND: [Self; 3] = [Self::AdmittedProof, Self::DemotedRequest, Self::DemotedProof];
+    const BACKGROUND: [Self; 5] =
+        [Self::AdmittedProof, Self::DemotedRequest, Self::DemotedProof, Self::Reward, Self::Leader];
 
     /// Returns whether its jobs leave one worker free, because a batch cannot be interrupted.
     fn is_limited(self) -> bool {
-        matches!(self, Self::DemotedRequest | Self::DemotedProof)
+        matches!(self, Self::DemotedRequest | Self::DemotedProof | Self::Leader)
     }
 }
 
@@ -65,6 +74,7 @@ pub(super) struct JobQueue<R> {
     admitted_ids: HashSet<TransactionId>,
     admitted_proofs: VecDeque<QueuedProof>,
     demoted_proofs: VecDeque<QueuedProof>,
+    pub confirmations: Confirmations,
     /// The least recently served class is first.
     background_order: VecDeque<JobClass>,
     idle_worker_count: usize,
@@ -81,6 +91,7 @@ impl<R> JobQueue<R> {
             admitted_ids: HashSet::new(),
             admitted_proofs: VecDeque::new(),
             demoted_proofs: VecDeque::new(),
+            confirmations: Confirmations::default(),
             background_order: JobClass::BACKGROUND.into(),
             idle_worker_count: worker_count,
             limited_slot_count: (worker_count - 1).max(1),
@@ -123,6 +134,13 @@ impl<R> JobQueue<R> {
             }
             // An invalid signature makes a batch cost more than separate checks.
             JobClass::DemotedRequest => Batch::Requests(vec![self.demoted_requests.pop_in_turn()?]),
+            JobClass::Reward | JobClass::Leader => {
+                let jobs = std::iter::from_fn(|| match class {
+                    JobClass::Reward => self.confirmations.start_reward(),
+                    _ => self.confirmations.start_leader(),
+                });
+                Batch::Confirmations(jobs.take(share.min(MAX_CONFIRMATION_BATCH_SIZE)).collect())
+            }
             _ => Batch::Proofs(self.take_proofs(class, share.min(PREFERRED_BATCH_SIZE))),
         };
         if let Some(index) = self.background_order.iter().position(|other| *other == class) {
@@ -153,6 +171,8 @@ impl<R> JobQueue<R> {
             JobClass::AdmittedProof => self.admitted_proofs.len(),
             JobClass::DemotedRequest => self.demoted_requests.len(),
             JobClass::DemotedProof => self.demoted_proofs.len(),
+            JobClass::Reward => self.confirmations.count_queued_rewards(),
+            JobClass::Leader => self.confirmations.count_queued_leaders(),
         }
     }
 
@@ -213,6 +233,7 @@ mod tests {
     fn start_batch(queue: &mut JobQueue<u8>) -> Option<(JobClass, Vec<u8>)> {
         queue.start_batch().map(|(class, batch)| match batch {
             Batch::Requests(requests) => (class, requests),
+            Batch::Confirmations(jobs) => (class, jobs.iter().map(|job| job.id.0[0]).collect()),
             Batch::Proofs(proofs) => {
                 (class, proofs.iter().map(|proof| proof.job.transaction_id.0[0]).collect())
             }

@@ -343,6 +343,10 @@ impl Cluster {
                     self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
                 }
                 Effect::Verify(job) => self.queue_verification(index, job),
+                Effect::ConfirmRewards(record) => {
+                    let event = Event::RewardsConfirmed(record.record.header.round);
+                    self.schedule_input(0, index, Input::Event(Box::new(event)));
+                }
                 Effect::DeferVerification(id) => process.verifier.defer_job(id),
                 Effect::Respond(id, response) => {
                     self.write_trace(format_args!("{index} answers request {id}: {response:?}"));

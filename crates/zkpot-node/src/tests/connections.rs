@@ -1,0 +1,94 @@
+//! Which connections get a handshake at normal priority, and what a stalled one can hold.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use zkpot_ledger::SecretKey;
+use zkpot_tls::Identity;
+use zkpot_tls::rustls::{ClientConnection, StreamOwned};
+
+use super::TIMEOUT;
+use super::cluster::TestCluster;
+use crate::ApiAccess;
+use crate::metrics::Metrics;
+
+pub trait BlockingStream: Read + Write {}
+
+impl<T: Read + Write> BlockingStream for T {}
+
+impl TestCluster {
+    /// Opens a connection to the API of validator `index`. A TLS handshake runs at its first use.
+    pub fn open_stream(&self, index: usize, key: Option<&SecretKey>) -> Box<dyn BlockingStream> {
+        let stream = TcpStream::connect(self.configs[index].api_listen_address).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.set_nodelay(true).unwrap();
+        if self.configs[index].api_access == Some(ApiAccess::Plaintext) {
+            return Box::new(stream);
+        }
+        let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
+        let config =
+            zkpot_tls::create_client_config(identity.as_ref(), self.validators[index].public_key.0);
+        let connection = ClientConnection::new(Arc::new(config), zkpot_tls::get_server_name());
+        Box::new(StreamOwned::new(connection.unwrap(), stream))
+    }
+
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.nodes[0].as_ref().unwrap().metrics
+    }
+
+    /// Returns a new connection on which a request has been answered, or `None` if it was refused.
+    fn open_served_stream(&self, key: Option<&SecretKey>) -> Option<Box<dyn BlockingStream>> {
+        let mut stream = self.open_stream(0, key);
+        stream.write_all(b"GET /health HTTP/1.1\r\nhost: a\r\n\r\n").ok()?;
+        stream.read_exact(&mut [0]).ok().map(|()| stream)
+    }
+}
+
+fn start_with_tls() -> TestCluster {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.start_nodes([0]);
+    cluster
+}
+
+#[test]
+fn runs_the_handshakes_of_anonymous_clients_in_the_background_and_not_those_of_members() {
+    let cluster = start_with_tls();
+    let count_background_handshakes = |key| {
+        let initial_count = cluster.get_metrics().background_handshakes.get();
+        assert!((0..50).all(|_| cluster.open_served_stream(key).is_some()));
+        cluster.get_metrics().background_handshakes.get() - initial_count
+    };
+    assert!(count_background_handshakes(None) >= 45);
+    // The first one restores the credit of the address.
+    assert_eq!(count_background_handshakes(Some(&cluster.consortium.bank_keys[1])), 1);
+}
+
+#[test]
+fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_no_other() {
+    let cluster = start_with_tls();
+    let [first_key, second_key] = [1, 2].map(|index| Some(&cluster.consortium.bank_keys[index]));
+    let mut other_stream = cluster.open_served_stream(first_key).unwrap();
+    let start_time = std::time::Instant::now();
+    let streams: Vec<_> =
+        (0..4_000).filter_map(|_| cluster.open_served_stream(second_key)).collect();
+    // Beyond the 1,024 background connections, the key and the replacements each have a quota.
+    let max_count = 1_024 + 2 * (128 + 32 * (start_time.elapsed().as_secs() as usize + 1)) * 2;
+    assert!((1_024..max_count).contains(&streams.len()), "{} of {max_count}", streams.len());
+    other_stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(other_stream).unwrap().ends_with("ready\n"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_kernel_buffers_little_for_a_client_that_never_reads() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _guard = runtime.enter();
+    let listener = crate::api::bind_api_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut stream = runtime.block_on(listener.accept()).unwrap().0.into_std().unwrap();
+    let length: usize = std::iter::from_fn(|| stream.write(&[0; 16 << 10]).ok()).sum();
+    assert!(length < 512 << 10, "{length} bytes");
+    assert!(stream.nodelay().unwrap());
+    assert!(socket2::SockRef::from(&stream).tcp_user_timeout().unwrap().is_some());
+}

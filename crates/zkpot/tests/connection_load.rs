@@ -1,0 +1,264 @@
+//! One validator process on four cores, under a flood of connections and with 12,000 open ones.
+//!
+//! It is the whole quorum, so no other validator hides its delays. Each client has an address in
+//! 127.0.0.0/8, which only Linux routes to the loopback interface.
+
+#![cfg(target_os = "linux")]
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout, map_on_each_core};
+use zkpot_ledger::{
+    Admission, Attempt, Certificate, DirectRequest, DirectResponse, Goal, Nonce, Progress,
+    SecretKey, Signed, Token, Transaction, ValidatorSignature,
+};
+use zkpot_proof::Prover;
+use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
+use zkpot_tls::Identity;
+
+const VALIDATOR_CORE_COUNT: usize = 4;
+const TIMEOUT: Duration = Duration::from_secs(30);
+const FLOOD_RATE: u32 = 20_000;
+const FLOOD_ADDRESS_COUNT: u32 = 256;
+const BANK_RATE: u32 = 100;
+const PHASE_SECONDS: u32 = 3;
+const BANKS_PER_PHASE: usize = (BANK_RATE * PHASE_SECONDS) as usize;
+
+struct Fixture {
+    consortium: Consortium,
+    devnet: Devnet,
+    _directory: tempfile::TempDir,
+}
+
+#[derive(Clone)]
+struct RawClient {
+    connector: TlsConnector,
+    validator_address: SocketAddr,
+}
+
+impl Fixture {
+    /// Starts the validator on the last four cores, and moves this thread to the others, if any.
+    fn start(bank_count: usize) -> Self {
+        zkpot_node::raise_file_descriptor_limit();
+        let benchmark = Arc::new(generate_benchmark(256, 30, ValueDistribution::Uniform, 1));
+        let round_duration = Duration::from_secs(3_600);
+        let consortium =
+            Consortium::generate(KeySource::Seed(1), 1, bank_count, round_duration, benchmark);
+        let directory = tempfile::tempdir().unwrap();
+        let (layout, launcher) =
+            (Layout::new(directory.path()), Launcher::new(env!("CARGO_BIN_EXE_zkpot")));
+        let mut devnet =
+            Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher)
+                .unwrap();
+        let affinity = sched_getaffinity(None).unwrap();
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| affinity.is_set(core)).collect();
+        let (client_cores, validator_cores) =
+            cores.split_at(cores.len().saturating_sub(VALIDATOR_CORE_COUNT));
+        set_affinity(validator_cores);
+        devnet.start_validators().unwrap();
+        set_affinity(if client_cores.is_empty() { &cores } else { client_cores });
+        create_runtime(1).block_on(devnet.wait_until_ready([0], TIMEOUT)).unwrap();
+        Self { consortium, devnet, _directory: directory }
+    }
+
+    fn create_client(&self, key: Option<&SecretKey>) -> RawClient {
+        let validator = &self.devnet.get_validators()[0];
+        let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
+        let config = zkpot_tls::create_client_config(identity.as_ref(), validator.public_key.0);
+        let validator_address = validator.api_url.trim_start_matches("https://").parse().unwrap();
+        RawClient { connector: Arc::new(config).into(), validator_address }
+    }
+
+    fn sign_request(&self, key: &SecretKey, transaction: Transaction) -> DirectRequest {
+        let (id, token) = (transaction.get_header().compute_id(), Token(rand::random()));
+        let validator_key = self.devnet.get_validators()[0].public_key;
+        let attempt = Attempt::new_standby(id, validator_key, &token, Nonce(rand::random()));
+        DirectRequest::Attempt { goal: Goal::Vote, token, attempt: attempt.sign(key), transaction }
+    }
+
+    fn read_peak_memory_mib(&self) -> usize {
+        let process_id = self.devnet.supervisor.get_process_id(0).unwrap();
+        let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+        let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        value.trim_end_matches("kB").trim().parse::<usize>().unwrap() / 1024
+    }
+}
+
+impl RawClient {
+    async fn connect_from(&self, address_index: u32) -> io::Result<TlsStream<TcpStream>> {
+        let socket = TcpSocket::new_v4()?;
+        let source = Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() + address_index);
+        socket.bind((source, 0).into())?;
+        socket.set_nodelay(true)?;
+        // A reset leaves no socket in TIME_WAIT.
+        socket.set_zero_linger()?;
+        let stream = socket.connect(self.validator_address).await?;
+        self.connector.connect(zkpot_tls::get_server_name(), stream).await
+    }
+
+    /// Obtains a receipt on a new connection.
+    async fn submit_request(
+        self,
+        address_index: u32,
+        mut request: DirectRequest,
+    ) -> io::Result<()> {
+        let DirectRequest::Attempt { transaction, .. } = &request else { panic!("no attempt") };
+        let header = transaction.get_header().clone();
+        let mut stream = self.connect_from(address_index).await?;
+        loop {
+            let body =
+                send_request(&mut stream, "POST /v1/direct", &borsh::to_vec(&request)?).await?;
+            let certificate = match borsh::from_slice(&body)? {
+                DirectResponse::Progress(Progress::Vote { configuration_hash, vote }) => {
+                    let Signed { round, claim, signer, signature } = vote;
+                    let signatures = vec![ValidatorSignature { signer, signature }];
+                    Certificate { round, configuration_hash, claim, signatures }
+                }
+                DirectResponse::Progress(Progress::Admitted(certificate)) => certificate,
+                DirectResponse::Progress(Progress::Ack { .. }) | DirectResponse::Saved(_) => {
+                    return Ok(());
+                }
+                other => panic!("unexpected response {other:?}"),
+            };
+            request = DirectRequest::Admission(Admission { header: header.clone(), certificate });
+        }
+    }
+}
+
+/// Returns the body of the response, which must fit one TLS record.
+async fn send_request(
+    stream: &mut TlsStream<TcpStream>,
+    request_line: &str,
+    body: &[u8],
+) -> io::Result<Vec<u8>> {
+    let accept = "accept: application/octet-stream";
+    let head =
+        format!("{request_line} HTTP/1.1\r\n{accept}\r\ncontent-length: {}\r\n\r\n", body.len());
+    stream.write_all(&[head.as_bytes(), body].concat()).await?;
+    stream.flush().await?;
+    let mut response = Vec::with_capacity(4_096);
+    stream.read_buf(&mut response).await?;
+    let head_length = response.windows(4).position(|bytes| bytes == b"\r\n\r\n");
+    Ok(response.split_off(head_length.ok_or(io::ErrorKind::UnexpectedEof)? + 4))
+}
+
+/// Starts `tasks` at `rate` per second. Returns each result, and the time since the task was due.
+async fn run_at_rate<T: Send + 'static>(
+    rate: u32,
+    tasks: impl Iterator<Item = impl Future<Output = io::Result<T>> + Send + 'static>,
+) -> Vec<(io::Result<T>, Duration)> {
+    let (start_time, mut handles) = (Instant::now(), Vec::new());
+    for (index, task) in (0..).zip(tasks) {
+        let due_time = start_time + Duration::from_secs(1) * index / rate;
+        sleep_until(due_time).await;
+        handles.push(tokio::spawn(async move {
+            let result = timeout(TIMEOUT, Box::pin(task)).await;
+            (result.unwrap_or_else(|error| Err(error.into())), due_time.elapsed())
+        }));
+    }
+    println!(
+        "  started {:.0} connections a second",
+        handles.len() as f64 / start_time.elapsed().as_secs_f64()
+    );
+    join_all(handles).await.into_iter().map(Result::unwrap).collect()
+}
+
+fn set_affinity(cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    sched_setaffinity(None, &set).unwrap();
+}
+
+fn create_runtime(thread_count: usize) -> Runtime {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build()
+        .unwrap()
+}
+
+/// Prints the banks' latency without a flood, with an anonymous one, and with one by a member.
+#[test]
+#[ignore = "uses about 8 cores for 15 s"]
+fn saves_every_submission_during_a_flood_of_connections() {
+    let fixture = Fixture::start(1 + 3 * BANKS_PER_PHASE);
+    let (flood_key, bank_keys) = fixture.consortium.bank_keys.split_first().unwrap();
+    let prover = Prover::new(fixture.consortium.public_benchmark.clone().unwrap());
+    let model =
+        generate_model(prover.get_benchmark().get_schema(), &[16], ValueDistribution::Uniform, 1);
+    let mut banks = map_on_each_core(bank_keys.iter(), |key| {
+        let transaction =
+            zkpot_client::prove_submission(&prover, key, fixture.devnet.get_genesis(), 1, &model);
+        (fixture.create_client(Some(key)), fixture.sign_request(key, transaction.unwrap()))
+    })
+    .into_iter()
+    .zip(1 << 16..);
+    let (bank_runtime, flood_runtime) = (create_runtime(1), create_runtime(6));
+    let floods =
+        [("no", None), ("an anonymous", Some(None)), ("a member's", Some(Some(flood_key)))];
+    for (phase_index, (name, flood_key)) in (0..).zip(floods) {
+        println!("with {name} flood:");
+        let flood = flood_key.map(|key| fixture.create_client(key)).map(|client| {
+            let tasks = (0..FLOOD_RATE * PHASE_SECONDS).map(move |index| {
+                let client = client.clone();
+                let address_index = phase_index * FLOOD_ADDRESS_COUNT + index % FLOOD_ADDRESS_COUNT;
+                async move {
+                    let mut stream = client.connect_from(address_index).await?;
+                    send_request(&mut stream, "GET /v1/gateway", &[]).await.map(drop)
+                }
+            });
+            flood_runtime.spawn(run_at_rate(FLOOD_RATE, tasks))
+        });
+        // Every second bank has an address of its own, and the others share one.
+        let submissions = banks.by_ref().take(BANKS_PER_PHASE).map(|((client, request), index)| {
+            client.submit_request(if index % 2 == 0 { 1 << 16 } else { index }, request)
+        });
+        let results = bank_runtime.block_on(run_at_rate(BANK_RATE, submissions));
+        let mut latencies: Vec<_> =
+            results.into_iter().map(|(result, time)| result.map(|()| time).unwrap()).collect();
+        latencies.sort();
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+        println!("  receipts: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+        if let Some(flood) = flood {
+            let results = flood_runtime.block_on(flood).unwrap();
+            let served_count = results.iter().filter(|(result, _)| result.is_ok()).count();
+            println!("  {served_count} of the flood's {} connections were served", results.len());
+        }
+        // A bank that sends this long before the deadline is on time.
+        assert!(p99 < Duration::from_millis(400));
+    }
+}
+
+#[test]
+#[ignore = "needs a limit of 18,000 file descriptors"]
+fn holds_12_000_connections_in_512_mib() {
+    let fixture = Fixture::start(12_000);
+    let client_keys = &fixture.consortium.bank_keys;
+    let clients = map_on_each_core(client_keys.iter(), |key| fixture.create_client(Some(key)));
+    let tasks = clients.into_iter().map(async |client| {
+        let mut stream = client.connect_from(0).await?;
+        // A body as long as a submission's grows the connection's buffers.
+        send_request(&mut stream, "POST /v1/direct", &[0xff; 13_000]).await.map(|_| stream)
+    });
+    let runtime = create_runtime(4);
+    let results = runtime.block_on(run_at_rate(4_000, tasks));
+    let mut streams: Vec<_> = results.into_iter().map(|(result, _)| result.unwrap()).collect();
+    for stream in &mut streams {
+        assert_eq!(runtime.block_on(send_request(stream, "GET /health", &[])).unwrap(), b"ok\n");
+    }
+    let memory_mib = fixture.read_peak_memory_mib();
+    println!("{} open connections: {memory_mib} MiB", streams.len());
+    assert!(memory_mib < 512);
+}
