@@ -149,7 +149,7 @@ fn build_router(api: &Arc<Api>) -> Router {
             Arc::clone(api),
             require_present_or_former_member,
         ));
-    let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(admission::post_attempt))
         .routes(routes!(admission::post_direct))
         .routes(routes!(operations::get_gateway))
@@ -159,6 +159,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .merge(member_routes)
         .merge(statement_routes)
         .split_for_parts();
+    describe_responses(&mut document);
     let document = Arc::new(document);
     let refuse_route = async |request: Request| {
         let (method, path) = (request.method(), request.uri().path());
@@ -172,6 +173,19 @@ fn build_router(api: &Arc<Api>) -> Router {
         .fallback(refuse_route)
         .method_not_allowed_fallback(refuse_route)
         .with_state(Arc::clone(api))
+}
+
+/// Gives each response the `description` that OpenAPI requires.
+fn describe_responses(document: &mut utoipa::openapi::OpenApi) {
+    let items = document.paths.paths.values_mut();
+    let operations =
+        items.flat_map(|item| [&mut item.get, &mut item.post, &mut item.put]).flatten();
+    for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
+        if let utoipa::openapi::RefOr::T(response) = response {
+            let text = if status.starts_with('2') { "Success" } else { "Failure" };
+            response.description = text.to_owned().into();
+        }
+    }
 }
 
 async fn require_member(

@@ -40,18 +40,17 @@ pub(crate) struct StoreFiles {
 #[derive(Debug)]
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    _lock: File,
+    _locks: [File; 2],
 }
 
 impl DataDirectory {
     /// Locks the directory at `path`, and initializes it if it is missing or empty.
     pub fn open(path: &Path, expected: DirectoryIdentity) -> Result<Self, StorageError> {
+        if path.symlink_metadata().is_ok() && !path.is_dir() {
+            return Err(StorageError::NotDirectory(path.to_owned()));
+        }
         create_directory(path, Access::OwnerOnly)?;
-        let lock = File::open(path)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StorageError::Locked,
-            TryLockError::Error(error) => error.into(),
-        })?;
+        let directory_lock = lock_file(File::open(path)?)?;
         let identity_path = path.join("identity");
         if !fs::exists(&identity_path)? {
             check_unused(path)?;
@@ -66,9 +65,11 @@ impl DataDirectory {
             let (expected, actual) = (expected.public_key, actual.public_key);
             return Err(StorageError::WrongKey { expected, actual });
         }
+        // NFS shares a lock between hosts only if it is on a regular file that is open for writing.
+        let file_lock = lock_file(File::options().write(true).open(&identity_path)?)?;
         create_directory(&path.join(LOG_DIRECTORY), Access::OwnerOnly)?;
         create_directory(&path.join(BENCHMARK_DIRECTORY), Access::OwnerOnly)?;
-        Ok(Self { path: path.to_owned(), _lock: lock })
+        Ok(Self { path: path.to_owned(), _locks: [directory_lock, file_lock] })
     }
 
     pub fn open_store_files(&self) -> Result<StoreFiles, StorageError> {
@@ -81,6 +82,14 @@ impl DataDirectory {
 
     pub fn get_benchmark_directory(&self) -> PathBuf {
         self.path.join(BENCHMARK_DIRECTORY)
+    }
+}
+
+fn lock_file(file: File) -> Result<File, StorageError> {
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StorageError::Locked),
+        Err(TryLockError::Error(error)) => Err(error.into()),
     }
 }
 

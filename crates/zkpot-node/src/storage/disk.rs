@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -109,7 +109,9 @@ fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
 impl DiskFile for SegmentedFile {
     fn get_length(&self) -> io::Result<u64> {
         let (index, file) = self.get_last_segment();
-        Ok(index * self.segment_length + file.get_length()?)
+        // A deleted file stays writable, but the next start finds nothing of it.
+        let metadata = file.metadata()?;
+        Ok(index * self.segment_length + if metadata.nlink() == 0 { 0 } else { metadata.len() })
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

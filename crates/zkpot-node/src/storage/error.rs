@@ -1,6 +1,7 @@
 //! Storage failures, each with its remedy.
 
 use std::io;
+use std::path::PathBuf;
 
 use zkpot_files::FileError;
 use zkpot_ledger::{ConfigurationHash, PublicKey};
@@ -13,6 +14,8 @@ pub enum StorageError {
     Io(io::Error),
     #[error(transparent)]
     File(#[from] FileError),
+    #[error("{} is not a directory; if it is a symbolic link, mount or create its target", .0.display())]
+    NotDirectory(PathBuf),
     #[error("another process is using it")]
     Locked,
     #[error("it is not empty and has no identity file; choose an empty data_directory")]

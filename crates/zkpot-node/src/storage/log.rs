@@ -190,17 +190,29 @@ impl LogWriter {
     }
 
     /// Appends a frame that has at least one item, makes it durable and returns its offset.
-    pub fn commit_frame(&mut self, frame: &mut Frame) -> io::Result<u64> {
+    pub fn commit_frame(&mut self, frame: &mut Frame) -> Result<u64, StorageError> {
         let offset = self.length;
         if frame.get_length() > u32::MAX.into() {
-            return Err(io::Error::other("a commit exceeds 4 GiB"));
+            return Err(io::Error::other("a commit exceeds 4 GiB").into());
         }
+        self.check_length()?;
         let header = frame.compute_header(offset);
         frame.0[..FRAME_HEADER_LENGTH].copy_from_slice(&header);
         self.file.write_at(offset, &frame.0)?;
         self.file.sync()?;
         self.length += frame.get_length();
+        self.check_length()?;
         Ok(offset)
+    }
+
+    /// Fails if another process has truncated, extended or deleted the log.
+    fn check_length(&self) -> Result<(), StorageError> {
+        let (expected, actual) = (self.length, self.file.get_length()?);
+        if actual != expected {
+            let cause = format!("another process changed its length from {expected} to {actual}");
+            return Err(StorageError::describe_damage(actual.min(expected), cause));
+        }
+        Ok(())
     }
 
     /// Records that every frame so far is durable.

@@ -200,3 +200,16 @@ fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
     wait_until(|| fetch_reason().contains(&id.to_string()));
     assert_eq!(cluster.fetch_json("/v1/records/1").1["code"], "not_final");
 }
+
+#[test]
+fn stops_instead_of_saving_to_a_log_that_was_deleted_or_truncated() {
+    let damages: [fn(_) -> _; 2] = [std::fs::remove_file, |path| std::fs::write(path, "")];
+    for damage in damages {
+        let mut cluster = TestCluster::start(1);
+        cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
+        damage(cluster.get_path("data-0/log/000000.log")).unwrap();
+        assert!(cluster.submit_to(0, &cluster.prove_score(1, 1)).is_err());
+        let error = cluster.nodes[0].take().unwrap().stop().unwrap_err();
+        assert!(error.to_string().contains("another process changed its length"), "{error}");
+    }
+}

@@ -119,6 +119,10 @@ fn documents_every_route_and_every_referenced_schema() {
     let other_routes = [GATEWAY, STATUS, ATTEMPTS, DIRECT, CONFIGURATIONS, BENCHMARK];
     for route in ledger_routes.into_iter().chain(other_routes).chain([HEALTH, READINESS, METRICS]) {
         assert!(document["paths"][route].is_object(), "{route}");
+        for operation in document["paths"][route].as_object().unwrap().values() {
+            let mut responses = operation["responses"].as_object().unwrap().values();
+            assert!(responses.all(|response| response["description"].is_string()), "{route}");
+        }
     }
     for reference in document.to_string().split("\"#/components/schemas/").skip(1) {
         let name = reference.split('"').next().unwrap();

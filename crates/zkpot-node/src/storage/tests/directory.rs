@@ -61,3 +61,23 @@ fn refuses_another_format_version() {
     let error = DataDirectory::open(directory.path(), IDENTITY).unwrap_err();
     assert!(error.to_string().contains("format version 99 is not supported"), "{error}");
 }
+
+/// On NFS, only this lock reaches another host.
+#[test]
+fn refuses_a_directory_whose_identity_file_is_locked() {
+    let directory = tempfile::tempdir().unwrap();
+    DataDirectory::open(directory.path(), IDENTITY).unwrap();
+    let file = fs::File::open(directory.path().join("identity")).unwrap();
+    file.lock().unwrap();
+    let result = DataDirectory::open(directory.path(), IDENTITY);
+    assert!(matches!(result, Err(StorageError::Locked)), "{result:?}");
+}
+
+#[test]
+fn names_a_symbolic_link_without_a_target() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("data");
+    std::os::unix::fs::symlink("unmounted/data", &path).unwrap();
+    let error = DataDirectory::open(&path, IDENTITY).unwrap_err();
+    assert!(error.to_string().contains("data is not a directory"), "{error}");
+}
