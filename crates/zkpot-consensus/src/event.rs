@@ -130,8 +130,6 @@ pub struct VerificationJob {
 pub enum Priority {
     /// A client waits for a receipt.
     Receipt,
-    /// No longer used.
-    Redundant,
     /// A client waits, but its bank has sent an invalid proof or several proofs in this round.
     Demoted,
     /// The proof is already admitted, and is needed before its round is reported or for history.

@@ -11,7 +11,7 @@ use futures::future::ready;
 use futures::{FutureExt, TryFutureExt};
 use tokio::sync::oneshot;
 use zkpot_api::{AdmissionProof, ApiError, AttemptRequest, ErrorCode, paths};
-use zkpot_consensus::{Event, Refusal, Response};
+use zkpot_consensus::{Event, Response};
 use zkpot_ledger::{
     DirectRequest, DirectResponse, InclusionProof, Progress, Receipt, Round, TransactionId,
 };
@@ -82,7 +82,7 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
         Response::Saved(certificate) => {
             Ok(AdmissionProof::Receipt(Box::new(Receipt { header, certificate })))
         }
-        Response::Refused(refusal) => Err(describe_refusal(refusal).into()),
+        Response::Refused(refusal) => Err(ApiError::from(refusal).into()),
         Response::RoundFinal(round) => {
             let proof = find_inclusion_proof(api, client, round, header.compute_id()).await?;
             Ok(AdmissionProof::Inclusion(proof))
@@ -124,7 +124,7 @@ async fn answer_direct(
     match query_replica(api, client, arrival, event).await {
         Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
         Response::Saved(certificate) => Ok(DirectResponse::Saved(certificate)),
-        Response::Refused(refusal) => Err(describe_refusal(refusal).into()),
+        Response::Refused(refusal) => Err(ApiError::from(refusal).into()),
         Response::RoundFinal(round) => {
             find_inclusion_proof(api, client, round, id).await.map(DirectResponse::Included)
         }
@@ -185,30 +185,4 @@ async fn find_inclusion_proof(
 fn describe_unknown_outcome() -> Failure {
     let message = "the transaction may be in the record; send it again or read the record";
     Failure::new(ErrorCode::OutcomeUnknown, message)
-}
-
-fn describe_refusal(refusal: Refusal) -> ApiError {
-    let code = match refusal {
-        Refusal::InvalidHeader(error) => return error.into(),
-        Refusal::StaleBootId { current } => {
-            let error = ApiError::new(ErrorCode::StaleBootId, refusal);
-            return ApiError { boot_id: Some(current), ..error };
-        }
-        Refusal::Recovering => ErrorCode::Recovering,
-        Refusal::WrongGateway { .. } | Refusal::NotMember { .. } => ErrorCode::WrongGateway,
-        Refusal::ReplayedAttempt => ErrorCode::ReplayedAttempt,
-        Refusal::RoundNotOpen { .. } => ErrorCode::RoundNotOpen,
-        Refusal::Late { .. } => ErrorCode::Late,
-        Refusal::NoQuorum { .. } => ErrorCode::NoQuorum,
-        Refusal::InvalidProof => ErrorCode::InvalidProof,
-        Refusal::BenchmarkUnavailable => ErrorCode::BenchmarkUnavailable,
-        Refusal::SubmissionLimit => ErrorCode::SubmissionLimit,
-        Refusal::AttemptLimit { .. }
-        | Refusal::Overloaded
-        | Refusal::Sealed { .. }
-        | Refusal::VerifierFailed => ErrorCode::Overloaded,
-        Refusal::WrongToken => ErrorCode::MalformedRequest,
-        Refusal::InvalidCertificate(_) => ErrorCode::InvalidSignature,
-    };
-    ApiError::new(code, refusal)
 }

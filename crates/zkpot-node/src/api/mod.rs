@@ -183,7 +183,7 @@ fn describe_responses(document: &mut utoipa::openapi::OpenApi) {
     for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
         if let utoipa::openapi::RefOr::T(response) = response {
             let text = if status.starts_with('2') { "Success" } else { "Failure" };
-            response.description = text.to_owned().into();
+            response.description = text.to_owned();
         }
     }
 }

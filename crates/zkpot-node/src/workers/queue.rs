@@ -107,7 +107,7 @@ impl<R> JobQueue<R> {
         match proof.job.priority {
             Priority::Demoted => self.demoted_proofs.push_back(proof),
             Priority::Backfill => self.admitted_proofs.push_back(proof),
-            _ => self.awaited_proofs.push_back(proof),
+            Priority::Receipt => self.awaited_proofs.push_back(proof),
         }
     }
 
