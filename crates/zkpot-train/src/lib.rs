@@ -28,7 +28,7 @@ pub use quantizer::quantize_model;
 pub use source_model::SourceModel;
 use source_model::{InputType, SourceInput};
 pub use synthetic::SyntheticPopulation;
-pub use threshold::Threshold;
+pub use threshold::{Threshold, ThresholdError};
 pub use trainer::{ClassWeight, TrainError, TrainingOptions, parse_hidden_widths, train_model};
 
 /// Returns a blinding seed or a holdout salt.

@@ -6,11 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
 use zkpot_files::{Access, FileErrorKind, FileFormat};
-use zkpot_model::{Benchmark, ConfusionMatrix, FeatureSchema, PrivateModel};
+use zkpot_model::{Benchmark, ConfusionMatrix, FeatureSchema, IntegerModel, PrivateModel};
 
+use crate::quantizer::quantize_with_logit_step;
+use crate::threshold::choose_min_logit;
 use crate::{
     FloatLayer, FloatModel, FloatModelError, OriginalValues, SourceInput, SourceModel,
-    generate_secret, quantize_model,
+    ThresholdError, generate_secret, quantize_model,
 };
 
 /// The model was quantized for another feature schema than the benchmark's.
@@ -83,6 +85,39 @@ impl ModelFile {
         self.private_model
     }
 
+    /// Moves the threshold of both forms to where the integer model's score on `validation_rows`
+    /// maximizes `compute_merit`. Draws a fresh blinding seed, because the commitment changes.
+    pub fn choose_threshold<Merit: Ord>(
+        &mut self,
+        validation_rows: &Benchmark,
+        compute_merit: impl Fn(&ConfusionMatrix) -> Merit,
+    ) -> Result<(), ThresholdError> {
+        let logits = self.compute_integer_logits(validation_rows)?;
+        let min_logit = choose_min_logit(&logits, validation_rows.get_labels(), compute_merit)?;
+        let float_model = self.source_model.to_schema_units(validation_rows.get_schema());
+        let (_, logit_step) = quantize_with_logit_step(&float_model.map_err(|_| SchemaMismatch)?);
+
+        let model = &mut self.private_model.model;
+        let mut layers = model.get_layers().to_vec();
+        layers.last_mut().expect("a model has an output layer").biases[0] -= min_logit;
+        *model = IntegerModel::new(model.get_architecture().clone(), layers)?;
+        self.private_model.blinding_seed = generate_secret();
+        // An integer logit stands for the float logits within half a step of it.
+        self.source_model.min_logit += (min_logit as f64 - 0.5) * logit_step;
+        Ok(())
+    }
+
+    fn compute_integer_logits(&self, benchmark: &Benchmark) -> Result<Vec<i64>, SchemaMismatch> {
+        let PrivateModel { schema_digest, model, .. } = &self.private_model;
+        if *schema_digest != benchmark.get_schema().get_digest()
+            || model.get_architecture().get_feature_count() != benchmark.get_feature_count()
+        {
+            return Err(SchemaMismatch);
+        }
+        let rows = benchmark.get_features().par_chunks_exact(benchmark.get_feature_count());
+        Ok(rows.map(|row| model.compute_logit(row)).collect())
+    }
+
     /// Scores the integer model on `benchmark`, and the source model on its `original_values` or
     /// else on an estimate of them.
     pub fn evaluate_on(
@@ -90,17 +125,8 @@ impl ModelFile {
         benchmark: &Benchmark,
         original_values: Option<&OriginalValues>,
     ) -> Result<Evaluation, SchemaMismatch> {
-        let PrivateModel { schema_digest, model, .. } = &self.private_model;
-        if *schema_digest != benchmark.get_schema().get_digest()
-            || model.get_architecture().get_feature_count() != benchmark.get_feature_count()
-        {
-            return Err(SchemaMismatch);
-        }
-        let predictions: Vec<bool> = benchmark
-            .get_features()
-            .par_chunks_exact(benchmark.get_feature_count())
-            .map(|row| model.predict_label(row))
-            .collect();
+        let logits = self.compute_integer_logits(benchmark)?;
+        let predictions: Vec<bool> = logits.into_iter().map(|logit| logit >= 0).collect();
         let source_predictions = self.source_model.predict_labels(benchmark, original_values);
         let compute_score = |predictions: &[bool]| {
             let labels = benchmark.get_labels().iter().copied();

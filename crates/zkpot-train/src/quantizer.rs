@@ -22,6 +22,11 @@ struct Activations {
 
 /// Returns the integer model that approximates `model`.
 pub fn quantize_model(model: &FloatModel) -> IntegerModel {
+    quantize_with_logit_step(model).0
+}
+
+/// Also returns the change in the logit of `model` that one step of the integer logit stands for.
+pub(crate) fn quantize_with_logit_step(model: &FloatModel) -> (IntegerModel, f64) {
     let architecture = model.get_architecture();
     let zeros = Array1::zeros(architecture.get_feature_count());
     let mut activations =
@@ -31,7 +36,8 @@ pub fn quantize_model(model: &FloatModel) -> IntegerModel {
         quantize_layer(layer, shape, index + 1 == model.get_layers().len(), &mut activations)
     });
     let layers = layers.collect();
-    IntegerModel::new(architecture.clone(), layers).expect("the parameters are clamped to range")
+    let integer_model = IntegerModel::new(architecture.clone(), layers);
+    (integer_model.expect("the parameters are clamped to range"), activations.steps[0])
 }
 
 /// Replaces `activations` with those of `layer`.

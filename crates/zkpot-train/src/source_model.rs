@@ -94,22 +94,13 @@ impl SourceModel {
         benchmark: &Benchmark,
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
-        let logits = self.compute_logits(benchmark, original_values);
-        logits.into_iter().map(|logit| logit >= self.min_logit).collect()
-    }
-
-    pub(crate) fn compute_logits(
-        &self,
-        benchmark: &Benchmark,
-        original_values: Option<&OriginalValues>,
-    ) -> Vec<f64> {
         let rows = OriginalRows::new(benchmark, original_values, self);
         let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(BLOCK_ROW_COUNT);
         let logits = blocks.flat_map_iter(|row_indexes| {
             let values = rows.select_rows(&row_indexes);
             self.network.compute_logits(self.convert_values(values, benchmark.get_schema()))
         });
-        logits.collect()
+        logits.map(|logit| logit >= self.min_logit).collect()
     }
 
     /// Returns the value that the model's own imputer gives a missing feature.

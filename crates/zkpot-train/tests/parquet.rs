@@ -1,6 +1,7 @@
 //! The files that `fixtures/parquet/write_files.py` writes with pandas, DuckDB and Spark.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ndarray::array;
@@ -98,10 +99,9 @@ fn damaged_files_are_read_or_refused_without_a_panic() {
         fs::write(&file, &original[..original.len() / 2]).unwrap();
         assert_fails_with(file.path(), &options, "damaged or incomplete");
         let mut failure_count = 0;
-        for index in 0..original.len() {
-            let mut bytes = original.clone();
-            bytes[index] ^= 1 << (index % 8);
-            fs::write(&file, bytes).unwrap();
+        for (index, byte) in original.iter().enumerate() {
+            file.as_file().write_all_at(&original, 0).unwrap();
+            file.as_file().write_all_at(&[byte ^ (1 << (index % 8))], index as u64).unwrap();
             failure_count += usize::from(read_dataset(file.path(), "label", &options).is_err());
         }
         assert!(failure_count > 100, "{name}: {failure_count}");

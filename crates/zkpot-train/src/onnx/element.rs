@@ -84,7 +84,7 @@ impl Score {
             [Function::Exp] if self.link == base && other.link == base => {
                 return Ok(Element::SumExp([self.form.clone(), other.form.clone()].into()));
             }
-            _ => return Err(unsupported::HIDDEN_SIGMOID),
+            _ => return Err(unsupported::ENSEMBLE),
         };
         Element::from_score(self.form.clone(), base).apply_affine_map(scale, offset)
     }

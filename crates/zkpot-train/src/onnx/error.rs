@@ -125,6 +125,10 @@ pub(super) mod unsupported {
     pub const NOT_MONOTONE: NodeError = describe_unsupported(
         "it is not a monotone function of one score; output the logit, a probability or a label",
     );
+    pub const ENSEMBLE: NodeError = describe_unsupported(
+        "it adds nonlinear functions of different scores, as an ensemble or a sigmoid layer does; \
+         export one classifier (calibrate with ensemble=False), with ReLU in every hidden layer",
+    );
     pub const INTEGER_ARITHMETIC: NodeError = describe_unsupported(
         "it truncates values that depend on the features to integers; compute in float32 or \
          float64, or make the truncated values columns of the benchmark",

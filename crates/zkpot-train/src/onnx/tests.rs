@@ -106,7 +106,7 @@ fn unsupported_graphs_name_the_node_and_the_cause() {
         (&["Div x zero y"], "node \"y\" (Div): a parameter is NaN or infinite"),
         (&["Mul x x y"], "node \"y\" (Mul): it is not an affine function"),
         (&["Relu x h", "Add h x y"], "node \"y\" (Add): it joins different layers"),
-        (&["Sigmoid x h", "MatMul h w y"], "node \"y\" (MatMul): it takes the result of a sigmoid"),
+        (&["Sigmoid x h", "MatMul h w y"], "node \"y\" (MatMul): it adds nonlinear functions"),
         (
             &["MatMul x wide z", "Relu z h"],
             "node \"h\" (Relu): expected 1 to 128 units in a hidden layer, found 129",

@@ -10,7 +10,7 @@ use zkpot_client::{Session, SessionError};
 pub struct ConfigArgument {
     /// The participant's configuration file, such as bank.toml.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 impl ConfigArgument {

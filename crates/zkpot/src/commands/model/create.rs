@@ -6,13 +6,15 @@ use anyhow::Context;
 use clap::Args;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema, MAX_ROW_COUNT};
 use zkpot_train::table::read_schema_dataset;
 use zkpot_train::{ModelFile, SourceModel, Threshold};
 
 use super::report::{ModelReport, ValidationReport};
 use super::rows::ScoringRows;
-use crate::arguments::{TableArguments, TableReport};
+use crate::arguments::{ConfigArgument, TableArguments, TableReport};
+use crate::runtime::block_on;
 
 #[derive(Args)]
 pub struct CreateArguments {
@@ -28,6 +30,13 @@ pub struct CreateArguments {
     /// The bank's own labelled rows, on which the integer model is compared with the float model.
     #[arg(long, value_name = "FILE")]
     validation: Option<PathBuf>,
+    /// Choose the threshold that scores best on the validation rows by this metric: accuracy,
+    /// balanced_accuracy, f1, mcc or cost:FALSE_ALARM_PRICE:MISS_PRICE.
+    #[arg(long, requires = "validation", conflicts_with = "threshold")]
+    metric: Option<Metric>,
+    /// Choose the threshold likewise, by the metric of the open round. The file is the bank's bank.toml.
+    #[arg(long, value_name = "FILE", requires = "validation", conflicts_with_all = ["threshold", "metric"])]
+    config: Option<PathBuf>,
     /// The column that holds the labels [default: the benchmark's].
     #[arg(long, value_name = "NAME")]
     label_column: Option<String>,
@@ -43,10 +52,11 @@ pub enum Origin {
     Imported,
 }
 
-/// The files that [`CreateArguments`] names.
+/// What [`CreateArguments`] refers to.
 pub struct Inputs {
     benchmark_rows: ScoringRows,
     validation: Option<(ScoringRows, TableReport)>,
+    metric: Option<Metric>,
 }
 
 impl Inputs {
@@ -63,7 +73,20 @@ impl CreateArguments {
         let schema = benchmark_rows.benchmark.get_schema();
         let validation =
             self.validation.as_ref().map(|path| self.read_validation_rows(path, schema));
-        Ok(Inputs { validation: validation.transpose()?, benchmark_rows })
+        Ok(Inputs {
+            validation: validation.transpose()?,
+            metric: self.fetch_metric()?,
+            benchmark_rows,
+        })
+    }
+
+    fn fetch_metric(&self) -> anyhow::Result<Option<Metric>> {
+        let Some(path) = self.config.clone() else { return Ok(self.metric) };
+        block_on(async {
+            let session = ConfigArgument { config: path }.connect_session().await?;
+            let client = session.get_client();
+            Ok(Some(client.get_configuration(client.get_open_round()).reward_rule.metric))
+        })
     }
 
     pub fn get_label_name<'a>(&'a self, schema: &'a FeatureSchema) -> &'a str {
@@ -90,14 +113,18 @@ impl CreateArguments {
         origin: Origin,
         inputs: Inputs,
     ) -> anyhow::Result<ModelReport> {
-        let model_file = ModelFile::from_source(model, inputs.get_schema())?;
+        let mut model_file = ModelFile::from_source(model, inputs.get_schema())?;
         let mut validation = None;
         if let Some((rows, data)) = inputs.validation {
+            if let Some(metric) = inputs.metric {
+                model_file
+                    .choose_threshold(&rows.benchmark, |score| metric.compute_value(score))?;
+            }
             let evaluation = rows.evaluate_model(&model_file)?;
             if origin == Origin::Imported {
                 rows.check_fidelity(&model_file, &evaluation).context("on the validation rows")?;
             }
-            validation = Some(ValidationReport::new(data, &evaluation));
+            validation = Some(ValidationReport::new(data, &evaluation, inputs.metric));
         }
         let rows = inputs.benchmark_rows;
         let evaluation = rows.evaluate_model(&model_file)?;

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
+use zkpot_ledger::Metric;
 use zkpot_model::{Architecture, ConfusionMatrix};
 use zkpot_train::{Evaluation, ModelFile};
 
@@ -60,6 +61,13 @@ impl fmt::Display for ModelReport {
             writeln!(formatter, "{name:<20}{integer:>18}{float:>12}")?;
         }
         let counts = &self.integer.counts;
+        if let Some(metric) = self.validation.as_ref().and_then(|validation| validation.metric)
+            && !matches!(metric, Metric::Accuracy | Metric::BalancedAccuracy)
+        {
+            let [integer, float] =
+                [counts, &self.float.counts].map(|counts| metric.format_score(counts));
+            writeln!(formatter, "{:<20}{integer:>18}{float:>12}", metric.to_string())?;
+        }
         let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
         let majority_count = counts.get_positive_count().max(counts.get_negative_count());
         let qualifier = if self.is_estimated { "an estimated " } else { "" };
@@ -85,25 +93,47 @@ impl fmt::Display for ModelReport {
 pub struct ValidationReport {
     #[serde(flatten)]
     data: TableReport,
+    /// The metric for which the threshold was chosen.
+    metric: Option<Metric>,
+    #[serde(flatten)]
+    integer: Score,
     changed_row_count: usize,
     flagged_row_count: usize,
 }
 
 impl ValidationReport {
-    pub fn new(data: TableReport, evaluation: &Evaluation) -> Self {
-        let changed_row_count = evaluation.changed_row_indexes.len();
-        Self { data, changed_row_count, flagged_row_count: evaluation.flagged_row_count }
+    pub fn new(data: TableReport, evaluation: &Evaluation, metric: Option<Metric>) -> Self {
+        Self {
+            data,
+            metric,
+            integer: Score::new(evaluation.integer_score),
+            changed_row_count: evaluation.changed_row_indexes.len(),
+            flagged_row_count: evaluation.flagged_row_count,
+        }
     }
 }
 
 impl fmt::Display for ValidationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { data, changed_row_count, flagged_row_count } = self;
+        let Self { data, metric, integer, changed_row_count, flagged_row_count } = self;
         write!(formatter, "Validation: {data}")?;
+        if let Some(metric) = metric {
+            let score = metric.format_score(&integer.counts);
+            writeln!(
+                formatter,
+                "Chose the threshold with the best {metric} on these rows: {score}."
+            )?;
+            if !metric.beats_constant_classifier(&integer.counts) {
+                writeln!(
+                    formatter,
+                    "A constant classifier scores as well, so the model may earn nothing."
+                )?;
+            }
+        }
         writeln!(
             formatter,
             "On these rows, rounding changed {changed_row_count} of the {flagged_row_count} \
-             predictions that either model flags."
+             that either model flags."
         )
     }
 }
@@ -115,11 +145,13 @@ pub struct Score {
     counts: ConfusionMatrix,
     accuracy: Option<f64>,
     balanced_accuracy: Option<f64>,
+    precision: Option<f64>,
+    recall: Option<f64>,
 }
 
 impl Score {
     fn new(counts: ConfusionMatrix) -> Self {
-        let recall = divide_counts(counts.true_positives.into(), counts.get_positive_count());
+        let recall = counts.compute_recall();
         let specificity = divide_counts(counts.true_negatives.into(), counts.get_negative_count());
         Self {
             counts,
@@ -127,10 +159,12 @@ impl Score {
             balanced_accuracy: recall
                 .zip(specificity)
                 .map(|(first, second)| (first + second) / 2.0),
+            precision: counts.compute_precision(),
+            recall,
         }
     }
 
-    fn format_rows(&self) -> [(&'static str, String); 6] {
+    fn format_rows(&self) -> [(&'static str, String); 8] {
         [
             ("true positives", self.counts.true_positives.to_string()),
             ("true negatives", self.counts.true_negatives.to_string()),
@@ -138,6 +172,8 @@ impl Score {
             ("false negatives", self.counts.false_negatives.to_string()),
             ("accuracy", format_percentage(self.accuracy)),
             ("balanced accuracy", format_percentage(self.balanced_accuracy)),
+            ("precision", format_percentage(self.precision)),
+            ("recall", format_percentage(self.recall)),
         ]
     }
 }
