@@ -306,6 +306,14 @@ impl Element {
         }
     }
 
+    /// Returns affine elements that are ordered as these two are, if both have one injective link.
+    pub fn remove_common_link(&self, other: &Self) -> Option<[Self; 2]> {
+        let (Self::Score(first), Self::Score(second)) = (self, other) else { return None };
+        let sign = if is_increasing(&first.link) { 1.0 } else { -1.0 };
+        (first.link == second.link && first.link.iter().all(|function| function.is_injective()))
+            .then(|| [first, second].map(|score| score.form.apply_affine_map(sign, 0.0).into()))
+    }
+
     /// Returns `comparison(self, other)` for operands of `data_type`.
     pub fn compare_with(
         &self,
@@ -330,19 +338,21 @@ impl Element {
                 create_choice(&score.form, &|value| comparison(bound, &compute_value(score, value)))
             }
             (Self::Score(first), Self::Score(second))
-                if first.link == second.link
-                    && first.link.iter().all(|function| function.is_injective()) =>
+                if first.link.is_empty() && second.link.is_empty() =>
             {
-                let sign = if is_increasing(&first.link) { 1.0 } else { -1.0 };
                 let difference = first.form.clone().add_multiple(-1.0, &second.form)?;
-                create_choice(&difference, &|value| comparison(&(sign * value), &0.0))
+                create_choice(&difference, &|value| comparison(&value, &0.0))
             }
             (Self::Score(first), Self::Score(second)) => {
-                // One side must rise where the other falls, or they could cross several times.
+                // One side must rise where the other falls. Otherwise they could cross several times,
+                // or saturate into a tie, as two independent sigmoids do in float32.
                 let has_same_direction = is_increasing(&first.link) == is_increasing(&second.link);
                 let (scale, offset) = (first.form.find_affine_map(&second.form))
                     .filter(|&(scale, _)| (scale < 0.0) == has_same_direction)
                     .ok_or(unsupported::NOT_MONOTONE)?;
+                if let Some([first, second]) = self.remove_common_link(other) {
+                    return first.compare_with(&second, comparison, data_type);
+                }
                 create_choice(&first.form, &|value| {
                     comparison(
                         &compute_value(first, value),

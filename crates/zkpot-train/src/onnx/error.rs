@@ -123,7 +123,7 @@ pub(super) mod unsupported {
          columns of the benchmark",
     );
     pub const NOT_MONOTONE: NodeError = describe_unsupported(
-        "it is not a monotone function of one score; output the logit, a probability or a label",
+        "it is not a monotone function of one score; output the logits instead, or compare them",
     );
     pub const ENSEMBLE: NodeError = describe_unsupported(
         "it adds nonlinear functions of different scores, as an ensemble or a sigmoid layer does; \

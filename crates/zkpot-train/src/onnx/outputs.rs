@@ -179,7 +179,12 @@ impl Output<'_> {
         let bound = threshold.unwrap_or_default();
         let bound =
             Element::Number(if is_logit { bound.to_logit() } else { bound.to_probability() });
-        let scores = tensor.list_elements();
+        let mut scores = tensor.list_elements();
+        if let ([first, second], None) = (&scores[..], threshold)
+            && let Some(logits) = first.remove_common_link(second)
+        {
+            scores = logits.into();
+        }
         let (score, bound) = match (&scores[..], positive_index) {
             ([score], 1) => (score.clone(), &bound),
             ([score], _) => (score.apply_affine_map(-1.0, (!is_logit).into())?, &bound),

@@ -101,7 +101,11 @@ fn attribute_that_the_operator_does_not_read_is_refused() {
 
 #[test]
 fn unsupported_graphs_name_the_node_and_the_cause() {
-    let cases: [(&[&str], &str); 12] = [
+    let cases: [(&[&str], &str); 13] = [
+        (
+            &["Sigmoid x p", "Transpose p t", "ArgMax t y"],
+            "(ArgMax): it is not a monotone function",
+        ),
         (&["Add x nan y"], "node \"y\" (Add): a parameter is NaN"),
         (&["Div x zero y"], "node \"y\" (Div): a parameter is NaN or infinite"),
         (&["Mul x x y"], "node \"y\" (Mul): it is not an affine function"),
