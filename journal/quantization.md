@@ -67,6 +67,8 @@ scale of the initial output weights:
 
 ## ONNX import
 
+This is the first design. `onnx-semantics.md` says what was wrong with its tags, and what replaced them.
+
 Matching each exporter's node sequence does not scale: one scikit-learn logistic regression is 4 nodes in float32 and 16 in
 float64. The importer instead evaluates the graph on one symbolic row. A tensor is a matrix of affine forms over the latest ReLU
 layer, with a tag for sigmoid or comparison, so reshapes, slices and scalers compose without knowing about each other. We did not

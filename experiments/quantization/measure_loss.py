@@ -1,4 +1,4 @@
-"""Prints the share of predictions that int8 weights change, by data set and depth.
+"""Prints the share of predictions that rounding changes, by data set and depth.
 
     pip install numpy pandas scikit-learn
     python measure_loss.py ZKPOT_BINARY [TRAINING_CSV BENCHMARK_CSV LABEL_COLUMN]
