@@ -27,6 +27,7 @@ pub(crate) use self::input::{
     VerifiedBallotCertificate,
 };
 pub(crate) use self::round::RoundChecker;
+use crate::backfill::MAX_TRANSACTIONS_PER_REQUEST;
 use crate::{Event, Message, Refusal};
 
 /// Checks the events of one replica. Clones share their state.
@@ -136,8 +137,7 @@ impl Checker {
                     let id = transaction.get_header().compute_id();
                     transaction.is_authentic(id, &*self.scheme).then_some((id, transaction))
                 };
-                let transactions =
-                    transactions.into_iter().take(crate::backfill::MAX_TRANSACTIONS_PER_REQUEST);
+                let transactions = transactions.into_iter().take(MAX_TRANSACTIONS_PER_REQUEST);
                 Input::Transactions(peer, round, transactions.filter_map(check).collect())
             }
             event => Input::Other(event),

@@ -64,7 +64,7 @@ impl RoundChecker {
                 admissions.flat_map(|admission| self.list_votes(admission)).collect()
             }
             Event::Message(_, Message::Round(_, message)) => {
-                self.find_own_signature(message).into_iter().collect()
+                self.find_sender_signature(message).into_iter().collect()
             }
             _ => Vec::new(),
         }
@@ -242,7 +242,7 @@ impl RoundChecker {
 
     /// Returns the signature of a message that is its sender's own claim. The other certificates
     /// and the proposals consist of such signatures, so they are usually cached.
-    fn find_own_signature(&self, message: &RoundMessage) -> Option<SignedDigest> {
+    fn find_sender_signature(&self, message: &RoundMessage) -> Option<SignedDigest> {
         use SignedBallot::{Finalize, Notarize, Nullify};
         let committee = self.rules.get_committee();
         match message {

@@ -215,7 +215,7 @@ impl OpenRound {
             self.advance_admitter(context);
             if self.sealer.is_closing() {
                 let status = self.admitter.take_drain_status(&self.sealer, &self.scope, context);
-                self.sealer.advance(status, &mut self.store, &self.scope, context);
+                self.sealer.advance_sealing(status, &mut self.store, &self.scope, context);
                 // Sealing ends the own attempts that have no certificate.
                 self.advance_admitter(context);
             }
@@ -238,7 +238,7 @@ impl OpenRound {
 
     fn advance_admitter(&mut self, context: &mut Context) {
         let (admitter, mut round) = self.borrow_admitter(context);
-        admitter.advance(&mut round);
+        admitter.advance_admission(&mut round);
     }
 
     /// Sends what this validator holds of the round's sealing and agreement.

@@ -65,7 +65,7 @@ impl Sealer {
         self.deadline_passed_at.is_some()
     }
 
-    /// Returns whether [`advance`](Self::advance) has a step left to take.
+    /// Returns whether [`Self::advance_sealing`] has a step left to take.
     pub fn is_closing(&self) -> bool {
         self.is_deadline_passed() && (self.own_closed.is_none() || !self.is_sealed())
     }
@@ -195,7 +195,7 @@ impl Sealer {
     }
 
     /// Takes the steps that follow the deadline.
-    pub fn advance(
+    pub fn advance_sealing(
         &mut self,
         mut status: DrainStatus,
         store: &mut RoundStore,

@@ -76,7 +76,7 @@ impl OpenRounds {
     ) {
         self.iter_mut().for_each(|round| round.advance_to_manifest(ledger.get_round(), context));
         let OpenRound { scope, store, sealer, decider, .. } = &mut self.0[0];
-        decider.advance(ledger, sealer, store, scope, context);
+        decider.advance_agreement(ledger, sealer, store, scope, context);
         for round in self.iter_mut() {
             round.store.request_missing_data(backfill, &round.scope, context);
         }

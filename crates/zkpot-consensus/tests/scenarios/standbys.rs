@@ -142,3 +142,21 @@ fn standbys_that_wait_only_for_a_silent_validator_block_no_other() {
     cluster.run_for(milliseconds(30));
     assert_eq!(cluster.get_status(1).open_rounds[0].admitted_count, 1);
 }
+
+#[test]
+fn standbys_that_no_quorum_answers_free_their_slots_after_the_request_timeout() {
+    let mut cluster = Cluster::start(4);
+    let banks: Vec<_> = (0..17).map(|index| Bank::new(cluster.sign_submission(index, 1))).collect();
+    let last_id = banks[16].id;
+    cluster.drop_messages(move |_, _, message| match message {
+        Message::Round(_, RoundMessage::Vote(vote)) => vote.claim.transaction_id != last_id,
+        _ => false,
+    });
+    for batch in banks.chunks(16) {
+        for bank in batch {
+            bank.send_standbys(&mut cluster, [0]);
+        }
+        cluster.run_for(milliseconds(1_100));
+    }
+    assert_eq!(cluster.get_status(1).open_rounds[0].admitted_count, 1);
+}

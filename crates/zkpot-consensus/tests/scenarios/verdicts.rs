@@ -64,4 +64,6 @@ fn a_failed_verifier_is_neither_an_invalid_proof_nor_a_vote() {
     cluster.run_for(seconds(5));
     assert_eq!(cluster.get_status(3).invalid_admission, None);
     assert!(!cluster.nodes[3].disk.has_transaction(1, id));
+    cluster.nodes[3].is_verifier_working = true;
+    cluster.run_until(seconds(2), |cluster| cluster.nodes[3].disk.has_transaction(1, id));
 }

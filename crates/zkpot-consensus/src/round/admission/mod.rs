@@ -198,21 +198,19 @@ impl Admitter {
         round: &mut AdmissionContext,
     ) {
         self.voter.handle_verdict(id, verdict, round);
-        match check_verdict(verdict) {
-            Ok(()) if self.gateway.has_receipt_request(&id) => {
-                self.gateway.send_direct_votes(id, round);
-                self.forward_attempt(id, round);
-            }
-            Ok(()) => {
-                self.gateway.send_direct_votes(id, round);
-                self.gateway.schedule_standby(id, round);
-            }
-            Err(refusal) => self.refuse_attempts(id, refusal, round),
+        if let Err(refusal) = check_verdict(verdict) {
+            return self.refuse_attempts(id, refusal, round);
+        }
+        self.gateway.send_direct_votes(id, round);
+        if self.gateway.has_receipt_request(&id) {
+            self.forward_attempt(id, round);
+        } else {
+            self.gateway.schedule_standby(id, round);
         }
     }
 
     /// Takes the steps that depend on the time, on suspicions or on sealing.
-    pub fn advance(&mut self, round: &mut AdmissionContext) {
+    pub fn advance_admission(&mut self, round: &mut AdmissionContext) {
         if round.sealer.is_sealed() {
             self.refuse_all_attempts(round);
         }

@@ -69,7 +69,7 @@ impl Decider {
     }
 
     /// Takes the steps of the agreement. `ledger` is the state after the previous round.
-    pub fn advance(
+    pub fn advance_agreement(
         &mut self,
         ledger: &LedgerState,
         sealer: &Sealer,
