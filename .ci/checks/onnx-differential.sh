@@ -8,4 +8,4 @@ trap 'rm -rf "$directory"' EXIT
 python3 -m venv "$directory"
 "$directory/bin/pip" install --quiet --no-compile numpy==2.4.6 onnx==1.24.0 onnxruntime==1.32.0
 export RAYON_NUM_THREADS=1 OMP_NUM_THREADS=1
-"$directory/bin/python" crates/zkpot-train/tests/differential/compare.py target/release/zkpot
+"$directory/bin/python" crates/zkpot-train/tests/differential/compare_imports.py target/release/zkpot

@@ -14,6 +14,8 @@ pub struct ModelReport {
     pub architecture: Architecture,
     #[serde(flatten)]
     pub integer: Score,
+    pub precision: Option<f64>,
+    pub recall: Option<f64>,
     pub float: Score,
     pub changed_row_count: usize,
     pub flagged_row_count: usize,
@@ -32,6 +34,8 @@ impl ModelReport {
         Self {
             architecture: model_file.get_private_model().model.get_architecture().clone(),
             integer: Score::new(evaluation.integer_score),
+            precision: evaluation.integer_score.compute_precision(),
+            recall: evaluation.integer_score.compute_recall(),
             float: Score::new(evaluation.source_score),
             changed_row_count: evaluation.changed_row_indexes.len(),
             flagged_row_count: evaluation.flagged_row_count,
@@ -145,8 +149,6 @@ pub struct Score {
     counts: ConfusionMatrix,
     accuracy: Option<f64>,
     balanced_accuracy: Option<f64>,
-    precision: Option<f64>,
-    recall: Option<f64>,
 }
 
 impl Score {
@@ -159,8 +161,6 @@ impl Score {
             balanced_accuracy: recall
                 .zip(specificity)
                 .map(|(first, second)| (first + second) / 2.0),
-            precision: counts.compute_precision(),
-            recall,
         }
     }
 
@@ -172,8 +172,8 @@ impl Score {
             ("false negatives", self.counts.false_negatives.to_string()),
             ("accuracy", format_percentage(self.accuracy)),
             ("balanced accuracy", format_percentage(self.balanced_accuracy)),
-            ("precision", format_percentage(self.precision)),
-            ("recall", format_percentage(self.recall)),
+            ("precision", format_percentage(self.counts.compute_precision())),
+            ("recall", format_percentage(self.counts.compute_recall())),
         ]
     }
 }
