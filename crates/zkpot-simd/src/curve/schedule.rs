@@ -14,7 +14,7 @@ use rayon::prelude::*;
 pub(super) const TILE_LENGTH: usize = 256;
 
 /// The cost of creating and summing one bucket, in point additions.
-const BUCKET_COST: usize = 3;
+pub(super) const BUCKET_COST: usize = 3;
 
 /// The points that one thread claims from one group.
 pub(super) type Tiles<'a> = &'a mut dyn Iterator<Item = Range<usize>>;

@@ -1,0 +1,155 @@
+//! Compares each of the verifier's kernels with curve25519-dalek or `ark-ff` on given inputs.
+//!
+//! The self-test, the tests and the fuzzer differ only in the inputs that they choose.
+
+use ark_ff::{AdditiveGroup, Field as _};
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
+use curve25519_dalek::{RistrettoPoint, Scalar};
+
+pub use crate::curve::{MAX_COORDINATE_LIMB, compare_coordinate_arithmetic};
+pub use crate::self_test::list_boundary_encodings;
+use crate::{
+    Backend, ColumnProjection, Field, GroupElement, IntegerColumns, OUTER_PRODUCT_WIDTH, PointList,
+    SECRET_SCALAR_COUNT, ScalarLimbs, SecretScalars, SignedBit, sum_outer_products,
+};
+
+/// A kernel whose result differs from the reference library's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the vector kernel for {0} returns a wrong result")]
+pub struct KernelMismatch(pub &'static str);
+
+/// The result of a comparison.
+pub type Comparison = Result<(), KernelMismatch>;
+
+pub(crate) fn require_match(is_equal: bool, kernel: &'static str) -> Comparison {
+    is_equal.then_some(()).ok_or(KernelMismatch(kernel))
+}
+
+/// Compares [`PointList::decode_points`] on any bytes.
+pub fn compare_decoding(backend: Backend, encodings: &[CompressedRistretto]) -> Comparison {
+    let is_valid = encodings.iter().all(|encoding| encoding.decompress().is_some());
+    let actual = PointList::decode_points(backend, encodings).map(|points| points.compress());
+    require_match(actual.as_deref() == is_valid.then_some(encodings), "point decoding")
+}
+
+/// Compares [`PointList::sum_products`] on `terms`, divided into parts of `part_length` terms.
+pub fn compare_public_sum(
+    backend: Backend,
+    terms: &[(RistrettoPoint, Scalar)],
+    part_length: usize,
+) -> Comparison {
+    let (points, scalars): (Vec<_>, Vec<_>) = terms.iter().copied().unzip();
+    let convert_to_limbs = |scalar: &Scalar| -> ScalarLimbs {
+        std::array::from_fn(|i| u64::from_le_bytes(scalar.as_bytes().as_chunks().0[i]))
+    };
+    let limbs: Vec<_> = scalars.iter().map(convert_to_limbs).collect();
+    let lists = points.chunks(part_length).map(|points| convert_points(backend, points));
+    let lists = lists.collect::<Result<Vec<_>, _>>()?;
+    let parts: Vec<_> = lists.iter().zip(limbs.chunks(part_length)).collect();
+    let expected = RistrettoPoint::vartime_multiscalar_mul(&scalars, &points);
+    compare_element(PointList::sum_products(backend, &parts), expected, "public sums")
+}
+
+/// Compares [`SecretScalars::multiply_lists`].
+pub fn compare_secret_sum(
+    secret: SecretScalars,
+    terms: &[([RistrettoPoint; SECRET_SCALAR_COUNT], Vec<SignedBit>)],
+) -> Comparison {
+    let evaluate_bit = |bit: &SignedBit| {
+        let mut bytes = [0; 32];
+        bytes[usize::from(bit.position / 8)] = 1 << (bit.position % 8);
+        let power = Scalar::from_bytes_mod_order(bytes);
+        if bit.is_negative { -power } else { power }
+    };
+    let (mut lists, mut expected) = (Vec::new(), RistrettoPoint::default());
+    for (points, factor) in terms {
+        lists.push((convert_points(secret.backend, points)?, &factor[..]));
+        expected +=
+            multiply_points(secret, points) * factor.iter().map(evaluate_bit).sum::<Scalar>();
+    }
+    let lists: Vec<_> = lists.iter().map(|(points, factor)| (points, *factor)).collect();
+    compare_element(secret.multiply_lists(&lists), expected, "secret sums")
+}
+
+/// Compares [`SecretScalars::project_rows`].
+pub fn compare_row_projections(
+    secret: SecretScalars,
+    rows: &[[[u8; 64]; SECRET_SCALAR_COUNT]],
+) -> Comparison {
+    let actual = secret.project_rows(rows.len(), &|row, column| rows[row][column]).compress();
+    let rows = rows.iter().map(|row| row.each_ref().map(RistrettoPoint::from_uniform_bytes));
+    let expected = rows.map(|points| multiply_points(secret, &points).compress());
+    require_match(expected.eq(actual), "row projections")
+}
+
+/// Compares [`IntegerColumns`] and [`ColumnProjection`] on the row-major matrix `entries`, which
+/// has one column for each of `factors`.
+pub fn compare_column_extensions(
+    backend: Backend,
+    entries: &[i16],
+    factors: &[u128],
+    point: &[Field],
+) -> Comparison {
+    let evaluate_column = |column: usize| {
+        let entries = entries[column..].iter().step_by(factors.len());
+        let mut table: Vec<_> = entries.map(|&entry| Field::from(entry)).collect();
+        for coordinate in point {
+            table.resize(table.len().next_multiple_of(2), Field::ZERO);
+            table =
+                table.chunks(2).map(|pair| pair[0] + (pair[1] - pair[0]) * coordinate).collect();
+        }
+        table[0]
+    };
+    let expected: Vec<_> = (0..factors.len()).map(evaluate_column).collect();
+    let actual = IntegerColumns::new(backend, entries, factors.len()).evaluate_columns(point);
+    require_match(actual == expected, "column sums")?;
+
+    let projection = ColumnProjection::new(backend, entries, factors);
+    require_match(projection.are_values_correct(point, &expected), "column projections")?;
+    factors.iter().enumerate().try_for_each(|(column, &factor)| {
+        let mut values = expected.clone();
+        values[column] += Field::ONE;
+        let is_accepted = projection.are_values_correct(point, &values);
+        require_match(is_accepted == (factor == 0), "column projections")
+    })
+}
+
+/// Compares [`sum_outer_products`].
+pub fn compare_outer_products(
+    backend: Backend,
+    terms: &[(&[Field; OUTER_PRODUCT_WIDTH], &[Field])],
+) -> Comparison {
+    let mut expected = Vec::new();
+    for (low, high) in terms {
+        expected.resize(expected.len().max(low.len() * high.len()), Field::ZERO);
+        let products = high.iter().flat_map(|high| low.iter().map(move |low| *low * high));
+        expected.iter_mut().zip(products).for_each(|(sum, product)| *sum += product);
+    }
+    require_match(sum_outer_products(backend, terms) == expected, "outer products")
+}
+
+fn multiply_points(secret: SecretScalars, points: &[RistrettoPoint]) -> RistrettoPoint {
+    let scalars = secret.seeds.map(|seed| Scalar::from(seed) - Scalar::from(!seed));
+    RistrettoPoint::vartime_multiscalar_mul(scalars, points)
+}
+
+fn convert_points(
+    backend: Backend,
+    points: &[RistrettoPoint],
+) -> Result<PointList, KernelMismatch> {
+    let encodings: Vec<_> = points.iter().map(RistrettoPoint::compress).collect();
+    PointList::decode_points(backend, &encodings).ok_or(KernelMismatch("point decoding"))
+}
+
+fn compare_element(
+    actual: GroupElement,
+    expected: RistrettoPoint,
+    kernel: &'static str,
+) -> Comparison {
+    require_match(actual.compress() == expected.compress(), kernel)?;
+    let negated = actual - (actual + actual);
+    require_match(negated.compress() == (-expected).compress(), "point addition")?;
+    let verdicts = [actual, actual + negated].map(|element| element.is_identity());
+    require_match(verdicts == [expected.is_identity(), true], "the identity test")
+}
