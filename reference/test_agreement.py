@@ -6,19 +6,25 @@ from pathlib import Path
 import pytest
 from zkpot_reference.errors import VerificationError
 from zkpot_reference.group import IDENTITY, decode_point, derive_generator
-from zkpot_reference.opening import HINT_LENGTH, check_hint
+from zkpot_reference.opening import check_hint
 from zkpot_reference.verifier import read_vector, verify_proof
 
 REPOSITORY = Path(__file__).parent.parent
-STORED_VECTOR = REPOSITORY / "crates/zkpot-proof/tests/vector"
+STORED_VECTORS = REPOSITORY / "crates/zkpot-proof/tests/vectors"
+VERSIONS = ["v1", "v2"]
 
 
 @pytest.fixture(scope="session")
-def vector_directory(tmp_path_factory):
+def output_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("vectors")
     command = "cargo run --quiet --release --example write_test_vectors --"
     subprocess.run([*command.split(), directory], cwd=REPOSITORY, check=True)
     return directory
+
+
+@pytest.fixture(params=VERSIONS)
+def vector_directory(output_directory, request):
+    return output_directory / request.param
 
 
 def get_verdict(directory):
@@ -41,8 +47,14 @@ def test_valid_vectors_cover_every_depth(vector_directory):
     assert {len(statement.hidden_widths) for statement in statements} == {0, 1, 2, 3}
 
 
-def test_stored_vector_is_valid():
-    assert get_verdict(STORED_VECTOR) == "valid"
+@pytest.mark.parametrize("version", VERSIONS)
+def test_stored_vector_is_valid(version):
+    assert get_verdict(STORED_VECTORS / version) == "valid"
+
+
+def test_incorrect_feature_sum_is_rejected(output_directory):
+    with pytest.raises(VerificationError, match="feature sum 0 is 0"):
+        verify_proof(*read_vector(output_directory / "v2/invalid/element-after-the-rows"))
 
 
 @pytest.mark.parametrize(("name", "index"), [(b"G", 1), (b"U", 0), (b"H", 0)])
@@ -56,10 +68,12 @@ def test_point_with_bit_255_is_rejected():
         decode_point(encoding[:-1] + bytes([encoding[-1] | 0x80]))
 
 
-@pytest.mark.parametrize("index", [0, 1, 64, HINT_LENGTH - 1])
-def test_incorrect_hint_point_is_rejected(index):
-    fold = [1] * HINT_LENGTH
-    hint = [derive_generator(b"G", j) for j in range(HINT_LENGTH)]
+@pytest.mark.parametrize(
+    ("hint_length", "index"), [(128, 0), (128, 1), (128, 64), (128, 127), (64, 0), (64, 63)]
+)
+def test_incorrect_hint_point_is_rejected(hint_length, index):
+    fold = [1] * hint_length
+    hint = [derive_generator(b"G", j) for j in range(hint_length)]
     check_hint(hint, fold)
     hint[index] = IDENTITY
     with pytest.raises(VerificationError, match=f"hint point {index} is"):

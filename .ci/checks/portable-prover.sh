@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the proof tests on the prover's slower backends, which a processor with AVX-512 IFMA would
-# not select, and the kernel tests in the dev profile, where a limb overflow panics.
+# Runs the proof tests on the slower backends, which a processor with AVX-512 IFMA would not
+# select, and the kernel tests in the dev profile, where a limb overflow panics.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

@@ -24,7 +24,8 @@ run_case() {
     edited_files+=("$file")
   done
   output=$(cargo test -p zkpot-proof --lib "$test_name" 2>&1) || true
-  if grep -qE "$pattern" <<<"$output"; then
+  # The test must fail for each proof version that has it.
+  if grep -qE "$pattern" <<<"$output" && grep -qE "^test result: FAILED. ${passed_count:-0} passed" <<<"$output"; then
     echo "$name: detected by $test_name"
   else
     echo "$name: NOT DETECTED by $test_name"
@@ -35,13 +36,17 @@ run_case() {
 }
 
 accepted='^ +left: [[(]?(Ok\(\(\)\)(, )?)+(true|false)?[])]?$'
+accepted_by_dalek='^ +right: Ok\(\(\)\)$'
 failed='^test result: FAILED'
 zero='crate::field::ZERO'
 reduction=verifier/reduction.rs
+vector=verifier/backend/vector.rs
+simd=../../zkpot-simd/src
+no_self_test=("$vector" '&& run_self_test().is_ok()' '')
 
 # The constraints. The prover shares them, so it follows the weakened verifier.
 no_range_check=(
-  "$reduction" 'range_value * evaluate_eq' "range_value * $zero * evaluate_eq"
+  "$reduction" '= [evaluate_eq' "= [$zero * evaluate_eq"
   prover/lane_rounds.rs 'range_rounds.compute_round(&point)' "range_rounds.compute_round(&point) * $zero"
   prover/sample_rounds.rs 'let lane_eq = ' "let lane_eq = $zero * "
   prover/plane_rounds.rs 'eq_line * range' "eq_line * range * $zero"
@@ -62,7 +67,7 @@ run_case class-totals rejects_false_counts_of_negative '^Ok\(\(\)\)$' verifier/m
 # The recorded equations.
 for case in \
   'round-equation rejects_error_in_each_round self.relation.require_equal(sum' \
-  'factor-equation rejects_false_masked_factors self.relation.require_equal(factor' \
+  'factor-equation rejects_false_masked_factors self.relation.require_equal(masked_factor' \
   'range-equation rejects_false_range_value self.relation.require_equal(evaluate_polynomial(range' \
   'gate-equation rejects_false_sum_of_products self.relation.require_equal(evaluate_polynomial(&gate' \
   'last-equation rejects_error_in_the_last_equation relation.require_equal(claim'; do
@@ -83,11 +88,11 @@ run_case gamma rejects_false_gate_signs "$accepted" \
 run_case rho rejects_message_that_changes "$accepted" \
   "$reduction" 'let (mut coefficients' 'let rho = ONE; let (mut coefficients'
 run_case xi rejects_cross_term_that_changes "$accepted" \
-  verifier/opening.rs 'let x_inverse' 'let xi = ONE; let x_inverse' \
+  verifier/opening.rs 'let mut inverses' 'let xi = ONE; let mut inverses' \
   prover/opening.rs 'let x_inverse' 'let xi = crate::field::ONE; let x_inverse'
-run_case absorbed-elements rejects_each_point_solved "$accepted" transcript.rs 'self.0.update(element);' ''
+run_case absorbed-elements rejects_each_point_solved "$accepted" transcript.rs 'self.0.update(elements.as_flattened());' ''
 run_case absorbed-statement each_field_of_the_statement "$failed" \
-  transcript.rs 'encode_value(instance.statement)' 'encode_value(&instance.statement.context)'
+  transcript.rs 'chain_update(encoding)' 'chain_update(encode_value(context))'
 run_case absorbed-benchmark each_part_of_the_benchmark "$failed" \
   transcript.rs 'instance.benchmark.get_digest()' 'instance.benchmark.get_schema().get_digest()'
 
@@ -99,13 +104,49 @@ run_case hashed-schema under_another_bank_or_schema "$accepted" statement.rs "$h
 run_case hashed-rows rejects_change_to_each_model_row "$accepted" statement.rs 'model_rows.iter()' 'model_rows.iter().take(2)'
 
 # The hint.
-secret='(0..HINT_LENGTH).map(draw_scalar)'
-run_case last-hint-point rejects_false_hint_at_each_index "$accepted" \
-  verifier/hint.rs "$secret" '(1..HINT_LENGTH).map(draw_scalar).chain([Scalar::ZERO])'
-run_case independent-secrets rejects_false_hint_whose_changes_cancel "$accepted" \
-  verifier/hint.rs "$secret" '[draw_scalar(0); HINT_LENGTH].into_iter()'
-run_case unseeded-secret secret_of_one_process "$accepted" \
-  verifier/hint.rs 'getrandom::fill(bytes.as_mut())' 'Some(bytes.fill(7))'
+draw_seeds='fill_secret(&mut seeds);'
+run_case last-hint-point rejects_false_hint_at_each_index "$accepted_by_dalek" verifier/backend/dalek.rs \
+  'multiscalar_mul(&secret, points)' 'multiscalar_mul(&secret[..63], &points[..63])' verifier/backend/dalek.rs \
+  '(&secret, (0..secret.len())' '(&secret[..63], (0..63)'
+run_case last-hint-chunk rejects_false_hint_at_each_index "$accepted" "${no_self_test[@]}" "$simd/curve/secret.rs" \
+  'self.seeds.iter()' 'self.seeds[..56].iter()' "$simd/curve/secret.rs" 'self.seeds.chunks' 'self.seeds[..56].chunks'
+run_case independent-seeds rejects_false_hint_whose_changes_cancel "$accepted" \
+  verifier/hint.rs "$draw_seeds" "$draw_seeds seeds = [seeds[0]; HINT_BLOCK_LENGTH];"
+passed_count=1 run_case block-factors rejects_false_hint_whose_changes_cancel "$accepted" \
+  verifier/factor.rs 'once(Factor::create_one())' 'repeat_with(Factor::create_one).take(2)'
+run_case unseeded-secret secret_of_one_process 'left: \[\[true' \
+  verifier/secret.rs 'getrandom::fill(bytes)' 'Some(bytes.iter_mut().zip(0..).for_each(|(b, i)| *b = (i % 251) as u8))'
+run_case hint-renewal secret_of_one_process 'left: \[\[true' verifier/hint.rs 'key.store(key' 'drop(key'
+
+# The feature sums.
+draw_factors='fill_secret(&mut factors);'
+run_case feature-sums rejects_false_sum_of_each_feature "$accepted" \
+  "$reduction" 'if !sums.are_feature' 'if false && !sums.are_feature'
+run_case last-feature-sum rejects_false_sum_of_each_feature "$accepted" \
+  "$vector" "$draw_factors" "$draw_factors *factors.last_mut().unwrap() = 0;"
+run_case direct-feature-sums rejects_false_sum_of_each_feature "$accepted_by_dalek" \
+  benchmark_sums.rs 'sum_features(point) == sums' 'sum_features(point)[1..] == sums[1..]'
+run_case independent-factors rejects_false_sums_whose_changes_cancel "$accepted" \
+  "$vector" "$draw_factors" "$draw_factors factors = vec![factors[0]; factors.len()];"
+run_case feature-renewal feature_key_forges "$accepted" "$vector" 'self.feature_key.store(key);' ''
+
+# Batches.
+run_case batch-factors rejects_two_proofs_whose_errors_cancel "$accepted" \
+  verifier/factor.rs 'Factor::sample(&mut rng)' 'Factor::create_one()'
+run_case second-part finds_any_number_of_invalid_proofs "$accepted" \
+  verifier/batch.rs 'sum - first_sum' 'sum - sum'
+
+# The point decoder. The self-test of every process must detect each missing check.
+for case in \
+  'even-encoding|low % 2 == 0 &&|' \
+  'canonical-encoding|(u128::MAX >> 1, u128::MAX - 18)|(1 << 127, 0)' \
+  'bit-255|(high, low) <|(high << 1 >> 1, low) <' \
+  'square-root|= was_square &|= (u8::MAX >> (8 - W::LANE_COUNT)) &' \
+  'nonnegative-t|& !t.find_negative_lanes()|' \
+  'nonzero-y|& !y.find_zero_lanes()|'; do
+  IFS='|' read -r name original replacement <<<"$case"
+  run_case "$name" self_test_passes 'KernelMismatch\("point decoding"\)' "$simd/curve/decoding.rs" "$original" "$replacement"
+done
 
 # Zero knowledge.
 run_case point-blinding each_element_has_its_own_mask "$failed" \

@@ -10,6 +10,7 @@ from typing import Any
 from .errors import VerificationError, check_equal, check_range
 
 DIGEST_LENGTH = 32
+NETWORK_FAMILY = 0
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class Statement:
     round: int
     bank_id: int
     bank_key: bytes
+    proof_version: int
     feature_count: int
     hidden_widths: tuple[int, ...]
     commitment: bytes
@@ -34,6 +36,14 @@ class Statement:
     true_negatives: int
     false_positives: int
     false_negatives: int
+
+    def get_hint_length(self) -> int:
+        """Returns `2^h` (section 2.3)."""
+        return {1: 128, 2: 64}[self.proof_version]
+
+    def count_feature_sums(self) -> int:
+        """Returns `F'` (section 2.3)."""
+        return {1: 0, 2: self.feature_count}[self.proof_version]
 
     def encode_architecture(self) -> bytes:
         widths = self.hidden_widths
@@ -44,6 +54,7 @@ class Statement:
             self.chain_id
             + struct.pack("<QI", self.round, self.bank_id)
             + self.bank_key
+            + (bytes([self.proof_version, NETWORK_FAMILY]) if self.proof_version > 1 else b"")
             + self.encode_architecture()
             + self.commitment
             + struct.pack("<II", self.true_positives, self.true_negatives)
@@ -141,6 +152,7 @@ def parse_statement(contents: bytes) -> Statement:
             round=parse_integer("round", context["round"], 0, 2**64 - 1),
             bank_id=parse_integer("bank_id", context["bank_id"], 0, 2**32 - 1),
             bank_key=parse_digest("bank_key", context["bank_key"]),
+            proof_version=parse_integer("proof_version", context.get("proof_version", 1), 1, 2),
             feature_count=parse_integer("feature_count", architecture["feature_count"], 1, 128),
             hidden_widths=tuple(parse_integer("hidden width", width, 1, 128) for width in widths),
             commitment=parse_digest("commitment", document["commitment"]),

@@ -138,11 +138,13 @@ class Layout:
         end = LANE_VARIABLE_COUNT + self.sample_variable_count
         return point[:LANE_VARIABLE_COUNT], point[LANE_VARIABLE_COUNT:end], point[end:]
 
-    def get_proof_length(self) -> int:
+    def get_proof_length(self, feature_sum_count: int, hint_length: int) -> int:
         return 32 * (
             len(self.committed_rows)
             + self.variable_count
             + 3 * len(self.gates)
             + 2 * self.column_variable_count
-            + 137
+            + feature_sum_count
+            + hint_length
+            + 9
         )

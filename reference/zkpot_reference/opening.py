@@ -7,16 +7,13 @@ from .layout import LANE_VARIABLE_COUNT, Layout
 from .multilinear import build_eq_table, expand_tensor
 from .sumcheck import Sumcheck
 
-HINT_VARIABLE_COUNT = 7
-HINT_LENGTH = 2**HINT_VARIABLE_COUNT
-
 
 def check_hint(hint: list[Point], fold: list[int]) -> None:
     """Step 6: recomputes every hint point from the generators."""
     for j, point in enumerate(hint):
         expected = combine_points(
             (fold[start], derive_generator(b"G", start + j))
-            for start in range(0, len(fold), HINT_LENGTH)
+            for start in range(0, len(fold), len(hint))
         )
         if point != expected:
             raise VerificationError(f"hint point {j} is {point.hex()}, expected {expected.hex()}")
@@ -32,7 +29,11 @@ def combine_rows(layout: Layout, row_commitments: list[Point], point: list[int])
 
 
 def verify_opening(
-    layout: Layout, row_commitments: list[Point], sumcheck: Sumcheck, digit: Expression
+    layout: Layout,
+    hint_length: int,
+    row_commitments: list[Point],
+    sumcheck: Sumcheck,
+    digit: Expression,
 ) -> None:
     """Checks that `digit` is `D~(r)` and that every expression in `sumcheck.recorded` is zero."""
     transcript = sumcheck.transcript
@@ -57,8 +58,8 @@ def verify_opening(
     hint: list[Point] = []
     q = [0] * layout.column_variable_count
     for k in reversed(range(len(q))):
-        if k == HINT_VARIABLE_COUNT - 1:
-            hint = [transcript.read_point() for _ in range(HINT_LENGTH)]
+        if 2 ** (k + 1) == hint_length:
+            hint = [transcript.read_point() for _ in range(hint_length)]
         left, right = transcript.read_point(), transcript.read_point()
         q[k] = transcript.draw_challenge()
         q_terms += [(invert_scalar(q[k]), left), (q[k], right)]
@@ -70,7 +71,7 @@ def verify_opening(
     fold = expand_tensor((1, q_k) for q_k in q)
     check_hint(hint, fold)
 
-    g_final = combine_points(zip(fold[:HINT_LENGTH], hint, strict=True))
+    g_final = combine_points(zip(fold[:hint_length], hint, strict=True))
     b_final = 1
     for r_k, q_k in zip(sumcheck.point[: len(q)], q, strict=True):
         b_final = b_final * (1 - r_k + q_k * r_k) % ORDER

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from .constraints import Constraints
+from .errors import check_equal
 from .expression import Expression, evaluate_polynomial
 from .group import Point
 from .inputs import Benchmark, Statement
@@ -34,7 +35,10 @@ class Sumcheck:
     ) -> Expression:
         """Runs steps 2 to 12 and returns `d`, the claimed value of `D~(r)`."""
         tau = [self.transcript.draw_challenge() for _ in range(layout.variable_count)]
+        sums = [self.transcript.read_scalar() for _ in range(statement.count_feature_sums())]
         constraints = Constraints(benchmark, layout, tau, self.transcript.draw_challenge())
+        for feature, value in enumerate(sums):
+            check_equal(f"feature sum {feature}", value, constraints.feature_sums[feature])
         self.claim = Expression(constraints.compute_target(statement))
 
         self.run_rounds(LANE_VARIABLE_COUNT)

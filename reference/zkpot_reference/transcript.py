@@ -8,7 +8,8 @@ from .inputs import Benchmark, Reader, Statement
 
 class Transcript:
     def __init__(self, benchmark: Benchmark, statement: Statement, proof: bytes) -> None:
-        self.state = b"zkpot/proof/v1" + benchmark.digest + statement.encode()
+        label = f"zkpot/proof/v{statement.proof_version}".encode()
+        self.state = label + benchmark.digest + statement.encode()
         self.reader = Reader(proof)
 
     def read_element(self) -> bytes:

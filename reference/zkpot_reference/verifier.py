@@ -36,7 +36,9 @@ def verify_proof(benchmark: Benchmark, statement: Statement, proof: bytes) -> No
     """Raises `VerificationError` unless `proof` proves `statement` on `benchmark`."""
     check_statement(benchmark, statement)
     layout = Layout(statement.feature_count, statement.hidden_widths, len(benchmark.rows))
-    check_equal("proof length", len(proof), layout.get_proof_length())
+    hint_length = statement.get_hint_length()
+    expected_length = layout.get_proof_length(statement.count_feature_sums(), hint_length)
+    check_equal("proof length", len(proof), expected_length)
 
     transcript = Transcript(benchmark, statement, proof)
     rows = [transcript.read_point() for _ in layout.committed_rows]
@@ -45,7 +47,7 @@ def verify_proof(benchmark: Benchmark, statement: Statement, proof: bytes) -> No
 
     sumcheck = Sumcheck(transcript)
     digit = sumcheck.reduce_constraints(benchmark, statement, layout)
-    verify_opening(layout, rows, sumcheck, digit)
+    verify_opening(layout, hint_length, rows, sumcheck, digit)
 
 
 def read_vector(directory: Path) -> tuple[Benchmark, Statement, bytes]:

@@ -49,7 +49,9 @@ fn measures_a_proof() {
         ["proof", "--rows", "100", "--features", "5", "--hidden", "4", "--threads", "1"];
     let (is_success, report) = run_command(&arguments, directory.path());
     assert!(is_success, "{report:#}");
-    for field in ["prove_cpu_seconds", "prove_wall_seconds", "verify_ms", "proof_bytes"] {
+    for field in
+        ["prove_cpu_seconds", "prove_wall_seconds", "verify_ms", "batch_verify_ms", "proof_bytes"]
+    {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field} in {report:#}");
     }
 }

@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 use zkpot_files::FileFormat;
 use zkpot_model::{Architecture, Benchmark};
-use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
-use zkpot_proof::{ProofContext, ProofVersion, Prover, Statement, Verifier};
+use zkpot_proof::testing::{
+    PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+};
+use zkpot_proof::{ProofVersion, Prover, Statement, Verifier};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -29,6 +31,8 @@ const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 9] = [
 
 /// The valid vector from which the invalid ones are derived.
 const MUTATED_SHAPE: &str = "padding-lanes";
+/// The number of committed rows in that vector.
+const MUTATED_ROW_COUNT: usize = 15;
 
 #[derive(Clone)]
 struct Vector {
@@ -39,7 +43,7 @@ struct Vector {
 
 type Mutation = fn(&mut Vector);
 
-const MUTATIONS: [(&str, Mutation); 16] = [
+const MUTATIONS: [(&str, Mutation); 17] = [
     ("chain-id", |vector| vector.statement.context.chain_id[0] ^= 1),
     ("round", |vector| vector.statement.context.round += 1),
     ("bank-id", |vector| vector.statement.context.bank_id += 1),
@@ -67,6 +71,8 @@ const MUTATIONS: [(&str, Mutation); 16] = [
     ("point-encoding", |vector| vector.proof[32] |= 1),
     ("scalar-encoding", |vector| get_element_from_end(vector, 1)[31] = 0xff),
     ("last-scalar", |vector| get_element_from_end(vector, 1)[0] ^= 1),
+    // The first feature sum of version 2, and the first hidden message of version 1.
+    ("element-after-the-rows", |vector| vector.proof[32 * MUTATED_ROW_COUNT..][..32].fill(0)),
     ("hint", |vector| get_element_from_end(vector, 18).fill(0)),
 ];
 
@@ -78,13 +84,12 @@ fn get_element_from_end(vector: &mut Vector, position: usize) -> &mut [u8] {
 fn main() -> Result<()> {
     let output_directory = std::env::args_os().nth(1).map(PathBuf::from);
     let output_directory = output_directory.ok_or("usage: write_test_vectors OUTPUT_DIRECTORY")?;
-    let context = ProofContext {
-        chain_id: [1; 32],
-        round: 2,
-        bank_id: 3,
-        bank_key: [4; 32],
-        proof_version: ProofVersion::V1,
-    };
+    PROOF_VERSIONS.into_iter().try_for_each(|version| write_vectors(&output_directory, version))
+}
+
+fn write_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
+    let (output_directory, context) =
+        (output_directory.join(format!("v{version}")), build_context(version));
     for (name, row_count, feature_count, hidden_widths, distribution) in SHAPES {
         let benchmark = Arc::new(generate_benchmark(row_count, feature_count, distribution, 1));
         let model = generate_model(benchmark.get_schema(), hidden_widths, distribution, 2);

@@ -33,16 +33,31 @@ const _: () = assert!(LIMB_COUNT * LIMB_BITS >= Field::MODULUS_BIT_SIZE as usize
 const _: () =
     assert!(LIMB_BITS + (FEATURE_BITS as usize - 1) + BLOCK_BITS <= f64::MANTISSA_DIGITS as usize);
 
-/// Returns the weighted sum of each feature.
-pub(crate) fn sum_features(benchmark: &Benchmark, point: &[Field]) -> Vec<Field> {
-    sum_columns(benchmark.get_features(), benchmark.get_feature_count(), point)
+/// A benchmark's sums, in which row `i` has the weight `eq(point, i)`.
+pub(crate) trait BenchmarkSums {
+    /// Returns the weighted sum of each feature.
+    fn sum_features(&self, point: &[Field]) -> Vec<Field>;
+
+    /// Returns the sum of the weights of the positive rows.
+    fn sum_labels(&self, point: &[Field]) -> Field;
+
+    /// Returns whether `sums` is the result of [`Self::sum_features`].
+    fn are_feature_sums_correct(&self, point: &[Field], sums: &[Field]) -> bool {
+        self.sum_features(point) == sums
+    }
 }
 
-/// Returns the sum of the weights of the positive rows.
-pub(crate) fn sum_labels(benchmark: &Benchmark, point: &[Field]) -> Field {
-    let (column_point, row_point) = point.split_at(LABEL_COLUMN_BITS);
-    let sums = sum_columns(benchmark.get_labels(), 1 << LABEL_COLUMN_BITS, row_point);
-    compute_inner_product(&sums, &build_eq_table(column_point))
+/// The implementation of the prover and of the reference backend. It has no secret.
+impl BenchmarkSums for Benchmark {
+    fn sum_features(&self, point: &[Field]) -> Vec<Field> {
+        sum_columns(self.get_features(), self.get_feature_count(), point)
+    }
+
+    fn sum_labels(&self, point: &[Field]) -> Field {
+        let (column_point, row_point) = point.split_at(LABEL_COLUMN_BITS);
+        let sums = sum_columns(self.get_labels(), 1 << LABEL_COLUMN_BITS, row_point);
+        compute_inner_product(&sums, &build_eq_table(column_point))
+    }
 }
 
 /// Returns the weighted sum of each column of a row-major matrix, whose last row may be short.
@@ -194,12 +209,12 @@ mod tests {
         for distribution in ValueDistribution::ALL {
             for (row_count, feature_count) in [(1, 1), (1024, 3), (9001, 30)] {
                 let benchmark = generate_benchmark(row_count, feature_count, distribution, 1);
-                for (feature, sum) in sum_features(&benchmark, &point).into_iter().enumerate() {
+                for (feature, sum) in benchmark.sum_features(&point).into_iter().enumerate() {
                     let column: Vec<_> = benchmark.iter_rows().map(|r| r[feature].into()).collect();
                     assert_eq!(sum, evaluate_table(&column, &point));
                 }
                 let labels: Vec<_> = benchmark.get_labels().iter().map(|&y| y.into()).collect();
-                assert_eq!(sum_labels(&benchmark, &point), evaluate_table(&labels, &point));
+                assert_eq!(benchmark.sum_labels(&point), evaluate_table(&labels, &point));
             }
         }
     }

@@ -7,9 +7,10 @@
 
 use std::ops::Range;
 
-use zkpot_model::{Architecture, LayerShape};
+use zkpot_model::{Architecture, LayerShape, ProofVersion};
 
 use crate::field::Field;
+use crate::format::ProofFormat;
 
 pub(crate) const LANE_BITS: usize = 4;
 pub(crate) const LANE_COUNT: usize = 1 << LANE_BITS;
@@ -19,11 +20,9 @@ pub(crate) const DIGITS_PER_WEIGHT: usize = 4;
 pub(crate) const WEIGHT_OFFSET: i64 = 128;
 /// The number of coefficients of a sumcheck round's polynomial.
 pub(crate) const COEFFICIENT_COUNT: usize = 6;
-pub(crate) const HINT_BITS: usize = 7;
-/// The number of folded generators that the prover sends.
-pub(crate) const HINT_LENGTH: usize = 1 << HINT_BITS;
 /// The length of an encoded point or scalar.
 pub(crate) const ELEMENT_LENGTH: usize = 32;
+pub(crate) const MIN_COLUMN_BITS: usize = ROW_LIMITS[0].0;
 pub(crate) const MAX_COLUMN_BITS: usize = 18;
 
 /// Pairs of column bits and the most matrix rows for which they are chosen.
@@ -34,9 +33,13 @@ pub(crate) const MAX_COLUMN_BITS: usize = 18;
 const ROW_LIMITS: [(usize, usize); 6] =
     [(12, 16), (13, 32), (14, 64), (15, 128), (16, 1536), (17, 3072)];
 
-/// Returns the length in bytes of every proof for `architecture` on `row_count` benchmark rows.
-pub fn get_proof_length(architecture: &Architecture, row_count: usize) -> usize {
-    Layout::new(architecture, row_count).get_proof_length()
+/// Returns the length in bytes of every proof of `version` for `architecture` on `row_count` rows.
+pub fn get_proof_length(
+    architecture: &Architecture,
+    row_count: usize,
+    version: ProofVersion,
+) -> usize {
+    Layout::new(architecture, row_count).get_proof_length(ProofFormat::new(version))
 }
 
 /// Returns about how many bytes the prover holds at its peak, for `architecture` on `row_count`
@@ -181,14 +184,25 @@ impl Layout {
         })
     }
 
-    pub fn get_proof_length(&self) -> usize {
+    pub fn count_rows(&self) -> usize {
+        self.iter_rows().count()
+    }
+
+    /// Returns the number of scalars that follow the rows in a proof.
+    pub fn count_feature_sums(&self, format: ProofFormat) -> usize {
+        let count = self.layers[0].shape.input_count;
+        if count <= format.max_feature_sum_count { count } else { 0 }
+    }
+
+    pub fn get_proof_length(&self, format: ProofFormat) -> usize {
         let group_count: usize =
             self.get_hidden_layers().iter().map(LayerLayout::get_output_group_count).sum();
         let hidden_message_count = self.get_variable_count() + 3;
         let masked_scalar_count = 1 + 3 * group_count;
-        let opening_length = 2 + 2 * self.column_bits + HINT_LENGTH + 3;
-        let row_count = self.iter_rows().count();
-        ELEMENT_LENGTH * (row_count + hidden_message_count + masked_scalar_count + opening_length)
+        let opening_length = 2 + 2 * self.column_bits + format.get_hint_length() + 3;
+        let sumcheck_length =
+            self.count_feature_sums(format) + hidden_message_count + masked_scalar_count;
+        ELEMENT_LENGTH * (self.count_rows() + sumcheck_length + opening_length)
     }
 }
 
@@ -211,8 +225,6 @@ fn count_index_bits(length: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use zkpot_model::{MAX_FEATURE_COUNT, MAX_LAYER_WIDTH, MAX_PROOF_LENGTH, MAX_ROW_COUNT};
-
     use super::*;
 
     #[test]
@@ -223,9 +235,10 @@ mod tests {
     }
 
     #[test]
-    fn largest_shape_is_within_the_length_bound() {
-        let architecture = Architecture::new(MAX_FEATURE_COUNT, &[MAX_LAYER_WIDTH; 3]).unwrap();
-        let length = get_proof_length(&architecture, MAX_ROW_COUNT);
-        assert!(length <= MAX_PROOF_LENGTH, "{length}");
+    fn reference_shape_has_the_specified_proof_lengths() {
+        let architecture = Architecture::new(30, &[16]).unwrap();
+        let lengths =
+            crate::testing::PROOF_VERSIONS.map(|v| get_proof_length(&architecture, 50_000, v));
+        assert_eq!(lengths, [12_544, 11_456]);
     }
 }

@@ -6,6 +6,7 @@ use sha2::{Digest, Sha256};
 use zkpot_model::{Architecture, Benchmark};
 pub use zkpot_model::{MAX_PROOF_LENGTH, ProofContext, ProofVersion, Statement};
 
+use crate::format::ProofFormat;
 use crate::layout::Layout;
 
 /// Everything that the prover and the verifier both know before the first message.
@@ -13,6 +14,20 @@ pub(crate) struct Instance<'a> {
     pub benchmark: &'a Benchmark,
     pub statement: &'a Statement,
     pub layout: &'a Layout,
+}
+
+impl Instance<'_> {
+    pub fn get_format(&self) -> ProofFormat {
+        ProofFormat::new(self.statement.context.proof_version)
+    }
+
+    pub fn count_feature_sums(&self) -> usize {
+        self.layout.count_feature_sums(self.get_format())
+    }
+
+    pub fn get_proof_length(&self) -> usize {
+        self.layout.get_proof_length(self.get_format())
+    }
 }
 
 /// Returns the model commitment that has the Pedersen commitments `model_rows`.

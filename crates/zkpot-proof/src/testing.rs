@@ -12,14 +12,16 @@ use crate::layout::Layout;
 use crate::prover::derive_model_blindings;
 use crate::{ProofContext, ProofVersion};
 
-/// A context whose fields all differ.
-pub const CONTEXT: ProofContext = ProofContext {
-    chain_id: [1; 32],
-    round: 2,
-    bank_id: 3,
-    bank_key: [4; 32],
-    proof_version: ProofVersion::V1,
-};
+/// Every version of the proof.
+pub const PROOF_VERSIONS: [ProofVersion; 2] = [ProofVersion::V1, ProofVersion::V2];
+
+/// A context of the newest version.
+pub const CONTEXT: ProofContext = build_context(ProofVersion::V2);
+
+/// Returns a context with fixed values in its other fields.
+pub const fn build_context(proof_version: ProofVersion) -> ProofContext {
+    ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32], proof_version }
+}
 
 /// How a value is chosen from its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

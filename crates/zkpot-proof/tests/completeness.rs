@@ -5,19 +5,24 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::sample::select;
 use zkpot_model::{Benchmark, PrivateModel};
-use zkpot_proof::testing::{CONTEXT, ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::testing::{
+    PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+};
 use zkpot_proof::{Prover, Verifier, compute_commitment, get_proof_length};
 
 fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
     let benchmark = Arc::new(benchmark);
-    let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, model).unwrap();
-    assert_eq!(statement.score, model.model.compute_score(&benchmark).unwrap());
-    assert_eq!(statement.commitment, compute_commitment(model, CONTEXT.bank_id));
-    assert_eq!(
-        proof.len(),
-        get_proof_length(statement.get_architecture(), benchmark.get_row_count())
-    );
-    assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), Ok(()));
+    let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::new(benchmark.clone()));
+    let expected_score = model.model.compute_score(&benchmark).unwrap();
+    for version in PROOF_VERSIONS {
+        let (statement, proof) = prover.prove(&build_context(version), model).unwrap();
+        assert_eq!(statement.score, expected_score);
+        assert_eq!(statement.commitment, compute_commitment(model, statement.context.bank_id));
+        let row_count = benchmark.get_row_count();
+        assert_eq!(proof.len(), get_proof_length(statement.get_architecture(), row_count, version));
+        assert_eq!(verifier.verify(&statement, &proof), Ok(()));
+        assert_eq!(verifier.verify_with_dalek(&statement, &proof), Ok(()));
+    }
 }
 
 fn check_shape(row_count: usize, feature_count: usize, widths: &[usize], kind: ValueDistribution) {

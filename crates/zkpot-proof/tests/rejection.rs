@@ -3,20 +3,33 @@
 use std::sync::{Arc, LazyLock};
 
 use zkpot_model::Architecture;
-use zkpot_proof::testing::{CONTEXT, ValueDistribution, generate_benchmark, generate_model};
+use zkpot_proof::testing::{
+    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+};
 use zkpot_proof::{ProveError, Prover, Statement, Verifier, VerifyError};
 
-static HONEST: LazyLock<(Verifier, Statement, Vec<u8>)> = LazyLock::new(|| {
+/// One proof of each version.
+static HONEST: LazyLock<[(Verifier, Statement, Vec<u8>); 2]> = LazyLock::new(|| {
     let benchmark = Arc::new(generate_benchmark(100, 5, ValueDistribution::Uniform, 1));
     let model = generate_model(benchmark.get_schema(), &[12], ValueDistribution::Uniform, 2);
-    let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model).unwrap();
-    (Verifier::new(benchmark), statement, proof)
+    PROOF_VERSIONS.map(build_context).map(|context| {
+        let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model).unwrap();
+        (Verifier::new(benchmark.clone()), statement, proof)
+    })
 });
 
-fn verify_changed(change: impl FnOnce(&mut Statement, &mut Vec<u8>)) -> Result<(), VerifyError> {
-    let (verifier, mut statement, mut proof) = HONEST.clone();
-    change(&mut statement, &mut proof);
-    verifier.verify(&statement, &proof)
+/// Asserts that both versions give the same result.
+fn verify_changed(change: impl Fn(&mut Statement, &mut Vec<u8>)) -> Result<(), VerifyError> {
+    let [first, second] = HONEST.clone().map(|(verifier, mut statement, mut proof)| {
+        change(&mut statement, &mut proof);
+        verifier.verify(&statement, &proof)
+    });
+    assert_eq!(first, second);
+    first
+}
+
+fn get_last_scalar(proof: &mut [u8]) -> &mut [u8; 32] {
+    proof.last_chunk_mut().unwrap()
 }
 
 #[test]
@@ -38,7 +51,10 @@ fn rejects_other_bank_commitment_or_architecture() {
     assert_eq!(verify_changed(|statement, _| statement.context.bank_id += 1), expected);
     assert_eq!(verify_changed(|statement, _| statement.commitment[0] ^= 1), expected);
     let architecture = Architecture::new(5, &[13]).unwrap();
-    assert_eq!(verify_changed(|statement, _| statement.shape = architecture.into()), expected);
+    assert_eq!(
+        verify_changed(|statement, _| statement.shape = architecture.clone().into()),
+        expected
+    );
 }
 
 #[test]
@@ -59,47 +75,52 @@ fn rejects_wrong_class_totals() {
 #[test]
 fn rejects_wrong_feature_count() {
     let architecture = Architecture::new(6, &[12]).unwrap();
-    let result = verify_changed(|statement, _| statement.shape = architecture.into());
+    let result = verify_changed(|statement, _| statement.shape = architecture.clone().into());
     assert_eq!(result, Err(VerifyError::FeatureCount { expected: 5, actual: 6 }));
 }
 
 #[test]
 fn rejects_wrong_length() {
-    let expected = HONEST.2.len();
-    for actual in [0, expected - 32, expected + 1, expected + 32] {
-        let result = verify_changed(|_, proof| proof.resize(actual, 0));
-        assert_eq!(result, Err(VerifyError::ProofLength { expected, actual }));
+    for (verifier, statement, mut proof) in HONEST.clone() {
+        let expected = proof.len();
+        for actual in [expected + 32, expected + 1, expected - 32, 0] {
+            proof.resize(actual, 0);
+            let result = verifier.verify(&statement, &proof);
+            assert_eq!(result, Err(VerifyError::ProofLength { expected, actual }));
+        }
     }
 }
 
 #[test]
 fn changed_last_scalar_fails_only_the_equation() {
-    let offset = HONEST.2.len() - 32;
-    assert_eq!(verify_changed(|_, proof| proof[offset] ^= 1), Err(VerifyError::EquationFailed));
+    let result = verify_changed(|_, proof| get_last_scalar(proof)[0] ^= 1);
+    assert_eq!(result, Err(VerifyError::EquationFailed));
 }
 
 #[test]
 fn rejects_invalid_encodings() {
-    let length = HONEST.2.len();
-    assert_eq!(
-        verify_changed(|_, proof| proof[length - 1] = 0xff),
-        Err(VerifyError::InvalidScalar)
-    );
-    assert_eq!(verify_changed(|_, proof| proof[32] |= 1), Err(VerifyError::InvalidPoint));
+    let result = verify_changed(|_, proof| get_last_scalar(proof)[31] = 0xff);
+    assert_eq!(result, Err(VerifyError::InvalidScalar));
+    let result = verify_changed(|_, proof| proof.last_chunk_mut::<96>().unwrap()[0] |= 1);
+    assert_eq!(result, Err(VerifyError::InvalidPoint));
 }
 
 /// Zero bytes encode both the identity and the scalar 0, so each changed proof is well-formed.
 #[test]
 fn rejects_each_element_set_to_zero() {
-    for offset in (32..HONEST.2.len()).step_by(32) {
-        let result = verify_changed(|_, proof| proof[offset..offset + 32].fill(0));
-        assert_eq!(result, Err(VerifyError::EquationFailed), "offset {offset}");
+    for (verifier, statement, proof) in &*HONEST {
+        for offset in (32..proof.len()).step_by(32) {
+            let mut proof = proof.clone();
+            proof[offset..offset + 32].fill(0);
+            let result = verifier.verify(statement, &proof);
+            assert_eq!(result, Err(VerifyError::EquationFailed), "offset {offset}");
+        }
     }
 }
 
 #[test]
 fn prover_rejects_model_for_another_schema() {
-    let benchmark = HONEST.0.get_benchmark();
+    let benchmark = HONEST[0].0.get_benchmark();
     let mut model = generate_model(benchmark.get_schema(), &[], ValueDistribution::Uniform, 2);
     model.schema_digest[0] ^= 1;
     let result = Prover::new(benchmark.clone()).prove(&CONTEXT, &model);

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
-use zkpot_proof::{ProofContext, ProofVersion, Prover, Verifier};
+use zkpot_proof::{PREFERRED_BATCH_SIZE, ProofContext, ProofVersion, Prover, Statement, Verifier};
 use zkpot_train::{SyntheticPopulation, parse_hidden_widths};
 
 use crate::statistics::{Percentiles, format_value};
@@ -49,6 +49,8 @@ struct Report {
     first_prove_cpu_seconds: f64,
     first_prove_wall_seconds: f64,
     verify_ms: f64,
+    /// Per proof, in a batch of 32 different proofs.
+    batch_verify_ms: f64,
     proof_bytes: usize,
     peak_rss_mib: Option<f64>,
 }
@@ -69,27 +71,28 @@ impl Arguments {
 
         let (mut cpu_seconds, mut wall_seconds, mut verify_ms) =
             (Vec::new(), Vec::new(), Vec::new());
-        let mut proof_bytes = 0;
+        let (mut models, mut proofs) = (Vec::new(), Vec::new());
         for bank_id in 0..=self.repeats.get() {
             let model = population.train_bank_model(bank_id, &widths, 0)?.into_private_model();
-            let context = ProofContext {
-                chain_id: [1; 32],
-                round: 1,
-                bank_id,
-                bank_key: [2; 32],
-                proof_version: ProofVersion::V2,
-            };
             let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
-            let (statement, proof) = prover.prove(&context, &model)?;
+            let (statement, proof) = prover.prove(&build_context(bank_id), &model)?;
             wall_seconds.push(start_time.elapsed().as_secs_f64());
             cpu_seconds.push(get_cpu_seconds() - start_cpu_seconds);
-            proof_bytes = proof.len();
             for _ in 0..VERIFICATION_COUNT {
                 let start_time = Instant::now();
                 verifier.verify(&statement, &proof).context("an honest proof is invalid")?;
                 verify_ms.push(start_time.elapsed().as_secs_f64() * 1000.0);
             }
+            models.push(model);
+            proofs.push((statement, proof));
         }
+        let peak_rss_mib = Usage::read(std::process::id()).map(|usage| usage.peak_rss_mib);
+        for (bank_id, model) in
+            (0..).zip(models.iter().cycle()).take(PREFERRED_BATCH_SIZE).skip(proofs.len())
+        {
+            proofs.push(prover.prove(&build_context(bank_id), model)?);
+        }
+        let batch_verify_ms = time_batches(&verifier, &proofs[..PREFERRED_BATCH_SIZE])?;
         let compute_median = |values: &[f64]| {
             Percentiles::from_iter(values.iter().copied()).p50.expect("there is a repeat")
         };
@@ -99,11 +102,35 @@ impl Arguments {
             first_prove_cpu_seconds: cpu_seconds[0],
             first_prove_wall_seconds: wall_seconds[0],
             verify_ms: compute_median(&verify_ms),
-            proof_bytes,
-            peak_rss_mib: Usage::read(std::process::id()).map(|usage| usage.peak_rss_mib),
+            batch_verify_ms: compute_median(&batch_verify_ms),
+            proof_bytes: proofs[0].1.len(),
+            peak_rss_mib,
         })?;
         Ok(true)
     }
+}
+
+fn build_context(bank_id: u32) -> ProofContext {
+    ProofContext {
+        chain_id: [1; 32],
+        round: 1,
+        bank_id,
+        bank_key: [2; 32],
+        proof_version: ProofVersion::V2,
+    }
+}
+
+/// Verifies `proofs` as one batch, repeatedly. Returns each run's milliseconds per proof.
+fn time_batches(verifier: &Verifier, proofs: &[(Statement, Vec<u8>)]) -> anyhow::Result<Vec<f64>> {
+    let batch: Vec<_> = proofs.iter().map(|(statement, proof)| (statement, &proof[..])).collect();
+    let time_batch = |_| {
+        let start_time = Instant::now();
+        for result in verifier.verify_batch(&batch) {
+            result.context("an honest proof is invalid")?;
+        }
+        Ok(start_time.elapsed().as_secs_f64() * 1000.0 / batch.len() as f64)
+    };
+    (0..VERIFICATION_COUNT).map(time_batch).collect()
 }
 
 fn get_cpu_seconds() -> f64 {
@@ -118,6 +145,7 @@ impl fmt::Display for Report {
         writeln!(formatter, "first_prove_cpu_seconds   {:.3}", self.first_prove_cpu_seconds)?;
         writeln!(formatter, "first_prove_wall_seconds  {:.3}", self.first_prove_wall_seconds)?;
         writeln!(formatter, "verify_ms                 {:.2}", self.verify_ms)?;
+        writeln!(formatter, "batch_verify_ms           {:.2}", self.batch_verify_ms)?;
         writeln!(formatter, "proof_bytes               {}", self.proof_bytes)?;
         writeln!(formatter, "peak_rss_mib              {}", format_value(self.peak_rss_mib))
     }

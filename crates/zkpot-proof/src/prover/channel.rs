@@ -29,12 +29,12 @@ pub(crate) struct ProofWriter {
 
 impl ProofWriter {
     pub fn new(instance: &Instance, rng: StdRng) -> Self {
-        let bytes = Vec::with_capacity(instance.layout.get_proof_length());
+        let bytes = Vec::with_capacity(instance.get_proof_length());
         Self { bytes, openings: Vec::new(), transcript: Transcript::new(instance), rng }
     }
 
     fn write_element(&mut self, element: &[u8; ELEMENT_LENGTH]) {
-        self.transcript.absorb_element(element);
+        self.transcript.absorb_elements(&[*element]);
         self.bytes.extend_from_slice(element);
     }
 }
@@ -66,6 +66,12 @@ pub(crate) trait Channel {
 
     fn send_scalars(&mut self, values: &[Field]) {
         values.iter().for_each(|&value| self.get_writer().write_element(&encode_field(value)));
+    }
+
+    /// Sends the feature sums, and returns those with which the prover continues.
+    fn send_feature_sums(&mut self, sums: Vec<Field>) -> Vec<Field> {
+        self.send_scalars(&sums);
+        sums
     }
 
     /// Sends `point + blinding * H` for a fresh `blinding`, which it returns.

@@ -10,7 +10,7 @@ use zkpot_simd::{Backend, BlindingBase, MsmTerm, PointList};
 
 use crate::field::{Field, ONE, to_scalar};
 use crate::generators::{BLINDING_GENERATOR, derive_column_generator, derive_column_seed};
-use crate::layout::{HINT_LENGTH, MAX_COLUMN_BITS};
+use crate::layout::MAX_COLUMN_BITS;
 use crate::verifier::opening::build_folding_table;
 
 /// Folding costs about twice as much per point as a round's cross terms, however many challenges it
@@ -73,15 +73,22 @@ pub(crate) struct FoldedGenerators {
     /// The result of the last fold, which replaces `original_points`.
     folded_points: Option<PointList>,
     length: usize,
+    hint_length: usize,
     /// The latest first.
     pending_challenges: Vec<Field>,
 }
 
 impl FoldedGenerators {
     /// Starts from `G[..length]`.
-    pub fn new(length: usize) -> Self {
+    pub fn new(length: usize, hint_length: usize) -> Self {
         let original_points = load_generators(length);
-        Self { original_points, folded_points: None, length, pending_challenges: Vec::new() }
+        Self {
+            original_points,
+            folded_points: None,
+            length,
+            hint_length,
+            pending_challenges: Vec::new(),
+        }
     }
 
     /// Generator `i` is `sum_k factor_k * points[k * length + i]`, where the factors are the
@@ -104,16 +111,16 @@ impl FoldedGenerators {
         self.length /= 2;
         // After the hint, a fold would cost more than the remaining rounds.
         let is_batch_full = self.pending_challenges.len() == ROUNDS_PER_FOLD;
-        if self.length == HINT_LENGTH || (self.length > HINT_LENGTH && is_batch_full) {
+        if self.length == self.hint_length || (self.length > self.hint_length && is_batch_full) {
             let factors = build_folding_table(&std::mem::take(&mut self.pending_challenges));
             let factors: Vec<_> = factors.iter().map(|factor| factor.into_bigint().0).collect();
             self.folded_points = Some(self.get_points().fold(self.length, &factors));
         }
     }
 
-    /// Returns the generators when [`HINT_LENGTH`] of them remain.
+    /// Returns the generators when `hint_length` of them remain.
     pub fn get_hint(&self) -> Vec<CompressedRistretto> {
-        assert_eq!((self.length, self.get_points().get_point_count()), (HINT_LENGTH, HINT_LENGTH));
+        assert_eq!([self.length, self.get_points().get_point_count()], [self.hint_length; 2]);
         self.get_points().compress()
     }
 

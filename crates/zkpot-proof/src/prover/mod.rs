@@ -29,6 +29,7 @@ use self::channel::{Channel, ProofWriter};
 use self::generators::{commit_digit_rows, load_generators};
 use self::table::DigitTable;
 use self::witness::Witness;
+use crate::benchmark_sums::BenchmarkSums;
 use crate::constraints::Constraints;
 use crate::field::{Field, reduce_wide_bytes};
 use crate::layout::Layout;
@@ -165,13 +166,24 @@ pub(crate) fn prove_table(
 ) {
     let layout = instance.layout;
     let mut row_blindings = model_blindings.to_vec();
-    row_blindings.resize_with(layout.iter_rows().count(), || channel.sample_mask());
+    row_blindings.resize_with(layout.count_rows(), || channel.sample_mask());
     let rows: Vec<CompressedRistretto> = table.commit_rows(layout, &row_blindings);
     channel.send_points(&rows);
 
-    let constraints = Constraints::draw(instance, || channel.draw_challenge());
+    let constraints = draw_constraints(instance, channel);
     let lanes = lane_rounds::run_lane_rounds(instance, &constraints, table, channel);
     let samples = sample_rounds::run_sample_rounds(instance, &constraints, lanes, channel);
     plane_rounds::run_plane_rounds(instance, &constraints, samples, channel);
     opening::prove_opening(instance, table, &row_blindings, channel);
+}
+
+/// Draws `tau`, sends the feature sums if the proof has them, and draws `alpha`.
+pub(crate) fn draw_constraints(instance: &Instance, channel: &mut dyn Channel) -> Constraints {
+    let layout = instance.layout;
+    let tau: Vec<_> = (0..layout.get_variable_count()).map(|_| channel.draw_challenge()).collect();
+    let mut feature_sums = instance.benchmark.sum_features(layout.split_point(&tau).1);
+    if instance.count_feature_sums() > 0 {
+        feature_sums = channel.send_feature_sums(feature_sums);
+    }
+    Constraints::new(instance, tau, channel.draw_challenge(), &feature_sums)
 }

@@ -2,16 +2,18 @@
 
 use curve25519_dalek::RistrettoPoint;
 use rayon::prelude::*;
+use zkpot_model::Benchmark;
 
 use super::MIN_TASK_LENGTH;
 use super::channel::Channel;
 use super::generators::FoldedGenerators;
 use super::polynomial::build_long_eq_table;
 use super::table::DigitTable;
+use crate::benchmark_sums::BenchmarkSums;
 use crate::constraints::add_scaled;
 use crate::field::{Field, ZERO, compute_inner_product, invert_challenge, to_scalar};
+use crate::format::ProofFormat;
 use crate::generators::VALUE_GENERATOR;
-use crate::layout::HINT_LENGTH;
 use crate::statement::Instance;
 use crate::verifier::reader::ProofReader;
 use crate::verifier::reduction::{OpeningClaim, reduce_to_opening};
@@ -35,16 +37,35 @@ pub(crate) fn prove_opening(
     let row = table.combine_rows(instance.layout, &claim.row_weights);
     let row_blinding = compute_inner_product(row_blindings, &claim.row_weights);
     let inner_product = merge_openings(&claim, row, row_blinding, channel);
-    prove_inner_product(inner_product, channel);
+    prove_inner_product(inner_product, instance.get_format(), channel);
 }
 
 /// Runs the verifier's reduction on the messages so far, which also draws `lambda` and `rho`.
 pub(crate) fn derive_claim(instance: &Instance, channel: &mut dyn Channel) -> OpeningClaim {
     let writer = channel.get_writer();
     let mut reader = ProofReader::new(instance, &writer.bytes);
-    let claim = reduce_to_opening(instance, &mut reader).expect("sent scalars are canonical");
+    let rows = reader.read_points(instance.layout.count_rows());
+    let claim = reduce_to_opening(instance, &SentSums(instance.benchmark), rows, &mut reader);
+    let claim = claim.expect("sent scalars are canonical");
     writer.transcript = reader.finish();
     claim
+}
+
+/// Accepts the feature sums that the prover itself has sent, instead of computing them again.
+struct SentSums<'a>(&'a Benchmark);
+
+impl BenchmarkSums for SentSums<'_> {
+    fn sum_features(&self, point: &[Field]) -> Vec<Field> {
+        self.0.sum_features(point)
+    }
+
+    fn sum_labels(&self, point: &[Field]) -> Field {
+        self.0.sum_labels(point)
+    }
+
+    fn are_feature_sums_correct(&self, _: &[Field], _: &[Field]) -> bool {
+        true
+    }
 }
 
 /// Merges the claim's two inner products into one by sending their cross terms.
@@ -75,11 +96,15 @@ pub(crate) fn merge_openings(
 }
 
 /// Halves the vectors until one entry remains, then proves knowledge of it.
-pub(crate) fn prove_inner_product(opening: InnerProduct, channel: &mut dyn Channel) {
+pub(crate) fn prove_inner_product(
+    opening: InnerProduct,
+    format: ProofFormat,
+    channel: &mut dyn Channel,
+) {
     let InnerProduct { mut secret, mut public, mut blinding, value_generator } = opening;
-    let mut generators = FoldedGenerators::new(secret.len());
+    let mut generators = FoldedGenerators::new(secret.len(), format.get_hint_length());
     while secret.len() > 1 {
-        if secret.len() == HINT_LENGTH {
+        if secret.len() == format.get_hint_length() {
             channel.send_points(&generators.get_hint());
         }
         let half = secret.len() / 2;

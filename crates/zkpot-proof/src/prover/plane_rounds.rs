@@ -17,7 +17,12 @@ pub(crate) fn run_plane_rounds(
 ) {
     let BoundSamples { mut point, plane_values: mut values, gate_factors, beta, gamma } = samples;
     let tau = &constraints.tau;
-    let mut weights = constraints.compute_plane_weights(instance, &point, [beta, gamma]);
+    let mut weights = constraints.compute_plane_weights(
+        instance.layout,
+        instance.benchmark,
+        &point,
+        [beta, gamma],
+    );
     for round in point.len()..tau.len() {
         let eq_line = Polynomial::build_eq_line(tau[round]) * evaluate_eq(&tau[..round], &point);
         let range = sum_range_checks(iter_pairs(&values), &build_eq_table(&tau[round + 1..]));

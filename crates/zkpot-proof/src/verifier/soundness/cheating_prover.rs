@@ -3,12 +3,15 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::CONTEXT;
 use super::forgery::Forgery;
 use crate::constraints::Constraints;
 use crate::field::{Field, ZERO, compute_inner_product, iter_powers};
+use crate::format::ProofFormat;
 use crate::layout::Layout;
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
+use crate::prover::draw_constraints;
 use crate::prover::field_table::FieldTable;
 use crate::prover::lane_rounds::{BoundLanes, run_lane_rounds};
 use crate::prover::opening::{InnerProduct, derive_claim, merge_openings, prove_inner_product};
@@ -16,10 +19,11 @@ use crate::prover::plane_rounds::run_plane_rounds;
 use crate::prover::sample_rounds::{BoundSamples, run_sample_rounds};
 use crate::prover::table::DigitTable;
 use crate::statement::{Instance, Statement, hash_model_rows};
-use crate::testing::CONTEXT;
 use crate::verifier::reduction::OpeningClaim;
 use crate::{Verifier, VerifyError};
 
+pub(super) const FORMAT: ProofFormat = ProofFormat::new(CONTEXT.proof_version);
+pub(super) const HINT_LENGTH: usize = FORMAT.get_hint_length();
 pub(super) const REJECTED: Result<(), VerifyError> = Err(VerifyError::EquationFailed);
 
 /// A channel that may also change the prover's state between the phases of the sumcheck.
@@ -62,9 +66,20 @@ impl<'a> CheatingProver<'a> {
         forgery: &'a Forgery,
         edit_statement: impl FnOnce(&mut Statement),
     ) -> (Self, ProofWriter) {
+        Self::commit_table_and_draw(forgery, edit_statement, |instance, writer| {
+            draw_constraints(instance, writer)
+        })
+    }
+
+    /// Also replaces the steps from the rows to `alpha`.
+    pub fn commit_table_and_draw(
+        forgery: &'a Forgery,
+        edit_statement: impl FnOnce(&mut Statement),
+        draw_constraints: impl FnOnce(&Instance, &mut ProofWriter) -> Constraints,
+    ) -> (Self, ProofWriter) {
         let Forgery { benchmark, model, model_blindings, layout, table, score } = forgery;
         let mut row_blindings = model_blindings.clone();
-        row_blindings.resize(layout.iter_rows().count(), Field::from(7));
+        row_blindings.resize(layout.count_rows(), Field::from(7));
         let rows = table.commit_rows(layout, &row_blindings);
         let architecture = model.model.get_architecture().clone();
         let commitment = hash_model_rows(
@@ -79,7 +94,7 @@ impl<'a> CheatingProver<'a> {
         let instance = Instance { benchmark, statement: &statement, layout };
         let mut writer = ProofWriter::new(&instance, StdRng::seed_from_u64(1));
         writer.send_points(&rows);
-        let constraints = Constraints::draw(&instance, || writer.draw_challenge());
+        let constraints = draw_constraints(&instance, &mut writer);
         (Self { forgery, statement, constraints, row_blindings }, writer)
     }
 
@@ -145,12 +160,16 @@ impl<'a> CheatingProver<'a> {
         opening: &Opening,
         channel: &mut dyn Channel,
     ) -> Result<(), VerifyError> {
-        prove_inner_product(self.merge_openings(opening, channel), channel);
+        prove_inner_product(self.merge_openings(opening, channel), FORMAT, channel);
         self.verify_proof(&channel.get_writer().bytes)
     }
 
+    /// Asserts that both backends return the same result.
     pub fn verify_proof(&self, proof: &[u8]) -> Result<(), VerifyError> {
-        Verifier::new(self.forgery.benchmark.clone()).verify(&self.statement, proof)
+        let verifier = Verifier::new(self.forgery.benchmark.clone());
+        let result = verifier.verify(&self.statement, proof);
+        assert_eq!(result, verifier.verify_with_dalek(&self.statement, proof));
+        result
     }
 
     /// Returns `g(0) + g(1) - target` for the first round's polynomial `g`.

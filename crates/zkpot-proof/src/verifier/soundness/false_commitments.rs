@@ -6,12 +6,13 @@ use ark_ff::{BigInteger, PrimeField};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use zkpot_model::{Benchmark, FeatureSchema};
 
-use super::cheating_prover::{CheatingProver, REJECTED};
+use super::CONTEXT;
+use super::cheating_prover::{CheatingProver, FORMAT, REJECTED};
 use super::forgery::{Forgery, LINEAR, ONE_LAYER, THREE_LAYERS};
 use crate::field::{Field, ONE};
 use crate::layout::{ELEMENT_LENGTH, Layout};
 use crate::statement::{Statement, encode_value};
-use crate::testing::{CONTEXT, ValueDistribution, generate_benchmark};
+use crate::testing::{PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark};
 use crate::{Prover, Verifier, VerifyError, compute_commitment};
 
 /// Asserts that a proof is valid with its own commitment, and invalid after `edit_statement`.
@@ -81,6 +82,22 @@ fn one_commitment_serves_every_column_count() {
     }
 }
 
+/// With 64 features, the proofs of both versions have the same length.
+#[test]
+fn versions_share_the_commitment_but_no_proof() {
+    let Forgery { benchmark, model, .. } = Forgery::generate((9, 64, &[3]));
+    let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::new(benchmark));
+    let (own_statement, own_proof) = prover.prove(&CONTEXT, &model).unwrap();
+    for context in PROOF_VERSIONS.map(build_context) {
+        let (statement, proof) = prover.prove(&context, &model).unwrap();
+        assert_eq!(
+            (statement.commitment, proof.len()),
+            (own_statement.commitment, own_proof.len())
+        );
+        assert_eq!(verifier.verify(&own_statement, &proof).is_ok(), context == CONTEXT);
+    }
+}
+
 /// The transcript contains the false counts, so the proof itself is valid.
 #[test]
 fn rejects_false_counts_of_negative_predictions() {
@@ -108,7 +125,7 @@ fn rejects_all_zero_proof_under_its_own_commitment() {
     let commitment =
         crate::statement::hash_model_rows(3, &architecture, &model.schema_digest, &rows);
     let statement = Statement { context: CONTEXT, shape: architecture.into(), commitment, score };
-    let proof = vec![0; layout.get_proof_length()];
+    let proof = vec![0; layout.get_proof_length(FORMAT)];
     assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), REJECTED);
 }
 
@@ -120,18 +137,25 @@ fn rejects_second_encoding_of_each_element() {
     let (prover, mut writer) = CheatingProver::commit_table(&honest);
     assert_eq!(prover.submit_proof(&prover.reduce_to_opening(&mut writer), &mut writer), Ok(()));
     let elements = writer.bytes.as_chunks::<ELEMENT_LENGTH>().0;
-    let masked_digit = honest.layout.iter_rows().count() + writer.openings.len();
+    let row_count = honest.layout.count_rows();
+    let feature_sums = row_count..row_count + honest.layout.count_feature_sums(FORMAT);
+    let masked_digit = feature_sums.end + writer.openings.len();
     let scalar_indexes = [masked_digit, elements.len() - 2, elements.len() - 1];
     for index in honest.layout.model_plane_count..elements.len() {
         let mut edited = elements.to_vec();
-        let expected = if scalar_indexes.contains(&index) {
+        let expected = if feature_sums.contains(&index) || scalar_indexes.contains(&index) {
             let mut value = Field::from_le_bytes_mod_order(&edited[index]).into_bigint();
             value.add_with_carry(&Field::MODULUS);
             edited[index].copy_from_slice(&value.to_bytes_le());
             VerifyError::InvalidScalar
         } else {
             edited[index][ELEMENT_LENGTH - 1] |= 0x80;
-            VerifyError::InvalidPoint
+            // A changed row changes `tau`, so any feature sums fail before the row is decoded.
+            if index < row_count && !feature_sums.is_empty() {
+                VerifyError::EquationFailed
+            } else {
+                VerifyError::InvalidPoint
+            }
         };
         assert_eq!(prover.verify_proof(edited.as_flattened()), Err(expected), "element {index}");
     }

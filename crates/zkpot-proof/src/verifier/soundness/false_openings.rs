@@ -3,13 +3,12 @@
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
 
-use super::cheating_prover::{CheatingProver, REJECTED, Strategy};
+use super::cheating_prover::{CheatingProver, FORMAT, HINT_LENGTH, REJECTED, Strategy};
 use super::forgery::{Forgery, LINEAR, ONE_LAYER};
 use super::transcript::Challenges;
 use crate::VerifyError;
 use crate::field::{Field, ONE, ZERO, to_scalar};
 use crate::generators::{VALUE_GENERATOR, derive_column_generator};
-use crate::layout::{HINT_BITS, HINT_LENGTH};
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::polynomial::Polynomial;
 use crate::testing::ValueDistribution;
@@ -143,11 +142,12 @@ fn submit_solved_points(forgery: &Forgery) -> Vec<Result<(), VerifyError>> {
     let (layout, claim) = (&forgery.layout, &opening.claim);
     let mut weights: Vec<Option<Field>> = claim.row_weights.iter().copied().map(Some).collect();
     weights[..layout.model_plane_count].fill(None);
+    weights.extend(vec![None; layout.count_feature_sums(FORMAT)]);
     weights.extend(claim.message_weights.iter().map(|weight| Some(x * weight)));
     weights.extend(vec![None; 3 * prover.constraints.gates.len() + 1]);
     weights.extend([Some(xi / x), Some(xi * x)]);
     for bit in (0..layout.column_bits).rev() {
-        weights.extend(vec![None; if bit + 1 == HINT_BITS { HINT_LENGTH } else { 0 }]);
+        weights.extend(vec![None; if bit + 1 == FORMAT.hint_bits { HINT_LENGTH } else { 0 }]);
         let challenge = challenges.get_value(&format!("q_{bit}"));
         weights.extend([Some(ONE / challenge), Some(challenge)]);
     }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use ark_ff::PrimeField;
 use zkpot_model::{Benchmark, ConfusionMatrix, PrivateModel};
 
+use super::CONTEXT;
 use crate::field::{Field, ZERO, iter_digit_weights};
 use crate::layout::{DIGITS_PER_WEIGHT, LANE_COUNT, Layout, SLOTS_PER_PLANE, WEIGHT_OFFSET};
 use crate::prover::derive_model_blindings;
 use crate::prover::field_table::FieldTable;
 use crate::prover::witness::Witness;
-use crate::testing::{CONTEXT, ValueDistribution, generate_benchmark, generate_model};
+use crate::testing::{ValueDistribution, generate_benchmark, generate_model};
 
 /// A row count, a feature count and the hidden widths.
 pub(super) type Shape = (usize, usize, &'static [usize]);

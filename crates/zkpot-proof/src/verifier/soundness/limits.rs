@@ -6,7 +6,9 @@ use zkpot_model::{
 };
 
 use crate::MAX_PROOF_LENGTH;
+use crate::format::ProofFormat;
 use crate::layout::{Layout, WEIGHT_OFFSET};
+use crate::testing::PROOF_VERSIONS;
 
 /// The largest `V` in the specification's table of degrees.
 const MAX_VARIABLE_COUNT: usize = 34;
@@ -59,7 +61,9 @@ fn sizes_hold_at_the_boundaries_of_each_dimension() {
         for row_count in powers.flat_map(|power| [power, power / 2 + 1]) {
             let layout = Layout::new(architecture, row_count);
             assert!(layout.get_variable_count() <= MAX_VARIABLE_COUNT, "{layout:?}");
-            assert!(layout.get_proof_length() <= MAX_PROOF_LENGTH, "{layout:?}");
+            for format in PROOF_VERSIONS.map(ProofFormat::new) {
+                assert!(layout.get_proof_length(format) <= MAX_PROOF_LENGTH, "{layout:?}");
+            }
         }
     };
     widths.iter().for_each(|&count| visit_architectures(count, &widths, assert_sizes));

@@ -1,17 +1,19 @@
 //! The challenges have their specified values, and depend on everything that precedes them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use zkpot_files::FileFormat;
 use zkpot_model::{Architecture, Benchmark, FeatureSchema};
 
+use super::CONTEXT;
+use super::cheating_prover::{FORMAT, HINT_LENGTH};
 use crate::field::{Field, encode_field};
-use crate::layout::{ELEMENT_LENGTH, HINT_BITS, HINT_LENGTH, LANE_BITS, Layout};
+use crate::layout::{ELEMENT_LENGTH, LANE_BITS, Layout};
 use crate::statement::{Instance, Statement};
+use crate::testing::PROOF_VERSIONS;
 use crate::verifier::reader::ProofReader;
 use crate::verifier::reduction::reduce_to_opening;
-
-const PROOF: &[u8] = include_bytes!("../../../tests/vector/proof.bin");
+use crate::verifier::soundness::stored_vectors::{load_challenges, load_vector};
 
 struct Challenge {
     name: String,
@@ -30,17 +32,15 @@ impl Challenges {
         let mut challenges = Vec::new();
         let mut draw_after = |count: usize, name: &str| {
             element_count += count;
-            for _ in 0..count {
-                reader.read_point();
-            }
+            reader.read_points(count);
             let value = reader.draw_challenge();
             challenges.push(Challenge { name: name.to_owned(), value, element_count });
         };
         let layout = instance.layout;
         for k in 0..layout.get_variable_count() {
-            draw_after(if k == 0 { layout.iter_rows().count() } else { 0 }, &format!("tau_{k}"));
+            draw_after(if k == 0 { layout.count_rows() } else { 0 }, &format!("tau_{k}"));
         }
-        draw_after(0, "alpha");
+        draw_after(layout.count_feature_sums(FORMAT), "alpha");
         for k in 0..layout.get_variable_count() {
             draw_after(1, &format!("r_{k}"));
             if k + 1 == LANE_BITS {
@@ -56,7 +56,10 @@ impl Challenges {
             draw_after(count, name);
         }
         for k in (0..layout.column_bits).rev() {
-            draw_after(if k + 1 == HINT_BITS { HINT_LENGTH + 2 } else { 2 }, &format!("q_{k}"));
+            draw_after(
+                if k + 1 == FORMAT.hint_bits { HINT_LENGTH + 2 } else { 2 },
+                &format!("q_{k}"),
+            );
         }
         draw_after(1, "zeta");
         assert_eq!(ELEMENT_LENGTH * (element_count + 2), proof.len());
@@ -68,28 +71,27 @@ impl Challenges {
     }
 }
 
-fn load_vector() -> (Benchmark, Statement, Layout) {
-    let benchmark =
-        Benchmark::decode_file(include_bytes!("../../../tests/vector/benchmark.bin")).unwrap();
-    let statement: Statement =
-        serde_json::from_str(include_str!("../../../tests/vector/statement.json")).unwrap();
-    let layout = Layout::new(statement.get_architecture(), benchmark.get_row_count());
-    (benchmark, statement, layout)
+fn load_instance() -> (Arc<Benchmark>, Statement, Layout, &'static [u8]) {
+    let (verifier, statement, proof) = load_vector(CONTEXT.proof_version);
+    let layout = Layout::new(statement.get_architecture(), verifier.benchmark.get_row_count());
+    (verifier.benchmark, statement, layout, proof)
 }
 
 /// `challenges.txt` was computed from the specification with Python's `hashlib`.
 #[test]
 fn challenges_match_the_known_answers() {
-    let (benchmark, statement, layout) = &load_vector();
+    let (benchmark, statement, layout, proof) = &load_instance();
     let instance = Instance { benchmark, statement, layout };
-    let challenges = Challenges::replay(&instance, PROOF);
+    let challenges = Challenges::replay(&instance, proof);
     let lines = challenges.0.iter().map(|Challenge { name, value, .. }| {
         format!("{name} {}\n", hex::encode(encode_field(*value)))
     });
-    assert_eq!(lines.collect::<String>(), include_str!("../../../tests/vector/challenges.txt"));
+    assert_eq!(lines.collect::<String>(), load_challenges(CONTEXT.proof_version));
 
     // The verifier draws the same values. It accepts the proof, so it draws the later ones too.
-    let claim = reduce_to_opening(&instance, &mut ProofReader::new(&instance, PROOF)).unwrap();
+    let mut reader = ProofReader::new(&instance, proof);
+    let rows = reader.read_points(layout.count_rows());
+    let claim = reduce_to_opening(&instance, instance.benchmark, rows, &mut reader).unwrap();
     assert_eq!(claim.message_weights[0], challenges.get_value("rho"));
     for (k, &coordinate) in claim.column_point.iter().enumerate() {
         assert_eq!(coordinate, challenges.get_value(&format!("r_{k}")));
@@ -98,11 +100,11 @@ fn challenges_match_the_known_answers() {
 
 #[test]
 fn each_element_changes_every_later_challenge() {
-    let (benchmark, statement, layout) = &load_vector();
+    let (benchmark, statement, layout, proof) = &load_instance();
     let instance = Instance { benchmark, statement, layout };
-    let original = Challenges::replay(&instance, PROOF);
-    for index in 0..PROOF.len() / ELEMENT_LENGTH {
-        let mut proof = PROOF.to_vec();
+    let original = Challenges::replay(&instance, proof);
+    for index in 0..proof.len() / ELEMENT_LENGTH {
+        let mut proof = proof.to_vec();
         proof[index * ELEMENT_LENGTH + index % ELEMENT_LENGTH] ^= 1;
         for (before, after) in original.0.iter().zip(Challenges::replay(&instance, &proof).0) {
             let is_later = index < before.element_count;
@@ -118,9 +120,13 @@ fn draw_first_challenge(benchmark: &Benchmark, statement: &Statement) -> Field {
 
 #[test]
 fn each_field_of_the_statement_changes_the_first_challenge() {
-    let (benchmark, statement, _) = load_vector();
-    let edits: [fn(&mut Statement); 14] = [
+    let (benchmark, statement, ..) = load_instance();
+    let edits: [fn(&mut Statement); 15] = [
         |_| {},
+        |statement| {
+            let version = &mut statement.context.proof_version;
+            *version = PROOF_VERSIONS.into_iter().find(|other| other != version).unwrap();
+        },
         |statement| statement.context.chain_id[31] ^= 1,
         |statement| statement.context.round ^= 1 << 63,
         |statement| statement.context.bank_id ^= 1 << 31,
@@ -145,7 +151,7 @@ fn each_field_of_the_statement_changes_the_first_challenge() {
 
 #[test]
 fn each_part_of_the_benchmark_changes_the_first_challenge() {
-    let (stored, statement, _) = load_vector();
+    let (stored, statement, ..) = load_instance();
     let draw_challenge = |salt: u8, features: &[i16], labels: &[bool]| {
         let columns = &stored.get_schema().get_columns()[..features.len() / labels.len()];
         let schema = FeatureSchema::new(columns.to_vec(), "label".into()).unwrap();

@@ -8,16 +8,16 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use zkpot_model::{IntegerModel, PrivateModel};
 
-use super::cheating_prover::CheatingProver;
+use super::CONTEXT;
+use super::cheating_prover::{CheatingProver, FORMAT, HINT_LENGTH};
 use super::forgery::{Forgery, ONE_LAYER, THREE_LAYERS};
 use crate::field::{Field, ZERO, encode_field, iter_powers};
 use crate::generators::derive_column_generator;
-use crate::layout::{ELEMENT_LENGTH, HINT_BITS, HINT_LENGTH};
+use crate::layout::ELEMENT_LENGTH;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::table::DigitTable;
 use crate::prover::witness::Witness;
 use crate::prover::{derive_model_blindings, prove_table};
-use crate::testing::CONTEXT;
 use crate::{Prover, compute_commitment};
 
 type Element = [u8; ELEMENT_LENGTH];
@@ -73,10 +73,12 @@ fn each_element_has_its_own_mask() {
     };
 
     // `Nonce` is a function of the other elements, but the two responses have a mask each.
-    let element_count = layout.get_proof_length() / ELEMENT_LENGTH;
-    let hint_end = element_count - 3 - 2 * HINT_BITS;
+    let element_count = layout.get_proof_length(FORMAT) / ELEMENT_LENGTH;
+    let hint_end = element_count - 3 - 2 * FORMAT.hint_bits;
     let mut expected: BTreeSet<usize> = (layout.model_plane_count..element_count).collect();
     expected.retain(|index| !(hint_end - HINT_LENGTH..hint_end).contains(index));
+    let feature_sums = layout.count_rows()..layout.count_rows() + layout.count_feature_sums(FORMAT);
+    expected.retain(|index| !feature_sums.contains(index));
     expected.remove(&(element_count - 3));
     let masks: Vec<Field> = iter_powers(Field::from(u64::MAX)).take(expected.len()).collect();
     let original = list_elements(masks.clone());

@@ -1,0 +1,114 @@
+//! Provers of a false table whose proofs fail only the check of the feature sums.
+//!
+//! The first layer's equations contain the features only through their sums. So false sums can make
+//! up for any error in that layer, and the rest of the proof is honest.
+
+use rayon::prelude::*;
+
+use super::cheating_prover::{CheatingProver, REJECTED};
+use super::forgery::{Forgery, Shape, Violation};
+use crate::field::{Field, ONE, ZERO};
+use crate::layout::WEIGHT_OFFSET;
+use crate::multilinear::build_eq_table;
+use crate::prover::channel::{Channel, ProofWriter};
+use crate::prover::draw_constraints;
+use crate::{Statement, Verifier, VerifyError};
+
+/// Has three input groups, the last with one feature.
+const SHAPE: Shape = (9, 33, &[]);
+
+/// Changes the sums of the given features in the given proportions, so that they cancel
+/// `logit_error` in row 0.
+struct SumEditor<'a> {
+    writer: &'a mut ProofWriter,
+    forgery: &'a Forgery,
+    logit_error: Field,
+    proportions: &'a [(usize, Field)],
+    challenges: Vec<Field>,
+}
+
+impl Channel for SumEditor<'_> {
+    fn get_writer(&mut self) -> &mut ProofWriter {
+        self.writer
+    }
+
+    fn draw_challenge(&mut self) -> Field {
+        let challenge = self.writer.draw_challenge();
+        self.challenges.push(challenge);
+        challenge
+    }
+
+    fn send_feature_sums(&mut self, mut sums: Vec<Field>) -> Vec<Field> {
+        let forgery = self.forgery;
+        let row_weight = build_eq_table(forgery.layout.split_point(&self.challenges).1)[0];
+        let read_weight = |feature: usize| {
+            forgery.read_number(&forgery.locate_weight(0, 0, feature)) - Field::from(WEIGHT_OFFSET)
+        };
+        let effect: Field = self.proportions.iter().map(|&(f, value)| read_weight(f) * value).sum();
+        for &(feature, value) in self.proportions {
+            sums[feature] += row_weight * self.logit_error * value / effect;
+        }
+        self.writer.send_feature_sums(sums)
+    }
+}
+
+/// Returns a table in which row 0 has the other prediction, and the error of that row's logit.
+fn invert_first_prediction() -> (Forgery, Field) {
+    let honest = Forgery::generate(SHAPE);
+    let mut forgery = honest.clone();
+    let prediction = forgery.get_entry_mut(honest.locate_prediction(0));
+    *prediction = ONE - *prediction;
+    forgery.run_inference(1);
+    assert_ne!(forgery.score, honest.score);
+    assert_eq!(forgery.list_violations(), [Violation::UnitEquation(0)]);
+    let digits = honest.locate_value(0, 0, 0);
+    let logit_error = forgery.read_number(&digits) - honest.read_number(&digits);
+    (forgery, logit_error)
+}
+
+/// Returns the forgery and a new verifier's result. Asserts that every recorded equation holds.
+fn forge_proof(proportions: &[(usize, Field)]) -> (Statement, Vec<u8>, Result<(), VerifyError>) {
+    let (forgery, logit_error) = &invert_first_prediction();
+    let (prover, mut writer) = CheatingProver::commit_table_and_draw(
+        forgery,
+        |_| {},
+        |instance, writer| {
+            let (logit_error, challenges) = (*logit_error, Vec::new());
+            let mut editor = SumEditor { writer, forgery, logit_error, proportions, challenges };
+            draw_constraints(instance, &mut editor)
+        },
+    );
+    let opening = prover.reduce_to_opening(&mut writer);
+    assert_eq!(prover.compute_residual(&opening, &forgery.table, &writer), ZERO);
+    let result = prover.submit_proof(&opening, &mut writer);
+    (prover.statement, writer.bytes, result)
+}
+
+#[test]
+fn rejects_false_sum_of_each_feature() {
+    (0..SHAPE.1).into_par_iter().for_each(|feature| {
+        assert_eq!(forge_proof(&[(feature, ONE)]).2, REJECTED, "feature {feature}");
+    });
+}
+
+#[test]
+fn rejects_false_sums_whose_changes_cancel() {
+    for feature in [1, 8, 16, SHAPE.1 - 1] {
+        assert_eq!(forge_proof(&[(0, ONE), (feature, -ONE)]).2, REJECTED, "feature {feature}");
+    }
+}
+
+/// This shows that the forgeries above pass every other check.
+#[test]
+fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
+    let verifier = Verifier::new(Forgery::generate(SHAPE).benchmark);
+    let key = verifier.packed_benchmark.feature_key.load();
+    let [first, second] = [0, 1].map(|feature| Field::from(key.factors[feature]));
+    let (statement, proof, other_result) = forge_proof(&[(0, second), (1, -first)]);
+    assert_eq!(other_result, REJECTED);
+    assert_eq!(verifier.verify_with_dalek(&statement, &proof), REJECTED);
+
+    assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [Ok(())]);
+    verifier.packed_benchmark.renew_feature_key();
+    assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [REJECTED]);
+}
