@@ -61,6 +61,10 @@ pub struct PeerStatus {
     pub round_trip_us: Option<u32>,
     /// The last round that it has announced as final.
     pub final_round: Round,
+    /// Whether two processes use its key. It is only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub is_duplicated: bool,
 }
 
 /// A validator's state, for its operator.

@@ -31,8 +31,14 @@ pub async fn collect_report(client: &Client) -> Report {
     let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
     let ready_count = validators.iter().filter(is_ready).count();
     let quorum_size = get_quorum_size(validators.len());
+    // More witnesses than may lie are needed.
+    let witnesses = validators.iter().filter(|row| !row.duplicated_peers.is_empty());
+    let has_duplicate = witnesses.count() > validators.len() - quorum_size;
     Report {
-        is_healthy: ready_count >= quorum_size && final_round.is_some() && stalled_round.is_none(),
+        is_healthy: ready_count >= quorum_size
+            && final_round.is_some()
+            && stalled_round.is_none()
+            && !has_duplicate,
         open_round,
         deadline: format_time(timing.get_deadline_ms(open_round)),
         final_round,
@@ -67,6 +73,8 @@ struct ValidatorRow {
     /// Its clock minus the local one, without the part that the round trip can explain.
     clock_offset_ms: Option<i128>,
     unreachable_peers: Vec<String>,
+    /// The peers whose key two processes use.
+    duplicated_peers: Vec<String>,
     stall_reason: Option<String>,
 }
 
@@ -85,6 +93,8 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
         Ok((status, request_time_ms)) => {
             let local_time_ms =
                 status.time_ms.max(*request_time_ms.start()).min(*request_time_ms.end());
+            let duplicated_peers = status.peers.iter().filter(|peer| peer.is_duplicated);
+            let duplicated_peers = duplicated_peers.map(|peer| peer.name.clone()).collect();
             let unreachable_peers = status.peers.into_iter().filter(|peer| !peer.is_reachable);
             ValidatorRow {
                 name,
@@ -94,6 +104,7 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
                 reported_round: Some(status.gateway.reported_round),
                 clock_offset_ms: Some(i128::from(status.time_ms) - i128::from(local_time_ms)),
                 unreachable_peers: unreachable_peers.map(|peer| peer.name).collect(),
+                duplicated_peers,
                 stall_reason: status.stall_reason,
             }
         }
@@ -154,6 +165,10 @@ impl fmt::Display for Report {
             let peers = Some(&row.unreachable_peers).filter(|peers| !peers.is_empty())?;
             Some(format!("Unreachable peers: {}", peers.join(", ")))
         })?;
+        self.write_statements(formatter, |row| {
+            let peers = Some(&row.duplicated_peers).filter(|peers| !peers.is_empty())?;
+            Some(format!("Two processes use the key of: {}", peers.join(", ")))
+        })?;
         if self.stalled_round.is_some() {
             self.write_statements(formatter, |row| {
                 Some(format!("Stalled in {}", row.stall_reason.as_ref()?))
@@ -164,6 +179,9 @@ impl fmt::Display for Report {
             Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
             None if self.final_round.is_none() => {
                 writeln!(formatter, "Unhealthy: no validator served the ledger to this client")
+            }
+            None if self.ready_count >= self.quorum_size => {
+                writeln!(formatter, "Unhealthy: a validator runs twice; stop one of its processes")
             }
             None if self.lacks_only_benchmark() => writeln!(
                 formatter,

@@ -95,6 +95,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         is_reachable: !peer.is_suspected,
         round_trip_us: peer.round_trip.map(convert_to_microseconds),
         final_round: peer.final_round,
+        is_duplicated: api.transport.is_peer_duplicated(&peer.public_key),
     });
     let mut peers: Vec<_> = peers.collect();
     peers.sort_by(|left, right| left.name.cmp(&right.name));

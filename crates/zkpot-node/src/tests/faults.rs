@@ -213,3 +213,14 @@ fn stops_instead_of_saving_to_a_log_that_was_deleted_or_truncated() {
         assert!(error.to_string().contains("another process changed its length"), "{error}");
     }
 }
+
+#[test]
+fn names_a_peer_whose_key_two_processes_use() {
+    let mut cluster = TestCluster::start(4);
+    cluster.configs[4].secret_key = cluster.configs[1].secret_key.clone();
+    cluster.start_node(4);
+    wait_until(|| {
+        let status = cluster.runtime.block_on(cluster.connect_to(0).fetch_status()).unwrap();
+        status.peers.iter().map(|peer| peer.is_duplicated).eq([true, false, false])
+    });
+}

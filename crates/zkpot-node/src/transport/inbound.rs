@@ -102,6 +102,9 @@ async fn serve_connection(
     let closed = peer.removed.child_token();
     let lane = &peer.inbound_lanes[hello.class as usize];
     std::mem::replace(&mut *lane.closed.lock(), closed.clone()).cancel();
+    if peer.boot_history.lock().record_connection(hello.boot_id, context.get_monotonic_time()) {
+        tracing::error!(peer = peer.name, "two processes use this peer's key");
+    }
     peer.accepted_boot_id.send_replace(Some(hello.boot_id));
     peer.accepted.notify_one();
     let read = read_frames(context, peer, holder, hello.class, connection);

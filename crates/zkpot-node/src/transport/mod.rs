@@ -5,6 +5,7 @@
 //! a frame for a peer that is down or slow is dropped, and `Event::PeerConnected` later makes the
 //! replica send what still matters. See `journal/transport.md`.
 
+mod boot_history;
 mod cpu_share;
 mod inbound;
 mod outbound;
@@ -27,6 +28,7 @@ use zkpot_consensus::{Checker, Parameters, TrafficClass};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 use zkpot_tls::Identity;
 
+use self::boot_history::BootHistory;
 use self::cpu_share::CpuShare;
 use self::inbound::InboundLane;
 use self::queue::SendQueue;
@@ -90,6 +92,7 @@ struct Peer {
     queues: [SendQueue; TrafficClass::ALL.len()],
     inbound_lanes: [InboundLane; TrafficClass::ALL.len()],
     cpu_share: CpuShare,
+    boot_history: Mutex<BootHistory>,
     /// Notified for each connection from the peer.
     accepted: Notify,
     /// The boot id in the last such connection.
@@ -162,6 +165,12 @@ impl Transport {
         }
     }
 
+    /// Returns whether two processes have recently connected with the key `peer`.
+    pub fn is_peer_duplicated(&self, peer: &PublicKey) -> bool {
+        let now = self.context.get_monotonic_time();
+        self.context.find_peer(peer).is_some_and(|peer| peer.boot_history.lock().is_duplicated(now))
+    }
+
     /// Returns the bytes in all send queues, counting a broadcast once per recipient.
     pub fn count_queued_bytes(&self) -> usize {
         let peers = self.context.peers.read();
@@ -176,6 +185,7 @@ impl Transport {
             queues: TrafficClass::ALL.map(SendQueue::new),
             inbound_lanes: TrafficClass::ALL.map(|_| InboundLane::new()),
             cpu_share: CpuShare::default(),
+            boot_history: Mutex::default(),
             accepted: Notify::new(),
             accepted_boot_id: watch::Sender::new(None),
             unreachable: Notify::new(),
