@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use zkpot_files::FileError;
 use zkpot_ledger::UnsupportedRules;
+use zkpot_proof::SelfTestError;
 
 use crate::StorageError;
 
@@ -32,6 +33,8 @@ pub enum NodeError {
     HttpUrl { api_url: String, listen_address: SocketAddr },
     #[error(transparent)]
     UnsupportedRules(#[from] UnsupportedRules),
+    #[error(transparent)]
+    SelfTest(#[from] SelfTestError),
     #[error("cannot use the data directory: {0}")]
     Storage(StorageError),
     #[error("cannot listen on {setting} {address}: {cause}")]

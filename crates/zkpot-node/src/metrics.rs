@@ -62,6 +62,8 @@ define_metrics! {
     invalid_proofs: Counter = Counter::default(),
     /// The proofs of leaders and rewarded banks that were verified again on curve25519-dalek.
     confirmed_proofs: Counter = Counter::default(),
+    /// The renewals of the verifier's secrets.
+    secret_renewals: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.
     storage_read_errors: Counter = Counter::default(),
     /// The bytes of the frames sent to peers.

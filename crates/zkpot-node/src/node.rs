@@ -79,6 +79,7 @@ impl Node {
         environment: Environment,
         decorate_files: impl FnOnce(StoreFiles) -> StoreFiles,
     ) -> Result<Self, NodeError> {
+        zkpot_proof::run_self_test()?;
         let credentials = Credentials::read_files(config)?;
         let identity = DirectoryIdentity {
             genesis_hash: credentials.genesis.get_hash(),
@@ -233,6 +234,8 @@ impl Node {
                 config.get_worker_settings(),
                 Arc::clone(&benchmarks),
                 Arc::clone(&view),
+                zkpot_proof::SECRET_RENEWAL_INTERVAL,
+                metrics.secret_renewals.clone(),
                 supervisor,
             )?,
             message_decorator: environment.message_decorator,

@@ -203,14 +203,17 @@ pub(crate) mod testing {
         }
     }
 
-    /// Returns the context of a validator that has just started on a genesis.
-    pub fn create_context(benchmarks: Arc<BenchmarkStore>, inbox: Inbox) -> WorkerContext {
-        let genesis = TestConsortium::new(1, 1, 1).build_genesis();
-        let state = MemoryStorage::new(Arc::clone(&genesis)).load_state();
+    /// Returns the replica of a validator that has just started on a genesis.
+    pub fn create_replica(inbox: &Inbox) -> Replica {
+        let state = MemoryStorage::new(TestConsortium::new(1, 1, 1).build_genesis()).load_state();
         let signer = Arc::new(derive_key(1, "validator", 0));
         let identity = Identity { signer, scheme: &Ed25519, boot_id: BootId([1; 16]) };
-        let now = inbox.get_clock().get_timestamp();
-        let checker = Replica::new(identity, Parameters::default(), state, now).get_checker();
+        Replica::new(identity, Parameters::default(), state, inbox.get_clock().get_timestamp())
+    }
+
+    pub fn create_context(benchmarks: Arc<BenchmarkStore>, inbox: Inbox) -> WorkerContext {
+        let genesis = TestConsortium::new(1, 1, 1).build_genesis();
+        let checker = create_replica(&inbox).get_checker();
         let writer = StoreWriter::open(SimulatedDisk::default().get_files(), genesis).unwrap();
         let (store, metrics) = (Arc::clone(writer.get_store()), Arc::new(Metrics::new()));
         WorkerContext { checker, benchmarks, store, inbox, metrics }

@@ -1,10 +1,14 @@
-//! Loads benchmarks and builds the verifier's tables ahead of their first proof.
+//! Loads benchmarks and builds the verifier's tables ahead of their first proof, and renews the
+//! secrets in those tables.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
 
+use prometheus_client::metrics::counter::Counter;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use zkpot_ledger::BenchmarkDigest;
+use zkpot_proof::Verifier;
 
 use super::WorkerSettings;
 use crate::NodeError;
@@ -23,6 +27,9 @@ struct TableBuilder {
     pool: ThreadPool,
     /// Runs the jobs that take seconds. Neither readiness nor a shutdown waits for them.
     background_pool: ThreadPool,
+    /// All verifiers of the process share the secrets.
+    last_verifier: Option<Verifier>,
+    renewal_counter: Counter,
 }
 
 impl TableService {
@@ -31,17 +38,25 @@ impl TableService {
         settings: WorkerSettings,
         benchmarks: Arc<BenchmarkStore>,
         view: Arc<View>,
+        renewal_interval: Duration,
+        renewal_counter: Counter,
         supervisor: &Supervisor,
     ) -> Result<Self, NodeError> {
         let first_digests = benchmarks.follow_schedule(&view.get_ledger_view().ledger);
         let background_pool =
             create_pool(WorkerSettings { thread_count: 1, niceness: BACKGROUND_NICENESS })?;
-        let builder = TableBuilder { benchmarks, pool: create_pool(settings)?, background_pool };
+        let mut builder = TableBuilder {
+            benchmarks,
+            pool: create_pool(settings)?,
+            background_pool,
+            last_verifier: None,
+            renewal_counter,
+        };
         let (sender, digests) = mpsc::channel();
         supervisor.spawn_thread(THREAD_NAME, move || {
             first_digests.into_iter().for_each(|digest| builder.build_tables(digest));
             view.finish_warm_up();
-            builder.run(&digests);
+            builder.run(&digests, renewal_interval);
             Ok(())
         })?;
         Ok(Self(sender))
@@ -55,15 +70,37 @@ impl TableService {
 }
 
 impl TableBuilder {
-    fn run(&self, digests: &Receiver<BenchmarkDigest>) {
-        digests.iter().for_each(|digest| self.build_tables(digest));
+    /// Runs until `digests` is closed.
+    fn run(&mut self, digests: &Receiver<BenchmarkDigest>, renewal_interval: Duration) {
+        let mut renewal_time = Instant::now() + renewal_interval;
+        loop {
+            match digests.recv_timeout(renewal_time.saturating_duration_since(Instant::now())) {
+                Ok(digest) => self.build_tables(digest),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= renewal_time {
+                renewal_time = Instant::now() + renewal_interval;
+                self.renew_secrets();
+            }
+        }
     }
 
-    fn build_tables(&self, digest: BenchmarkDigest) {
+    fn build_tables(&mut self, digest: BenchmarkDigest) {
         if let Some(verifier) = self.benchmarks.load_verifier(digest) {
             self.pool.install(|| verifier.warm_up());
+            self.last_verifier = Some(verifier.clone());
             self.background_pool.spawn(move || verifier.warm_up_dalek());
         }
+    }
+
+    fn renew_secrets(&self) {
+        let Some(verifier) = self.last_verifier.clone() else { return };
+        let renewal_counter = self.renewal_counter.clone();
+        self.background_pool.spawn(move || {
+            verifier.renew_secrets();
+            renewal_counter.inc();
+        });
     }
 }
 
@@ -74,4 +111,46 @@ fn create_pool(settings: WorkerSettings) -> Result<ThreadPool, NodeError> {
         .start_handler(move |_| lower_thread_priority(settings.niceness))
         .build()
         .map_err(|error| NodeError::Resources(std::io::Error::other(error)))
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_files::{FileFormat, IfExists};
+    use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
+
+    use super::*;
+    use crate::SystemClock;
+    use crate::inbox::{Clock, Inbox};
+    use crate::tests::wait_until;
+    use crate::workers::testing::create_replica;
+
+    #[test]
+    fn finishes_the_warm_up_and_then_renews_the_secrets_repeatedly() {
+        let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
+        let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
+        let replica = create_replica(&inbox);
+        let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
+        let store = BenchmarkStore::open(directory.path().into(), inbox, &supervisor).unwrap();
+        let (benchmark, path) = (
+            generate_benchmark(64, 4, ValueDistribution::Uniform, 1),
+            directory.path().join("rows"),
+        );
+        benchmark.write_file(&path, IfExists::Fail).unwrap();
+        store.import_file(&path).unwrap();
+        assert!(!view.is_warmed_up());
+
+        let settings = WorkerSettings { thread_count: 1, niceness: 0 };
+        let (interval, counter) = (Duration::from_millis(500), Counter::default());
+        let service = TableService::start(
+            settings,
+            store.into(),
+            view.clone(),
+            interval,
+            counter.clone(),
+            &supervisor,
+        )
+        .unwrap();
+        service.prepare_benchmark(benchmark.get_digest().into());
+        wait_until(|| view.is_warmed_up() && counter.get() >= 2);
+    }
 }
