@@ -21,6 +21,7 @@ use zkpot_ledger::{LedgerState, Round, TransactionId};
 use super::StorageError;
 use super::disk::DiskFile;
 use super::log::{Location, compute_checksum, encode_value};
+use super::panic_guard::invalidate_on_panic;
 
 const CACHE_LENGTH: usize = 8 << 20;
 /// Keyed by round first, so that new rounds go to the end of the tree.
@@ -81,6 +82,7 @@ pub(super) struct Snapshot {
 pub(super) struct Index {
     /// `None` only during `drop`.
     database: Option<Database>,
+    file: Arc<dyn DiskFile>,
     /// Audits and catch-up read one round's transactions after another.
     last_read_transactions: Mutex<Option<(Round, TransactionLocations)>>,
 }
@@ -90,9 +92,11 @@ impl Index {
     pub fn open(file: Arc<dyn DiskFile>) -> Result<Self, StorageError> {
         let database = guard_redb(|| {
             let mut builder = Database::builder();
-            Ok(builder.set_cache_size(CACHE_LENGTH).create_with_backend(Backend(file))?)
+            Ok(builder
+                .set_cache_size(CACHE_LENGTH)
+                .create_with_backend(Backend(Arc::clone(&file)))?)
         })?;
-        Ok(Self { database: Some(database), last_read_transactions: Mutex::default() })
+        Ok(Self { database: Some(database), file, last_read_transactions: Mutex::default() })
     }
 
     /// Returns `None` if the whole log must be replayed.
@@ -152,7 +156,7 @@ impl Index {
                 table.insert(key, &value[..])?;
             }
             drop(table);
-            Ok(transaction.commit()?)
+            Ok(invalidate_on_panic(&self.file, || transaction.commit())?)
         })?;
         *self.last_read_transactions.lock() = None;
         Ok(())
@@ -186,7 +190,8 @@ impl Index {
 impl Drop for Index {
     fn drop(&mut self) {
         let database = self.database.take();
-        if let Err(error) = guard_redb(|| Ok(database.map(Database::close).transpose()?)) {
+        let close = || Ok(database.map(Database::close).transpose()?);
+        if let Err(error) = guard_redb(|| invalidate_on_panic(&self.file, close)) {
             tracing::warn!(%error, "cannot close the index");
         }
     }
@@ -196,6 +201,9 @@ fn guard_redb<T>(operation: impl FnOnce() -> Result<T, redb::Error>) -> Result<T
     match catch_unwind(AssertUnwindSafe(operation)) {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(redb::Error::Io(error))) if error.raw_os_error().is_some() => Err(error.into()),
+        Ok(Err(redb::Error::PreviousIo)) => {
+            Err(std::io::Error::other("an earlier write to the index failed").into())
+        }
         Ok(Err(error)) => Err(StorageError::DamagedIndex(error.to_string())),
         Err(_) => Err(StorageError::DamagedIndex("redb panicked".into())),
     }

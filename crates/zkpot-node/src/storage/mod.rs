@@ -9,6 +9,7 @@ mod disk;
 mod error;
 mod index;
 mod log;
+mod panic_guard;
 mod service;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use prometheus_client::metrics::counter::Counter;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use zkpot_ledger::BenchmarkDigest;
-use zkpot_proof::Verifier;
 
 use super::WorkerSettings;
 use crate::NodeError;
@@ -27,8 +26,6 @@ struct TableBuilder {
     pool: ThreadPool,
     /// Runs the jobs that take seconds. Neither readiness nor a shutdown waits for them.
     background_pool: ThreadPool,
-    /// All verifiers of the process share the secrets.
-    last_verifier: Option<Verifier>,
     renewal_counter: Counter,
 }
 
@@ -45,11 +42,11 @@ impl TableService {
         let first_digests = benchmarks.follow_schedule(&view.get_ledger_view().ledger);
         let background_pool =
             create_pool(WorkerSettings { thread_count: 1, niceness: BACKGROUND_NICENESS })?;
-        let mut builder = TableBuilder {
+        let builder = TableBuilder {
             benchmarks,
             pool: create_pool(settings)?,
             background_pool,
-            last_verifier: None,
+
             renewal_counter,
         };
         let (sender, digests) = mpsc::channel();
@@ -71,7 +68,7 @@ impl TableService {
 
 impl TableBuilder {
     /// Runs until `digests` is closed.
-    fn run(&mut self, digests: &Receiver<BenchmarkDigest>, renewal_interval: Duration) {
+    fn run(&self, digests: &Receiver<BenchmarkDigest>, renewal_interval: Duration) {
         let mut renewal_time = Instant::now() + renewal_interval;
         loop {
             match digests.recv_timeout(renewal_time.saturating_duration_since(Instant::now())) {
@@ -86,20 +83,19 @@ impl TableBuilder {
         }
     }
 
-    fn build_tables(&mut self, digest: BenchmarkDigest) {
+    fn build_tables(&self, digest: BenchmarkDigest) {
         if let Some(verifier) = self.benchmarks.load_verifier(digest) {
             self.pool.install(|| verifier.warm_up());
-            self.last_verifier = Some(verifier.clone());
             self.background_pool.spawn(move || verifier.warm_up_dalek());
         }
     }
 
     fn renew_secrets(&self) {
-        let Some(verifier) = self.last_verifier.clone() else { return };
+        let verifiers = self.benchmarks.list_cached_verifiers();
         let renewal_counter = self.renewal_counter.clone();
         self.background_pool.spawn(move || {
-            verifier.renew_secrets();
-            renewal_counter.inc();
+            verifiers.iter().for_each(|verifier| verifier.renew_secrets());
+            renewal_counter.inc_by(verifiers.len() as u64);
         });
     }
 }

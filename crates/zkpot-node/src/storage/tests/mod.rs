@@ -211,3 +211,32 @@ fn reads_no_more_at_start_when_the_ledger_is_longer() {
     let (short_count, long_count) = (count_start_bytes(20), count_start_bytes(2_000));
     assert!(long_count < 2 * short_count, "{short_count} bytes, then {long_count}");
 }
+
+#[test]
+fn rebuilds_an_index_whose_commit_panicked() {
+    let scenario = Scenario::new(2);
+    let disk = build_disk(&scenario, 5);
+    let file = disk.get_files().index;
+    let commit = || super::panic_guard::invalidate_on_panic(&file, || panic!("a damaged page"));
+    assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(commit)).is_err());
+    assert!(matches!(super::Index::open(file), Err(StorageError::DamagedIndex(_))));
+    let expected = scenario.compute_expected(scenario.batches.len());
+    assert_eq!(scenario.recover_content(&disk).unwrap(), expected);
+}
+
+#[test]
+fn never_reports_a_full_disk_as_a_damaged_index() {
+    let scenario = Scenario::new(1);
+    for operation_index in 0.. {
+        let disk = SimulatedDisk::default();
+        let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..);
+        disk.schedule_fault(operation_index, ENOSPC);
+        for result in [(); 2].map(|()| writer.get_store().update_index()) {
+            assert!(matches!(result, Ok(()) | Err(StorageError::Io(_))), "{result:?}");
+        }
+        if !disk.has_reached_fault() {
+            assert!(operation_index > 0);
+            break;
+        }
+    }
+}
