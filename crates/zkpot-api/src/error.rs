@@ -135,15 +135,19 @@ impl From<HeaderError> for ApiError {
             HeaderError::WrongRound { .. } => ErrorCode::RoundNotOpen,
             HeaderError::TooLarge { .. } | HeaderError::ModelTooLarge { .. } => ErrorCode::TooLarge,
             HeaderError::UnknownBank(_) => ErrorCode::UnknownBank,
-            HeaderError::UnknownOperator(_) => ErrorCode::UnknownOperator,
+            HeaderError::UnknownOperator(_) | HeaderError::UnknownCurator(_) => {
+                ErrorCode::UnknownOperator
+            }
             HeaderError::InvalidSignature => ErrorCode::InvalidSignature,
             HeaderError::ProofHashMismatch | HeaderError::WrongProofVersion { .. } => {
                 ErrorCode::InvalidProof
             }
             HeaderError::NoBenchmark(_) => ErrorCode::BenchmarkUnavailable,
-            HeaderError::WrongBenchmark { .. } | HeaderError::WrongCutoffRecord { .. } => {
-                ErrorCode::WrongBenchmark
-            }
+            HeaderError::WrongBenchmark { .. }
+            | HeaderError::WrongCutoffRecord { .. }
+            | HeaderError::WrongSchema { .. }
+            | HeaderError::UnscheduledSchema(_)
+            | HeaderError::NotAnnounced(_) => ErrorCode::WrongBenchmark,
             HeaderError::UnregisteredCommitment { .. } => ErrorCode::UnregisteredCommitment,
             HeaderError::UnsupportedRules(_) => ErrorCode::Internal,
             HeaderError::InvalidChange(error) => match error {

@@ -4,7 +4,7 @@
 
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{Digest, HeaderError, PublicKey, Round};
+use zkpot_ledger::{Digest, HeaderError, PublicKey, Round, ScheduledSchema};
 use zkpot_proof::ProveError;
 
 /// Why an operation of a [`Bank`](crate::Bank) failed.
@@ -24,6 +24,12 @@ pub enum BankError {
     NotSubmission,
     #[error("the model is for feature schema {actual}, but the consortium uses {expected}")]
     WrongSchema { expected: Digest, actual: Digest },
+    #[error(
+        "the feature schema changes to {} in round {}; replace the model with one for that schema",
+        .0.schema_digest,
+        .0.first_round
+    )]
+    SchemaChange(ScheduledSchema),
     #[error("no benchmark is scheduled for round {0}")]
     NoBenchmark(Round),
     #[error(

@@ -80,7 +80,7 @@ pub async fn explain_transaction(
     let outcome = record.entries[index].outcome;
     let (rank, reward) = match outcome {
         Outcome::Scored { rank, reward, .. } => (rank, Some(reward)),
-        Outcome::Registered { .. } | Outcome::Change(_) => (None, None),
+        _ => (None, None),
     };
     let explanation =
         format!("The final record contains it. {}", explain_outcome(&record, header, outcome));
@@ -103,6 +103,10 @@ fn explain_outcome(record: &Record, header: &Header, outcome: Outcome) -> String
         }
         Outcome::Registered { is_current: true, .. } => "It became the bank's registered model.",
         Outcome::Registered { .. } => "A registration with a higher sequence number replaces it.",
+        Outcome::Curated { is_effective: true } => "It took effect.",
+        Outcome::Curated { .. } => {
+            "It has no effect, because it is repeated, late or over the limit."
+        }
         Outcome::Change(ChangeResult::Superseded) => {
             "It has no effect, because another change of the same configuration took precedence."
         }

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use zkpot_client::{TransactionKind, get_time_ms};
-use zkpot_ledger::{Body, Commitment, Digest, Registration, Round, ScheduledBenchmark};
+use zkpot_ledger::{
+    AdvanceRegistration, Body, Commitment, Digest, Header, Registration, Round, ScheduledBenchmark,
+};
+use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::{Bank, BankError, SendOptions, SendReport};
@@ -27,17 +30,37 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let (round, model) = (self.session.get_next_round(), model_file.get_private_model());
-        let expected = self.get_client().get_configuration(round).schema_digest;
-        let actual = Digest(model.schema_digest);
-        if actual != expected {
-            return Err(BankError::WrongSchema { expected, actual });
-        }
+        let is_advance = self.find_schema_round(round, model)? > round;
         self.check_model_size(round, model)?;
         let commitment = self.compute_commitment(round, model)?;
         self.session.store_file(&self.get_model_path(commitment), model_file)?;
         // The clock orders registrations even after the state directory is lost.
         let registration = Registration { sequence_number: get_time_ms(), commitment };
-        Ok(options.send_body(&self.session, Body::Registration(registration)).await?)
+        let advance =
+            AdvanceRegistration { schema_digest: Digest(model.schema_digest), registration };
+        let body = if is_advance {
+            Body::AdvanceRegistration(advance)
+        } else {
+            Body::Registration(registration)
+        };
+        Ok(options.send_body(&self.session, body).await?)
+    }
+
+    /// Returns `round` if it has the feature schema of `model`, or else the first round of the next
+    /// schema if that is the model's.
+    pub fn find_schema_round(
+        &self,
+        round: Round,
+        model: &PrivateModel,
+    ) -> Result<Round, BankError> {
+        let configuration = self.get_client().get_configuration(round);
+        let (expected, actual) =
+            (configuration.get_schema_digest(round), Digest(model.schema_digest));
+        match configuration.get_next_schema(round) {
+            _ if actual == expected => Ok(round),
+            Some(next) if next.schema_digest == actual => Ok(next.first_round),
+            _ => Err(BankError::WrongSchema { expected, actual }),
+        }
     }
 
     /// Returns where the copy of a registered model is stored.
@@ -45,14 +68,25 @@ impl Bank {
         self.session.get_state_path(format!("models/{commitment}.zkm"))
     }
 
-    /// Returns the commitment that stood at the end of `last_round`, among those registered from this
-    /// state directory.
+    /// Returns the commitment that stands at the end of `last_round`, among those registered from
+    /// this state directory for that round's feature schema.
     pub(crate) async fn find_registration(
         &self,
         last_round: Round,
     ) -> Result<Option<Commitment>, BankError> {
         let send_log = self.session.get_send_log();
         let rounds = send_log.list_rounds(TransactionKind::Registration)?;
+        let configuration = self.get_client().get_configuration(last_round);
+        let is_for_last_round = |header: &Header| {
+            let changes = configuration.schema_changes.iter();
+            let later_rounds = header.round + 1..=last_round;
+            let adopted = changes.filter(|change| later_rounds.contains(&change.first_round));
+            let advance_schema = match &header.body {
+                Body::AdvanceRegistration(body) => Some(body.schema_digest),
+                _ => None,
+            };
+            adopted.map(|change| change.schema_digest).eq(advance_schema)
+        };
         for round in rounds.into_iter().rev().filter(|round| *round <= last_round) {
             let mut saved = Vec::new();
             for transaction in send_log.list_transactions(TransactionKind::Registration, round)? {
@@ -61,7 +95,8 @@ impl Bank {
                     send_log.settle_transaction(header).await?;
                 }
                 // The receipt was verified when it was stored, and may precede the trusted checkpoint.
-                if let Body::Registration(body) = &header.body
+                if let Some(body) = header.body.get_registration()
+                    && is_for_last_round(header)
                     && send_log.get_receipt_path(header).exists()
                 {
                     saved.push((

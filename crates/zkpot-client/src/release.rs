@@ -86,7 +86,7 @@ impl Client {
         let final_round = self.fetch_final_round().await?.require_confirmation()?.value;
         let digest = BenchmarkDigest(benchmark.get_digest());
         let scheduled = self.find_scheduled_benchmark(digest)?;
-        let expected = self.get_chain().get_newest().schema_digest;
+        let expected = self.get_chain().get_newest().get_benchmark_schema(&scheduled);
         let actual = Digest(benchmark.get_schema().get_digest());
         if actual != expected {
             return Err(ReleaseError::WrongSchema { expected, actual });
@@ -104,6 +104,18 @@ impl Client {
             }
         }
 
+        self.upload_benchmark(curator, benchmark, scheduled).await
+    }
+
+    /// Uploads the rows of `scheduled` without any check, and returns once a quorum has stored them.
+    /// The caller has verified that the cut-off round of a holdout is final.
+    pub async fn upload_benchmark(
+        &self,
+        curator: &dyn Signer,
+        benchmark: &Benchmark,
+        scheduled: ScheduledBenchmark,
+    ) -> Result<ReleaseReport, ReleaseError> {
+        let digest = scheduled.digest;
         let chain_id = self.get_chain().get_newest().chain_id;
         let signature = curator.sign_digest(&BenchmarkRelease::compute_digest(chain_id, digest));
         let release = BenchmarkRelease { signature: Some(signature) };

@@ -15,7 +15,7 @@ use std::{fs, io};
 use rand::RngExt;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_files::{Access, FileError, FileFormat, IfExists, write_atomically};
-use zkpot_ledger::{Body, Header, InclusionProof, Round, Signer, Transaction};
+use zkpot_ledger::{Body, BodyKind, Header, InclusionProof, Round, Signer, Transaction};
 
 use crate::files::describe_io;
 use crate::{Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, verify_admission};
@@ -35,10 +35,10 @@ pub enum TransactionKind {
 
 impl TransactionKind {
     fn from_body(body: &Body) -> Self {
-        match body {
-            Body::Submission(_) => Self::Submission,
-            Body::Registration(_) => Self::Registration,
-            Body::Change(_) => Self::Change,
+        match body.get_kind() {
+            BodyKind::Submission => Self::Submission,
+            BodyKind::Registration => Self::Registration,
+            BodyKind::Governance => Self::Change,
         }
     }
 

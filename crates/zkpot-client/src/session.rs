@@ -3,10 +3,11 @@
 //! ```text
 //! configurations.zkt       the verified configuration changes since the trusted configuration
 //! records.zkh              hashes of verified records, which all later reads must agree with
-//! benchmarks/DIGEST.zkb    downloaded benchmarks
+//! benchmarks/DIGEST.zkb    the most recently downloaded benchmarks
 //! submissions/ROUND/       see `SendLog`; likewise registrations/ and changes/
 //! ```
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -20,6 +21,9 @@ use zkpot_model::Benchmark;
 
 use crate::files::create_directory;
 use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog, SubmitError};
+
+/// Rolling holdouts bring a benchmark in every round. Validators keep them all.
+const CACHED_BENCHMARK_COUNT: usize = 8;
 
 /// Why an operation of a [`Session`] failed.
 #[derive(Debug, thiserror::Error)]
@@ -182,7 +186,26 @@ impl Session {
         }
         let benchmark = self.client.fetch_benchmark(digest).await?;
         self.store_file(&self.get_benchmark_path(digest), &benchmark)?;
+        self.remove_old_benchmarks();
         Ok(benchmark)
+    }
+
+    /// A failure is ignored, because the next download tries again.
+    fn remove_old_benchmarks(&self) {
+        let entries =
+            fs::read_dir(self.get_state_path("benchmarks")).into_iter().flatten().flatten();
+        let mut files: Vec<_> = entries
+            .filter_map(|entry| Some((entry.metadata().ok()?.modified().ok()?, entry.path())))
+            .filter(|(_, path)| {
+                let digest = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+                digest.is_some_and(|digest| self.get_benchmark_path(digest) == *path)
+                    && !self.config.benchmarks.contains(path)
+            })
+            .collect();
+        files.sort_unstable();
+        for (_, path) in files.into_iter().rev().skip(CACHED_BENCHMARK_COUNT) {
+            let _ = fs::remove_file(path);
+        }
     }
 
     fn get_transitions_path(&self) -> PathBuf {

@@ -27,7 +27,9 @@ pub(crate) fn list_missing_ids(
 ) -> MissingIds {
     let ids = record.entries.iter().map(|entry| match entry.outcome {
         Outcome::Scored { bank, .. } => (entry.header.compute_id(), Some(bank)),
-        Outcome::Registered { .. } | Outcome::Change(_) => (entry.header.compute_id(), None),
+        Outcome::Registered { .. } | Outcome::Change(_) | Outcome::Curated { .. } => {
+            (entry.header.compute_id(), None)
+        }
     });
     ids.filter(|(id, _)| !is_stored(*id)).collect()
 }

@@ -47,7 +47,7 @@ pub enum Event {
     WriteCompleted,
     /// The result of an [`Effect::Read`].
     ReadCompleted(ReadResult),
-    /// The result of an [`Effect::Verify`].
+    /// The result of an [`Effect::Verify`] or [`Effect::CheckBenchmark`].
     ProofVerified(TransactionId, Verdict),
     /// The host now holds this benchmark durably, so the proofs that waited for it are retried.
     BenchmarkAvailable(BenchmarkDigest),
@@ -96,6 +96,9 @@ pub enum Effect {
     Read(Read),
     /// Verify a proof, and report [`Event::ProofVerified`].
     Verify(VerificationJob),
+    /// Answer with [`Event::ProofVerified`]: the transaction is valid if the host holds the
+    /// benchmark durably, and otherwise that is unavailable.
+    CheckBenchmark(TransactionId, BenchmarkDigest),
     /// This transaction is admitted, so no receipt waits for its verdict any more. The host may
     /// verify other proofs first (rule A13).
     DeferVerification(TransactionId),

@@ -26,12 +26,16 @@ struct Job {
 
 impl Job {
     /// Asks the host for a verdict, with every public input taken from the header that the bank
-    /// signed (rule A5). A transaction of a kind that has no proof is valid at once.
+    /// signed (rule A5). A transaction without a proof is valid once the host holds any benchmark
+    /// that it requires.
     fn request_verdict(&mut self, transaction_id: TransactionId, effects: &mut EffectQueue) {
         self.state = JobState::Running;
         let header = self.transaction.get_header();
         let Some(submission) = header.get_submission() else {
-            return effects.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Valid));
+            return match header.body.get_required_benchmark() {
+                Some(digest) => effects.emit_effect(Effect::CheckBenchmark(transaction_id, digest)),
+                None => effects.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Valid)),
+            };
         };
         let Some(statement) = self.bank_id.and_then(|id| header.build_statement(id)) else {
             return effects.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Invalid));
@@ -46,8 +50,7 @@ impl Job {
     }
 
     fn uses_benchmark(&self, digest: BenchmarkDigest) -> bool {
-        let submission = self.transaction.get_header().get_submission();
-        submission.is_some_and(|submission| submission.benchmark_digest == digest)
+        self.transaction.get_header().body.get_required_benchmark() == Some(digest)
     }
 }
 

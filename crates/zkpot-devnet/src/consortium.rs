@@ -134,6 +134,9 @@ impl Consortium {
             reward_rule: RewardRule::default(),
             rules_version: NEWEST_RULES_VERSION,
             model_limit: ModelLimit::default(),
+            curators: Vec::new(),
+            max_benchmark_age_seconds: None,
+            schema_changes: Vec::new(),
         };
         let curator_key = key_source.create_key("curator", 0);
         Self { settings, public_benchmark, validator_keys, bank_keys, auditor_key, curator_key }
@@ -154,6 +157,12 @@ impl Consortium {
             evaluation: Evaluation::Holdout { cutoff_round, curator },
         });
         self.settings.schedule.sort_by_key(|entry| entry.first_round);
+    }
+
+    /// Lets `curator_key` announce and release rolling holdouts.
+    pub fn appoint_curator(&mut self) {
+        let public_key = self.curator_key.get_public_key();
+        self.settings.curators = vec![Participant { name: "curator".into(), public_key }];
     }
 
     /// Validates the settings.

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use zkpot_model::{Architecture, ConfusionMatrix, ModelShape, ProofVersion};
 
 use crate::rules::{decode_value, reject_encoding};
-use crate::{BenchmarkDigest, Commitment, Digest, RecordHash, SignedChange};
+use crate::{Announcement, BenchmarkDigest, Commitment, Digest, RecordHash, Release, SignedChange};
 
 /// A network's submission with proof version 1 and no cut-off record.
 const VERSION_1_SUBMISSION_TAG: u8 = 0;
@@ -16,6 +16,9 @@ const REGISTRATION_TAG: u8 = 1;
 const CHANGE_TAG: u8 = 2;
 /// Any other submission.
 const SUBMISSION_TAG: u8 = 3;
+const ADVANCE_REGISTRATION_TAG: u8 = 4;
+const ANNOUNCEMENT_TAG: u8 = 5;
+const RELEASE_TAG: u8 = 6;
 
 /// The claim that a committed model has this score on the round's benchmark.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +67,16 @@ pub struct Registration {
     pub commitment: Commitment,
 }
 
+/// A registration that takes effect with the next feature schema, and replaces none before that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct AdvanceRegistration {
+    /// The scheduled schema.
+    pub schema_digest: Digest,
+    /// A model for that schema.
+    pub registration: Registration,
+}
+
 /// What a transaction asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -74,6 +87,12 @@ pub enum Body {
     Registration(Registration),
     /// A configuration change, sent by any one operator.
     Change(Box<SignedChange>),
+    /// A bank's holdout model for the next feature schema.
+    AdvanceRegistration(AdvanceRegistration),
+    /// A curator's new holdout.
+    Announcement(Announcement),
+    /// A curator's request to use an announced holdout.
+    Release(Release),
 }
 
 /// The classes of transactions. A sender has a separate limit per round for each.
@@ -92,8 +111,26 @@ impl Body {
     pub fn get_kind(&self) -> BodyKind {
         match self {
             Self::Submission(_) => BodyKind::Submission,
-            Self::Registration(_) => BodyKind::Registration,
-            Self::Change(_) => BodyKind::Governance,
+            Self::Registration(_) | Self::AdvanceRegistration(_) => BodyKind::Registration,
+            Self::Change(_) | Self::Announcement(_) | Self::Release(_) => BodyKind::Governance,
+        }
+    }
+
+    /// Returns the registration, for the current or the next feature schema.
+    pub fn get_registration(&self) -> Option<Registration> {
+        match self {
+            Self::Registration(registration) => Some(*registration),
+            Self::AdvanceRegistration(body) => Some(body.registration),
+            _ => None,
+        }
+    }
+
+    /// Returns the benchmark that a validator must hold before it votes for this body.
+    pub fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
+        match self {
+            Self::Submission(submission) => Some(submission.benchmark_digest),
+            Self::Release(release) => Some(release.digest),
+            _ => None,
         }
     }
 }
@@ -112,6 +149,11 @@ impl BorshSerialize for Body {
             },
             Self::Registration(body) => borsh::to_writer(writer, &(REGISTRATION_TAG, body)),
             Self::Change(body) => borsh::to_writer(writer, &(CHANGE_TAG, body)),
+            Self::AdvanceRegistration(body) => {
+                borsh::to_writer(writer, &(ADVANCE_REGISTRATION_TAG, body))
+            }
+            Self::Announcement(body) => borsh::to_writer(writer, &(ANNOUNCEMENT_TAG, body)),
+            Self::Release(body) => borsh::to_writer(writer, &(RELEASE_TAG, body)),
         }
     }
 }
@@ -130,6 +172,9 @@ impl BorshDeserialize for Body {
             })),
             REGISTRATION_TAG => decode_value(reader).map(Self::Registration),
             CHANGE_TAG => decode_value(reader).map(Self::Change),
+            ADVANCE_REGISTRATION_TAG => decode_value(reader).map(Self::AdvanceRegistration),
+            ANNOUNCEMENT_TAG => decode_value(reader).map(Self::Announcement),
+            RELEASE_TAG => decode_value(reader).map(Self::Release),
             SUBMISSION_TAG => {
                 let submission: Submission = decode_value(reader)?;
                 // Each value has one encoding.

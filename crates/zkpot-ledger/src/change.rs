@@ -10,8 +10,8 @@ use zkpot_files::FileFormat;
 use crate::{
     ACTIVATION_DELAY, Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain,
     EditList, MAX_HEADER_LENGTH, ModelLimit, Participant, PublicKey, RewardRule, Round,
-    ScheduledBenchmark, Settings, Signature, SignatureScheme, Signer, Validator, compute_hash,
-    get_quorum_size,
+    ScheduledBenchmark, ScheduledSchema, Settings, Signature, SignatureScheme, Signer, Validator,
+    compute_hash, get_quorum_size,
 };
 
 /// One step of a [`Change`]. Banks, validators and auditors are referred to by name.
@@ -50,6 +50,14 @@ pub enum Edit {
     SetRulesVersion(u32),
     /// Replaces the limit on a model's size with one on its estimated verification cost.
     SetMaxVerificationCost(u32),
+    /// Appoints a curator of rolling holdouts.
+    AddCurator(Participant),
+    /// Removes a curator, with its unreleased holdouts.
+    RemoveCurator { name: String },
+    /// Replaces the time for which rounds use one rolling holdout.
+    SetMaxBenchmarkAgeSeconds(u32),
+    /// Schedules a feature schema, in place of any other that is not in force yet.
+    ScheduleSchema(ScheduledSchema),
 }
 
 impl Edit {
@@ -61,6 +69,10 @@ impl Edit {
                 parent.require_rules("the metric", rule.metric.get_required_rules_version())
             }
             Self::SetMaxVerificationCost(_) => parent.require_rules("set_max_verification_cost", 2),
+            Self::AddCurator(_)
+            | Self::RemoveCurator { .. }
+            | Self::SetMaxBenchmarkAgeSeconds(_) => parent.require_rules("a curator", 2),
+            Self::ScheduleSchema(_) => parent.require_rules("schedule_schema", 2),
             _ => Ok(()),
         }
     }
@@ -115,6 +127,16 @@ pub enum ChangeError {
     PastRound { round: Round, activation_round: Round },
     #[error("set_rules_version is {actual}, expected more than the current version, {current}")]
     RulesNotRaised { current: u32, actual: u32 },
+    #[error(
+        "the schema's first_round is {first_round}, expected a round after {activation_round}, \
+         when the change takes effect"
+    )]
+    NoSchemaNotice { first_round: Round, activation_round: Round },
+    #[error(
+        "the benchmark with first round {first_round} was scheduled under another feature schema; \
+         unschedule it, or adopt the schema in a later round"
+    )]
+    ConflictingSchemas { first_round: Round },
     #[error(transparent)]
     InvalidResult(#[from] ConfigurationError),
 }
@@ -154,6 +176,7 @@ impl Change {
             edit.check_available(parent)?;
             apply_edit(&mut settings, edit)?;
         }
+        settings.check_benchmark_schemas(parent)?;
         Ok(Configuration::validate(settings, Some(parent))?)
     }
 
@@ -200,7 +223,8 @@ impl FileFormat for SignedChange {
 }
 
 fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
-    let Settings { banks, validators, auditors, schedule, activation_round, .. } = settings;
+    let Settings { banks, validators, auditors, curators, schedule, activation_round, .. } =
+        settings;
     match edit {
         Edit::AddBank { name, public_key, delegate } => {
             banks.push(Bank { name, public_key: Some(public_key), delegate });
@@ -226,6 +250,14 @@ fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
         Edit::RemoveAuditor { name } => {
             auditors.remove(find_name("auditor", auditors.iter().map(|a| &a.name), &name)?);
         }
+        Edit::AddCurator(curator) => curators.push(curator),
+        Edit::RemoveCurator { name } => {
+            curators.remove(find_name("curator", curators.iter().map(|c| &c.name), &name)?);
+        }
+        Edit::SetMaxBenchmarkAgeSeconds(seconds) => {
+            settings.max_benchmark_age_seconds = Some(seconds)
+        }
+        Edit::ScheduleSchema(schema) => settings.schedule_schema(schema)?,
         Edit::ScheduleBenchmark(benchmark) => {
             check_editable(&benchmark, *activation_round)?;
             match schedule.binary_search_by_key(&benchmark.first_round, |entry| entry.first_round) {

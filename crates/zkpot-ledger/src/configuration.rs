@@ -7,12 +7,11 @@ use std::ops::{Deref, RangeInclusive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use zkpot_files::FileFormat;
-use zkpot_model::Benchmark;
 
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    Bank, BankId, BenchmarkDigest, ConfigurationHash, Digest, Domain, Evaluation, Metric,
-    ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, ValidatorIndex, compute_hash,
+    Bank, BankId, BenchmarkDigest, ConfigurationHash, Domain, Evaluation, Metric, ModelLimit,
+    PublicKey, Round, ScheduledBenchmark, Settings, ValidatorIndex, compute_hash,
 };
 
 /// The largest number of validators.
@@ -20,6 +19,7 @@ pub const MAX_VALIDATOR_COUNT: usize = 256;
 /// The largest number of banks, former members included.
 pub const MAX_BANK_COUNT: usize = 65_536;
 
+const MAX_CURATOR_COUNT: u64 = 16;
 const MAX_TEXT_LENGTH: usize = 255;
 const ROUND_DURATION_MS: RangeInclusive<u64> = 1_000..=86_400_000;
 
@@ -37,7 +37,7 @@ pub enum ConfigurationError {
     MalformedKey(PublicKey),
     #[error("the delegate {delegate:?} of bank {bank:?} is not a validator")]
     UnknownDelegate { bank: String, delegate: String },
-    #[error("the benchmarks' first rounds are not distinct, positive and in ascending order")]
+    #[error("the scheduled first rounds are not distinct, positive and in ascending order")]
     UnorderedSchedule,
     #[error(
         "the cut-off round {cutoff_round} must be positive and at least {ACTIVATION_DELAY} rounds \
@@ -51,19 +51,6 @@ pub enum ConfigurationError {
          it first, with a change that has `set_rules_version = {required}`"
     )]
     InactiveRules { feature: &'static str, required: u32, actual: u32 },
-}
-
-/// A benchmark has other columns or scales than the models that are scored on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the benchmark has feature schema {actual}, but the consortium's is {expected}; create it with \
-     `zkpot benchmark create --schema-from`"
-)]
-pub struct WrongSchema {
-    /// The schema digest in the configuration.
-    pub expected: Digest,
-    /// The benchmark's schema digest.
-    pub actual: Digest,
 }
 
 /// Valid [`Settings`] with their hash. It is encoded as the settings alone.
@@ -108,7 +95,8 @@ impl Configuration {
         self.bank_ids.contains_key(key) || self.iterate_non_bank_keys().any(|other| other == *key)
     }
 
-    /// Returns the benchmark that this configuration schedules for `round`.
+    /// Returns the benchmark that this configuration schedules for `round`. If it has curators, a
+    /// rolling holdout may replace that benchmark.
     pub fn get_benchmark(&self, round: Round) -> Option<ScheduledBenchmark> {
         let started_count = self.schedule.partition_point(|entry| entry.first_round <= round);
         self.schedule[..started_count].last().copied()
@@ -123,20 +111,10 @@ impl Configuration {
     /// Returns the round that must be final before a bank can sign a submission to `round`, or
     /// `None` if this configuration suffices. It is at most `round - 2`.
     pub fn find_determining_round(&self, round: Round) -> Option<Round> {
-        self.get_benchmark(round)?.get_cutoff_round().filter(|_| self.has_version_2_rules())
-    }
-
-    /// Checks that `benchmark` has the feature schema that applies to the schedule's entry.
-    pub fn check_schema(
-        &self,
-        _scheduled: &ScheduledBenchmark,
-        benchmark: &Benchmark,
-    ) -> Result<(), WrongSchema> {
-        let (expected, actual) = (self.schema_digest, Digest(benchmark.get_schema().get_digest()));
-        if actual != expected {
-            return Err(WrongSchema { expected, actual });
+        if self.has_curators() {
+            return round.checked_sub(ACTIVATION_DELAY).filter(|round| *round > 0);
         }
-        Ok(())
+        self.get_benchmark(round)?.get_cutoff_round().filter(|_| self.has_version_2_rules())
     }
 
     /// Validates `settings`. The costly check of a key is skipped if `parent` has passed it.
@@ -165,12 +143,12 @@ impl Configuration {
 impl Settings {
     fn iterate_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
         let validators = self.validators.iter().flat_map(|v| [v.public_key, v.operator_key]);
-        let auditors = self.auditors.iter().map(|auditor| auditor.public_key);
+        let participants = self.auditors.iter().chain(&self.curators).map(|entry| entry.public_key);
         let curators = self.schedule.iter().filter_map(|entry| match entry.evaluation {
             Evaluation::Public => None,
             Evaluation::Holdout { curator, .. } => Some(curator),
         });
-        validators.chain(auditors).chain(curators)
+        validators.chain(participants).chain(curators)
     }
 
     /// Checks that `rules_version` is at least the version `required` for `feature`.
@@ -190,6 +168,12 @@ impl Settings {
         if let ModelLimit::MaxVerificationCost(_) = self.model_limit {
             self.require_rules("max_verification_cost", 2)?;
         }
+        if !self.curators.is_empty() || self.max_benchmark_age_seconds.is_some() {
+            self.require_rules("a curator", 2)?;
+        }
+        if !self.schema_changes.is_empty() {
+            self.require_rules("a schema change", 2)?;
+        }
         self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
     }
 
@@ -202,6 +186,9 @@ impl Settings {
         check_range("activation_round", self.activation_round, 1..=last_activation_round)?;
         let positive = 1..=u64::from(u32::MAX);
         check_range("rules_version", self.rules_version.into(), positive.clone())?;
+        check_range("the curator count", self.curators.len() as u64, 0..=MAX_CURATOR_COUNT)?;
+        let max_age_seconds = self.get_max_benchmark_age_seconds().into();
+        check_range("max_benchmark_age_seconds", max_age_seconds, positive.clone())?;
         if let Metric::Cost { false_alarm_price, miss_price } = self.reward_rule.metric {
             // With a price of 0, a constant classifier costs nothing and no model is ever paid.
             check_range("false_alarm_price", false_alarm_price.into(), positive.clone())?;
@@ -224,6 +211,8 @@ impl Settings {
         check_texts("api_url", validators.clone().map(|v| &v.api_url))?;
         check_texts("bank name", banks.clone().map(|bank| &bank.name))?;
         check_texts("auditor name", self.auditors.iter().map(|auditor| &auditor.name))?;
+        check_texts("curator name", self.curators.iter().map(|curator| &curator.name))?;
+        check_distinct("curator key", self.curators.iter().map(|curator| curator.public_key))?;
         check_distinct("validator key", validators.clone().map(|v| v.public_key))?;
         check_distinct("operator key", validators.map(|v| v.operator_key))?;
         check_distinct("bank key", banks.clone().filter_map(|bank| bank.public_key))?;
@@ -237,6 +226,9 @@ impl Settings {
     }
 
     fn check_schedule(&self) -> Result<(), ConfigurationError> {
+        if !self.schema_changes.is_sorted_by(|left, right| left.first_round < right.first_round) {
+            return Err(ConfigurationError::UnorderedSchedule);
+        }
         let mut previous_first_round = 0;
         let mut evaluations = BTreeMap::new();
         for entry in &self.schedule {

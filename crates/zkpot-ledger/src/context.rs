@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use zkpot_model::{MAX_PROOF_LENGTH, ProofContext, ProofVersion, Statement};
 
+use crate::registrations::Registrations;
 use crate::schedule::ACTIVATION_DELAY;
-use crate::state::Registrations;
 use crate::{
     BankId, BenchmarkDigest, Body, ChainId, ChangeError, Commitment, Committee, Configuration,
-    Digest, Header, MAX_HEADER_LENGTH, PublicKey, RecordHash, Round, RoundBenchmark,
+    Digest, Header, HoldoutQueue, MAX_HEADER_LENGTH, PublicKey, RecordHash, Round, RoundBenchmark,
     ScheduledBenchmark, SignedHeader, Submission, Transaction, UnsupportedRules, Verified,
 };
 
@@ -26,6 +26,14 @@ pub enum HeaderError {
     UnknownBank(PublicKey),
     #[error("key {0} is not an operator's in this round")]
     UnknownOperator(PublicKey),
+    #[error("key {0} is not a curator's in this round")]
+    UnknownCurator(PublicKey),
+    #[error("the holdout has feature schema {actual}, but this round announces schema {expected}")]
+    WrongSchema { expected: Digest, actual: Digest },
+    #[error("feature schema {0} is not the next scheduled one in this round")]
+    UnscheduledSchema(Digest),
+    #[error("benchmark {0} was not an unreleased holdout of this curator two rounds ago")]
+    NotAnnounced(BenchmarkDigest),
     #[error("the sender's signature is invalid")]
     InvalidSignature,
     #[error("the proof does not have the hash that the header names")]
@@ -66,6 +74,8 @@ pub struct RoundContext {
     committee: Committee,
     benchmark: Option<RoundBenchmark>,
     cutoff_registrations: Arc<Registrations>,
+    /// The rolling holdouts after round r - 2.
+    holdouts: HoldoutQueue,
 }
 
 impl RoundContext {
@@ -73,8 +83,9 @@ impl RoundContext {
         committee: Committee,
         benchmark: Option<RoundBenchmark>,
         cutoff_registrations: Arc<Registrations>,
+        holdouts: HoldoutQueue,
     ) -> Self {
-        Self { committee, benchmark, cutoff_registrations }
+        Self { committee, benchmark, cutoff_registrations, holdouts }
     }
 
     /// Returns the round.
@@ -148,6 +159,10 @@ impl RoundContext {
             let is_valid = scheme.is_valid(&digest, &header.sender, signature);
             is_valid.then_some(()).ok_or(HeaderError::InvalidSignature)
         };
+        let check_curator = || match configuration.is_curator(&header.sender) {
+            true => check_signature(),
+            false => Err(HeaderError::UnknownCurator(header.sender)),
+        };
         match &header.body {
             Body::Submission(submission) => {
                 let bank_id = configuration.get_sender_id(header)?;
@@ -156,6 +171,28 @@ impl RoundContext {
             }
             Body::Registration(_) => {
                 configuration.get_sender_id(header).and_then(|_| check_signature())
+            }
+            Body::AdvanceRegistration(body) => {
+                configuration.get_sender_id(header).and_then(|_| check_signature())?;
+                let next_schema = configuration.get_next_schema(header.round);
+                let is_next =
+                    next_schema.is_some_and(|next| next.schema_digest == body.schema_digest);
+                is_next.then_some(()).ok_or(HeaderError::UnscheduledSchema(body.schema_digest))
+            }
+            Body::Announcement(body) => {
+                check_curator()?;
+                let (expected, actual) =
+                    (configuration.get_schema_digest(header.round), body.schema_digest);
+                (actual == expected)
+                    .then_some(())
+                    .ok_or(HeaderError::WrongSchema { expected, actual })
+            }
+            Body::Release(body) => {
+                check_curator()?;
+                let holdout = self.holdouts.find_holdout(body.digest);
+                let is_releasable =
+                    holdout.is_some_and(|h| h.curator == header.sender && h.first_round.is_none());
+                is_releasable.then_some(()).ok_or(HeaderError::NotAnnounced(body.digest))
             }
             Body::Change(signed_change) => {
                 if !configuration.is_operator(&header.sender) {

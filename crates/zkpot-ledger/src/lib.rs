@@ -28,9 +28,12 @@ mod keys;
 mod merkle;
 mod metric;
 mod record;
+mod registrations;
 mod rewards;
+mod rolling;
 mod rules;
 mod schedule;
+mod schema;
 mod scoring;
 mod settings;
 mod state;
@@ -40,16 +43,14 @@ mod transaction;
 mod verified;
 
 pub use attempt::{Attempt, BootId, Nonce, SignedAttempt, Token};
-pub use body::{Body, BodyKind, Registration, Submission};
+pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
 pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
 pub use committee::{
     CertificateError, Committee, ValidatorIndex, get_fault_limit, get_quorum_size,
 };
-pub use configuration::{
-    Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, WrongSchema,
-};
+pub use configuration::{Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 pub use context::{HeaderError, RoundContext};
 pub use direct::{Admission, DirectRequest, DirectResponse, Goal, Progress};
 pub use edit_list::EditList;
@@ -65,10 +66,14 @@ pub use record::{
     RecordHeader, UpcomingBenchmarks,
 };
 pub use rewards::RewardRule;
+pub use rolling::{
+    AnnouncedHoldout, Announcement, HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release,
+};
 pub use rules::{NEWEST_RULES_VERSION, UnsupportedRules};
 pub use schedule::{
     ACTIVATION_DELAY, Evaluation, Round, RoundBenchmark, ScheduledBenchmark, Timing,
 };
+pub use schema::{ScheduledSchema, WrongSchema};
 pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
 pub use state::{LedgerState, RecordError};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};

@@ -10,8 +10,9 @@ use utoipa::ToSchema;
 use crate::claims::Finalize;
 use crate::rules::{MarkedOption, decode_value};
 use crate::{
-    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, Metric, RecordHash,
-    Round, RoundBenchmark, ScheduledBenchmark, TransactionId, ValidatorIndex, compute_hash, merkle,
+    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue, Metric,
+    RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId, ValidatorIndex,
+    compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -49,6 +50,11 @@ pub enum Outcome {
     },
     /// A configuration change.
     Change(ChangeResult),
+    /// An announcement or release of a rolling holdout.
+    Curated {
+        /// False if it repeats an earlier one, exceeds the curator's limit, or comes too late.
+        is_effective: bool,
+    },
 }
 
 /// One admitted transaction.
@@ -89,6 +95,8 @@ pub struct UpcomingBenchmarks {
     /// The benchmark of the round after that. If this record is its cut-off record, the hash is
     /// absent, because a record cannot contain its own hash.
     pub round_after_next: Option<RoundBenchmark>,
+    /// The rolling holdouts that later rounds may use.
+    pub holdouts: HoldoutQueue,
 }
 
 /// The summary of a record, which commits to all of it and to all earlier records.

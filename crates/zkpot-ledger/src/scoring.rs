@@ -75,10 +75,12 @@ impl Configuration {
                         && summary.benchmark.map(|entry| entry.digest)
                             == Some(submission.benchmark_digest)
                 }
-                (Body::Registration(_), Outcome::Registered { bank, .. }) => {
-                    sender_id == Some(bank)
-                }
-                (Body::Change(_), Outcome::Change(_)) => true,
+                (
+                    Body::Registration(_) | Body::AdvanceRegistration(_),
+                    Outcome::Registered { bank, .. },
+                ) => sender_id == Some(bank),
+                (Body::Change(_), Outcome::Change(_))
+                | (Body::Announcement(_) | Body::Release(_), Outcome::Curated { .. }) => true,
                 _ => false,
             };
             is_outcome_consistent && (header.chain_id, header.round) == (self.chain_id, round)
@@ -90,7 +92,7 @@ impl Configuration {
             && entries.iter().filter(is_applied).count()
                 == usize::from(summary.scheduled_configuration_hash.is_some())
             && (summary.chain_id, summary.configuration_hash) == (self.chain_id, self.get_hash())
-            && summary.benchmark == self.get_benchmark(round)
+            && (self.has_curators() || summary.benchmark == self.get_benchmark(round))
             && summary.upcoming.is_some() == self.has_version_2_rules()
             && (summary.metric, summary.reward_pool) == (rule.metric, rule.reward_pool)
             && summary.unallocated == rule.reward_pool - ranking.sum_rewards();

@@ -10,8 +10,10 @@ use zkpot_model::ModelShape;
 use crate::rules::{MarkedOption, decode_value, reject_encoding};
 use crate::{
     ChainId, ConfigurationHash, Digest, HeaderError, PublicKey, RewardRule, Round,
-    ScheduledBenchmark, Timing,
+    ScheduledBenchmark, ScheduledSchema, Timing,
 };
+
+const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
 
 /// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
 pub type BankId = u32;
@@ -46,7 +48,7 @@ pub struct Bank {
     pub delegate: Option<String>,
 }
 
-/// An auditor, which may read the ledger.
+/// An auditor or a curator. Both may read the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -103,7 +105,7 @@ pub struct Settings {
     pub banks: Vec<Bank>,
     /// The auditors.
     pub auditors: Vec<Participant>,
-    /// The digest of the feature schema that all benchmarks share.
+    /// The digest of the first feature schema. See [`Settings::get_schema_digest`].
     pub schema_digest: Digest,
     /// The benchmarks, in ascending order of first round. Earlier rounds admit no submission.
     pub schedule: Vec<ScheduledBenchmark>,
@@ -116,6 +118,15 @@ pub struct Settings {
     /// The limit on a model's size.
     #[serde(flatten)]
     pub model_limit: ModelLimit,
+    /// The curators of rolling holdouts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub curators: Vec<Participant>,
+    /// How long rounds use one rolling holdout; a day if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_benchmark_age_seconds: Option<u32>,
+    /// The later feature schemas, in ascending order of first round.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub schema_changes: Vec<ScheduledSchema>,
 }
 
 fn get_implicit_rules_version() -> u32 {
@@ -127,6 +138,11 @@ fn is_implicit_rules_version(rules_version: &u32) -> bool {
 }
 
 impl Settings {
+    /// Returns `max_benchmark_age_seconds`, or its default.
+    pub fn get_max_benchmark_age_seconds(&self) -> u32 {
+        self.max_benchmark_age_seconds.unwrap_or(DEFAULT_MAX_BENCHMARK_AGE_SECONDS)
+    }
+
     /// Checks that `shape` is within `model_limit`.
     pub fn check_model_size(&self, shape: &ModelShape) -> Result<(), HeaderError> {
         let (unit, actual, max) = match (self.model_limit, shape) {
@@ -158,7 +174,11 @@ impl BorshSerialize for Settings {
         borsh::to_writer(&mut *writer, &(identity, members, rules))?;
         match version_1_limit {
             Some(max_hidden_units) => borsh::to_writer(writer, &max_hidden_units),
-            None => borsh::to_writer(writer, &(self.rules_version, self.model_limit)),
+            None => {
+                let holdouts =
+                    (&self.curators, self.max_benchmark_age_seconds, &self.schema_changes);
+                borsh::to_writer(writer, &(self.rules_version, self.model_limit, holdouts))
+            }
         }
     }
 }
@@ -179,12 +199,17 @@ impl BorshDeserialize for Settings {
             reward_rule: decode_value(reader)?,
             rules_version: get_implicit_rules_version(),
             model_limit: ModelLimit::default(),
+            curators: Vec::new(),
+            max_benchmark_age_seconds: None,
+            schema_changes: Vec::new(),
         };
         if !is_extended {
             settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
             return Ok(settings);
         }
         (settings.rules_version, settings.model_limit) = decode_value(reader)?;
+        (settings.curators, settings.max_benchmark_age_seconds, settings.schema_changes) =
+            decode_value(reader)?;
         if !settings.has_version_2_rules() {
             return reject_encoding("extended settings must have rules_version 2 or later");
         }

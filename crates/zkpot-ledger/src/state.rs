@@ -8,18 +8,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::record::compute_entries_root;
+use crate::registrations::{Registrations, apply_registrations};
 use crate::rules::decode_value;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::scoring::{Headers, Ranking};
 use crate::{
-    Balances, BankId, Body, ChangeResult, Committee, Configuration, Entry, Header, HeaderError,
-    MetricValue, Outcome, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
-    RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
-    ValidatorIndex,
+    Balances, BankId, Body, ChangeResult, Committee, Configuration, Digest, Entry, Header,
+    HeaderError, HoldoutQueue, MetricValue, Outcome, Record, RecordHash, RecordHeader,
+    Registration, Round, RoundBenchmark, RoundContext, SignatureScheme, TransactionId,
+    UnsupportedRules, UpcomingBenchmarks, ValidatorIndex,
 };
-
-/// Each bank's current registration, with the id of the transaction that made it.
-pub(crate) type Registrations = BTreeMap<BankId, (TransactionId, Registration)>;
 
 /// Why a record cannot follow a state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,8 +45,19 @@ pub struct LedgerState {
     registrations: Arc<Registrations>,
     /// The registrations as of each past cut-off round whose benchmark is still to be used.
     cutoff_registrations: BTreeMap<Round, Arc<Registrations>>,
-    /// The record hashes of those cut-off rounds that had rules version 2.
+    extension: StateExtension,
+}
+
+/// The state that rules version 2 adds. It stays empty under version 1.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct StateExtension {
+    /// The record hash of each round in `cutoff_registrations` that had rules version 2.
     cutoff_record_hashes: BTreeMap<Round, RecordHash>,
+    holdouts: HoldoutQueue,
+    /// `holdouts` one round earlier, which decides the releases that the next round admits.
+    previous_holdouts: HoldoutQueue,
+    /// The registrations for feature schemas that have been scheduled, by schema digest.
+    advance_registrations: BTreeMap<Digest, Arc<Registrations>>,
 }
 
 impl LedgerState {
@@ -63,7 +72,7 @@ impl LedgerState {
             balances: Arc::default(),
             registrations: Arc::default(),
             cutoff_registrations: BTreeMap::new(),
-            cutoff_record_hashes: BTreeMap::new(),
+            extension: StateExtension::default(),
         }
     }
 
@@ -92,6 +101,11 @@ impl LedgerState {
         self.registrations.get(&bank_id).copied()
     }
 
+    /// Returns the rolling holdouts that later rounds may use.
+    pub fn get_holdout_queue(&self) -> &HoldoutQueue {
+        &self.extension.holdouts
+    }
+
     /// Returns the configuration of the next round.
     pub fn get_configuration(&self) -> &Arc<Configuration> {
         &self.configuration
@@ -104,9 +118,10 @@ impl LedgerState {
 
     /// Returns the benchmark of `round` if it is one of the next two rounds and has one.
     pub fn get_benchmark(&self, round: Round) -> Option<RoundBenchmark> {
-        let scheduled = self.find_configuration(round)?.get_benchmark(round)?;
+        let scheduled =
+            self.get_holdout_queue().select_benchmark(self.find_configuration(round)?, round)?;
         let cutoff_round = scheduled.get_cutoff_round();
-        let hash = cutoff_round.and_then(|round| self.cutoff_record_hashes.get(&round));
+        let hash = cutoff_round.and_then(|round| self.extension.cutoff_record_hashes.get(&round));
         Some(RoundBenchmark { scheduled, cutoff_record_hash: hash.copied() })
     }
 
@@ -121,7 +136,9 @@ impl LedgerState {
         let cutoff_round = benchmark.and_then(|benchmark| benchmark.scheduled.get_cutoff_round());
         let registrations = cutoff_round.and_then(|round| self.cutoff_registrations.get(&round));
         let registrations = registrations.cloned().unwrap_or_default();
-        Some(Arc::new(RoundContext::new(committee, benchmark, registrations)))
+        let StateExtension { holdouts, previous_holdouts, .. } = &self.extension;
+        let holdouts = if round == self.round + 1 { previous_holdouts } else { holdouts };
+        Some(Arc::new(RoundContext::new(committee, benchmark, registrations, holdouts.clone())))
     }
 
     fn find_configuration(&self, round: Round) -> Option<&Arc<Configuration>> {
@@ -154,6 +171,8 @@ impl LedgerState {
         let applied_change_id = applied_change.as_ref().map(|(id, _)| *id);
         next.scheduled_configuration = applied_change.map(|(_, child)| Arc::new(child));
         next.apply_registrations(configuration, &headers)?;
+        next.extension.previous_holdouts = self.get_holdout_queue().clone();
+        let curated_ids = next.extension.holdouts.apply_headers(configuration, round, &headers);
         next.retain_cutoffs();
         let ranking = Ranking::new(configuration, &headers)?;
         next.pay_rewards(configuration, &ranking);
@@ -166,9 +185,12 @@ impl LedgerState {
                 Body::Submission(_) => {
                     ranking.get_outcome(configuration.get_sender_id(header)?, id)
                 }
-                Body::Registration(_) => {
+                Body::Announcement(_) | Body::Release(_) => {
+                    Outcome::Curated { is_effective: curated_ids.contains(&id) }
+                }
+                Body::Registration(_) | Body::AdvanceRegistration(_) => {
                     let bank = configuration.get_sender_id(header)?;
-                    Outcome::Registered { bank, is_current: next.registrations[&bank].0 == id }
+                    Outcome::Registered { bank, is_current: next.is_current_registration(bank, id) }
                 }
                 Body::Change(_) if applied_change_id == Some(id) => {
                     Outcome::Change(ChangeResult::Applied)
@@ -202,7 +224,7 @@ impl LedgerState {
         };
         next.record_hash = header.compute_hash();
         if configuration.has_version_2_rules() && next.cutoff_registrations.contains_key(&round) {
-            next.cutoff_record_hashes.insert(round, next.record_hash);
+            next.extension.cutoff_record_hashes.insert(round, next.record_hash);
         }
         Ok((Record { header, entries }, next))
     }
@@ -246,39 +268,43 @@ impl LedgerState {
         configuration: &Configuration,
         headers: &Headers,
     ) -> Result<(), HeaderError> {
-        let get_precedence = |(id, registration): &(TransactionId, Registration)| {
-            (registration.sequence_number, Reverse(*id))
-        };
-        let mut winners = Registrations::new();
-        for (&id, header) in headers {
-            let Body::Registration(registration) = header.body else { continue };
-            let bank_id = configuration.get_sender_id(header)?;
-            // Under version 1, a registration also competes with that of an earlier round.
-            let earlier =
-                self.registrations.get(&bank_id).filter(|_| !configuration.has_version_2_rules());
-            let winner = winners.entry(bank_id).or_insert(*earlier.unwrap_or(&(id, registration)));
-            *winner = std::cmp::max_by_key(*winner, (id, registration), get_precedence);
+        let advance = &mut self.extension.advance_registrations;
+        if let Some(adopted) = advance.remove(&configuration.get_schema_digest(self.round)) {
+            Arc::make_mut(&mut self.registrations).extend(adopted.iter());
         }
-        if !winners.is_empty() {
-            Arc::make_mut(&mut self.registrations).extend(winners);
+        let next_schema = configuration.get_next_schema(self.round).map(|next| next.schema_digest);
+        let is_advance = |body: &Body| matches!(body, Body::AdvanceRegistration(_));
+        if let Some(registrations) = next_schema.map(|digest| advance.entry(digest).or_default()) {
+            apply_registrations(registrations, configuration, headers, |body| {
+                body.get_registration().filter(|_| is_advance(body))
+            })?;
         }
-        Ok(())
+        apply_registrations(&mut self.registrations, configuration, headers, |body| {
+            body.get_registration().filter(|_| !is_advance(body))
+        })
+    }
+
+    fn is_current_registration(&self, bank_id: BankId, id: TransactionId) -> bool {
+        let mut tables = self.extension.advance_registrations.values().chain([&self.registrations]);
+        tables.any(|table| table.get(&bank_id).is_some_and(|(current_id, _)| *current_id == id))
     }
 
     /// Keeps the cut-off rounds up to `self.round` whose benchmarks are still to be used.
     fn retain_cutoffs(&mut self) {
         let remaining = self.get_newest_configuration().get_benchmarks_from(self.round + 1);
-        let cutoff_rounds: BTreeSet<_> =
-            remaining.iter().filter_map(|entry| entry.get_cutoff_round()).collect();
+        let scheduled = remaining.iter().filter_map(|entry| entry.get_cutoff_round());
+        let rolling = self.get_holdout_queue().0.iter().map(|holdout| holdout.cutoff_round);
+        let cutoff_rounds: BTreeSet<_> = scheduled.chain(rolling).collect();
         self.cutoff_registrations.insert(self.round, Arc::clone(&self.registrations));
         self.cutoff_registrations.retain(|round, _| cutoff_rounds.contains(round));
-        self.cutoff_record_hashes.retain(|round, _| cutoff_rounds.contains(round));
+        self.extension.cutoff_record_hashes.retain(|round, _| cutoff_rounds.contains(round));
     }
 
     fn describe_upcoming_benchmarks(&self) -> Box<UpcomingBenchmarks> {
         Box::new(UpcomingBenchmarks {
             next_round: self.get_benchmark(self.round + 1),
             round_after_next: self.get_benchmark(self.round + 2),
+            holdouts: self.get_holdout_queue().clone(),
         })
     }
 
@@ -299,7 +325,7 @@ impl BorshSerialize for LedgerState {
         let banks = (&self.balances, &self.registrations, &self.cutoff_registrations);
         borsh::to_writer(&mut *writer, &(position, rules, banks))?;
         if self.configuration.has_version_2_rules() {
-            borsh::to_writer(writer, &self.cutoff_record_hashes)?;
+            borsh::to_writer(writer, &self.extension)?;
         }
         Ok(())
     }
@@ -316,10 +342,10 @@ impl BorshDeserialize for LedgerState {
             balances: decode_value(reader)?,
             registrations: decode_value(reader)?,
             cutoff_registrations: decode_value(reader)?,
-            cutoff_record_hashes: BTreeMap::new(),
+            extension: StateExtension::default(),
         };
         if state.configuration.has_version_2_rules() {
-            state.cutoff_record_hashes = decode_value(reader)?;
+            state.extension = decode_value(reader)?;
         }
         Ok(state)
     }

@@ -72,6 +72,9 @@ impl TestConsortium {
             reward_rule: RewardRule::default(),
             rules_version: NEWEST_RULES_VERSION,
             model_limit: ModelLimit::default(),
+            curators: Vec::new(),
+            max_benchmark_age_seconds: None,
+            schema_changes: Vec::new(),
         };
         Self { validator_keys, bank_keys, settings }
     }

@@ -1,4 +1,4 @@
-//! What members send: submissions, registrations and configuration changes.
+//! What members send: submissions, registrations, configuration changes and holdouts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

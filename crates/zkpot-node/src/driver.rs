@@ -206,6 +206,7 @@ impl Driver {
                 writes.iter().for_each(|write| self.observe_write(write));
                 self.services.storage.start_write(writes);
             }
+            Effect::CheckBenchmark(id, digest) => self.services.benchmarks.send_verdict(id, digest),
             Effect::Read(read) => self.services.storage.start_read(read),
             Effect::Verify(job) => self.services.workers.start_verification(job),
             Effect::DeferVerification(id) => self.services.workers.defer_verification(id),

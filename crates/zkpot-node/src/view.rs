@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::Status;
 use zkpot_ledger::{
-    Balances, BenchmarkDigest, Configuration, LedgerState, PublicKey, Round, Validator,
+    ACTIVATION_DELAY, Balances, BenchmarkDigest, Configuration, LedgerState, PublicKey, Round,
+    Validator,
 };
 
 /// The part that changes about once per round.
@@ -81,11 +82,13 @@ impl LedgerView {
         [self.ledger.get_newest_configuration(), self.ledger.get_configuration()]
     }
 
-    /// Returns the benchmark that is scheduled for `round`, which is not final yet.
+    /// Returns the benchmark of `round`, which is not final yet, if it is known.
     pub fn find_benchmark(&self, round: Round) -> Option<BenchmarkDigest> {
-        let mut configurations = self.get_configurations().into_iter();
-        let configuration = configurations.find(|c| c.activation_round <= round)?;
-        configuration.get_benchmark(round).map(|entry| entry.digest)
+        if round <= self.ledger.get_round() + ACTIVATION_DELAY {
+            return self.ledger.get_benchmark(round).map(|benchmark| benchmark.scheduled.digest);
+        }
+        let newest = self.ledger.get_newest_configuration();
+        newest.get_benchmark(round).filter(|_| !newest.has_curators()).map(|entry| entry.digest)
     }
 
     /// Returns whether `key` is in the configuration of one of the open rounds.

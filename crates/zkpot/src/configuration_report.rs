@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
-use zkpot_ledger::{Configuration, ConfigurationHash, get_quorum_size};
+use zkpot_ledger::{Configuration, ConfigurationHash, ScheduledSchema, get_quorum_size};
 
 use crate::format::{format_benchmark, format_reward_rule, format_table};
 
@@ -38,6 +38,17 @@ impl fmt::Display for ConfigurationReport<'_> {
         writeln!(formatter, "{}\n", format_table(["Id", "Bank", "Delegate", "Key"], banks))?;
         for auditor in &configuration.auditors {
             writeln!(formatter, "Auditor:    {} with key {}", auditor.name, auditor.public_key)?;
+        }
+        for curator in &configuration.curators {
+            writeln!(formatter, "Curator:    {} with key {}", curator.name, curator.public_key)?;
+        }
+        if configuration.has_curators() {
+            let seconds = configuration.get_max_benchmark_age_seconds();
+            writeln!(formatter, "Holdouts:   rolling, each used for at most {seconds} s")?;
+        }
+        writeln!(formatter, "Schema:     {} from round 1", configuration.schema_digest)?;
+        for ScheduledSchema { first_round, schema_digest } in &configuration.schema_changes {
+            writeln!(formatter, "Schema:     {schema_digest} from round {first_round}")?;
         }
         for benchmark in &configuration.schedule {
             writeln!(formatter, "Benchmark:  {}", format_benchmark(benchmark))?;

@@ -1,7 +1,7 @@
 //! The text form of values that several reports contain.
 
 use comfy_table::{Table, presets};
-use zkpot_ledger::{Edit, Evaluation, RewardRule, ScheduledBenchmark, Validator};
+use zkpot_ledger::{Edit, Evaluation, RewardRule, ScheduledBenchmark, ScheduledSchema, Validator};
 
 /// Returns `rows` in aligned columns below `header`.
 pub fn format_table<const N: usize>(
@@ -67,6 +67,16 @@ pub fn describe_edit(edit: &Edit) -> String {
         Edit::SetMaxHiddenUnits(limit) => format!("Limit models to {limit} hidden units"),
         Edit::SetMaxVerificationCost(limit) => {
             format!("Limit models to a verification cost of {limit}")
+        }
+        Edit::AddCurator(curator) => {
+            format!("Appoint curator {:?}: key {}", curator.name, curator.public_key)
+        }
+        Edit::RemoveCurator { name } => format!("Remove curator {name:?}"),
+        Edit::SetMaxBenchmarkAgeSeconds(seconds) => {
+            format!("Use each rolling holdout for at most {seconds} s")
+        }
+        Edit::ScheduleSchema(ScheduledSchema { first_round, schema_digest }) => {
+            format!("Adopt feature schema {schema_digest} in round {first_round}")
         }
         Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }

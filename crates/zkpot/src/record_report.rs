@@ -6,8 +6,9 @@ use serde::Serialize;
 use zkpot_bank::ScoreReport;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
-    BankId, Body, ChangeResult, Commitment, Configuration, Digest, Ed25519, Edit, Entry,
-    FinalRecord, Outcome, RecordHash, RecordHeader, SignatureScheme, TransactionId,
+    AdvanceRegistration, AnnouncedHoldout, BankId, Body, ChangeResult, Commitment, Configuration,
+    Digest, Ed25519, Edit, Entry, FinalRecord, Outcome, RecordHash, RecordHeader, SignatureScheme,
+    TransactionId,
 };
 
 use crate::format::{describe_edit, format_benchmark, format_table};
@@ -76,7 +77,11 @@ impl RecordReport {
                         reward,
                     });
                 }
-                (Body::Registration(body), Outcome::Registered { bank, is_current }) => {
+                (
+                    Body::Registration(body)
+                    | Body::AdvanceRegistration(AdvanceRegistration { registration: body, .. }),
+                    Outcome::Registered { bank, is_current },
+                ) => {
                     let (bank, commitment) = (get_name(bank), body.commitment);
                     registrations.push(RegistrationRow {
                         submission_id,
@@ -106,6 +111,8 @@ impl RecordReport {
                         approvers,
                     });
                 }
+                // The header lists the resulting holdouts.
+                (_, Outcome::Curated { .. }) => {}
                 _ => unreachable!("a quorum recomputed the record, so each outcome fits its body"),
             }
         }
@@ -164,6 +171,12 @@ impl fmt::Display for RecordReport {
         }
         for row in self.registrations.iter().filter(|row| row.is_current) {
             writeln!(formatter, "{} registered commitment {}", row.bank, row.commitment)?;
+        }
+        let holdouts = self.header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+        for AnnouncedHoldout { digest, cutoff_round, first_round, .. } in holdouts {
+            let status = first_round
+                .map_or("unreleased".to_owned(), |first| format!("used from round {first}"));
+            writeln!(formatter, "Holdout {digest:.16}: cut-off round {cutoff_round}, {status}")?;
         }
         for ChangeRow { change_hash, result, edits, approvers, .. } in &self.changes {
             writeln!(formatter, "Change {change_hash}: {result:?}")?;

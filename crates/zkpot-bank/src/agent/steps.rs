@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use tokio::sync::Mutex;
 use zkpot_client::{SubmitOptions, TransactionKind};
-use zkpot_ledger::{Round, TransactionId};
+use zkpot_ledger::{Round, ScheduledBenchmark, TransactionId};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
-use super::Event;
+use super::{Event, Step};
 use crate::{
     Bank, BankError, OutcomeName, SendOptions, SendReport, Status, explain_transaction,
     read_model_file,
@@ -47,16 +47,29 @@ impl StepContext {
     /// A change is final at least one round before it takes effect, so once per round suffices.
     pub async fn synchronize_configuration(self) -> Result<StepReport, BankError> {
         let is_complete = self.bank.session.synchronize().await?.has_quorum();
-        Ok(StepReport { is_complete, events: Vec::new() })
+        let round = self.bank.session.get_next_round();
+        let next_schema = self.bank.get_client().get_configuration(round).get_next_schema(round);
+        let model_schema = self.model_file.get_private_model().schema_digest;
+        let notice = next_schema
+            .filter(|next| is_complete && next.schema_digest.0 != model_schema)
+            .map(|next| Event::Error {
+                round,
+                step: Step::ReadModel,
+                message: BankError::SchemaChange(next).to_string(),
+            });
+        Ok(StepReport { is_complete, events: Vec::from_iter(notice) })
     }
 
     pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
         let Self { bank, model_file, .. } = self;
-        if bank.find_next_holdout(round).is_none() {
+        if bank.find_next_holdout(round).is_none()
+            && !bank.get_client().get_chain().get_newest().has_curators()
+        {
             return Ok(StepReport::COMPLETE);
         }
         let commitment = bank.compute_commitment(round, model_file.get_private_model())?;
-        if bank.find_registration(round).await? == Some(commitment) {
+        let schema_round = bank.find_schema_round(round, model_file.get_private_model())?;
+        if bank.find_registration(schema_round).await? == Some(commitment) {
             return Ok(StepReport::COMPLETE);
         }
         let report = bank.send_registration(&model_file, &SendOptions::default()).await?;
@@ -78,7 +91,7 @@ impl StepContext {
             Err(BankError::NoBenchmark(_)) => return Ok(StepReport::COMPLETE),
             result => result?,
         };
-        let model = self.select_model(benchmark.scheduled.get_cutoff_round()).await?;
+        let model = self.select_model(round, &benchmark.scheduled).await?;
         let connections = bank.get_client().keep_connected(round, &SubmitOptions::default());
         let transaction = bank.load_submission(round, benchmark, &model).await?;
         drop((connections, preparation));
@@ -110,14 +123,33 @@ impl StepContext {
         Ok(StepReport { is_complete: true, events })
     }
 
-    /// Returns the model that was registered by `cutoff_round`. Without a stored registration, the
-    /// current model may have been registered elsewhere.
-    async fn select_model(&self, cutoff_round: Option<Round>) -> Result<PrivateModel, BankError> {
-        if let Some(cutoff_round) = cutoff_round
+    /// Returns the model that was registered by the cut-off round of `benchmark`. Without a stored
+    /// registration, the current model may have been registered elsewhere.
+    async fn select_model(
+        &self,
+        round: Round,
+        benchmark: &ScheduledBenchmark,
+    ) -> Result<PrivateModel, BankError> {
+        if let Some(cutoff_round) = benchmark.get_cutoff_round()
             && let Some(commitment) = self.bank.find_registration(cutoff_round).await?
         {
             return Ok(read_model_file(&self.bank.get_model_path(commitment))?.into_private_model());
         }
-        Ok(self.model_file.get_private_model().clone())
+        // The file may be replaced with a model for the next schema while rounds still need this one.
+        let (session, model) = (&self.bank.session, self.model_file.get_private_model());
+        let schema_digest =
+            session.get_client().get_configuration(round).get_benchmark_schema(benchmark);
+        let path = session.get_state_path(format!("models/schema-{schema_digest}.zkm"));
+        let stored = read_model_file(&path).ok().map(ModelFile::into_private_model);
+        if model.schema_digest != schema_digest.0 {
+            return stored.ok_or(BankError::WrongSchema {
+                expected: schema_digest,
+                actual: model.schema_digest.into(),
+            });
+        }
+        if stored.as_ref() != Some(model) {
+            session.store_file(&path, &*self.model_file)?;
+        }
+        Ok(model.clone())
     }
 }

@@ -52,7 +52,8 @@ fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &st
     let validators = settings.validators.iter().map(|entry| ("validator", entry.name.as_str()));
     let banks = settings.banks.iter().map(|entry| ("bank", entry.name.as_str()));
     let auditors = settings.auditors.iter().map(|entry| ("auditor", entry.name.as_str()));
-    validators.chain(banks).chain(auditors)
+    let curators = settings.curators.iter().map(|entry| ("curator", entry.name.as_str()));
+    validators.chain(banks).chain(auditors).chain(curators)
 }
 
 /// Removes differences of case, of the kind and amount of whitespace, and of zero-width spaces.

@@ -36,7 +36,8 @@ pub enum GovernanceError {
     #[error("the benchmark with first_round {first_round}: {cause}")]
     InvalidBenchmark { first_round: Round, cause: &'static str },
     #[error(
-        "there is no [[benchmarks]] entry; choose evaluation = \"public\" or \"holdout\" in one"
+        "there is no [[benchmarks]] entry; add [[curators]] for rolling holdouts, or an entry with \
+         evaluation = \"public\" or \"holdout\""
     )]
     NoBenchmark,
     #[error("no [[benchmarks]] entry has a `file`, so `schema_digest` is required")]
@@ -109,6 +110,9 @@ struct GenesisFile {
     banks: Vec<BankEntry>,
     #[serde(default)]
     auditors: Vec<Participant>,
+    #[serde(default)]
+    curators: Vec<Participant>,
+    max_benchmark_age_seconds: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -208,8 +212,10 @@ impl BenchmarkEntry {
 pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     let file: GenesisFile = read_toml(path)?;
     let mut schema_digest = file.schema_digest;
-    let mut schedule = resolve_entries(file.benchmarks, path, &mut schema_digest)?;
-    if schedule.is_empty() {
+    let mut schedule = (file.benchmarks.into_iter())
+        .map(|entry| entry.resolve_entry(get_directory(path), &mut schema_digest))
+        .collect::<Result<Vec<_>, _>>()?;
+    if schedule.is_empty() && file.curators.is_empty() {
         return Err(GovernanceError::NoBenchmark);
     }
     schedule.sort_by_key(|entry| entry.first_round);
@@ -231,6 +237,9 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         banks: banks.collect(),
         validators: file.validators,
         auditors: file.auditors,
+        curators: file.curators,
+        max_benchmark_age_seconds: file.max_benchmark_age_seconds,
+        schema_changes: Vec::new(),
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,
         schedule,
         reward_rule: file.reward_rule,
@@ -254,8 +263,19 @@ pub fn create_change(
     activation_round: Round,
 ) -> Result<Change, GovernanceError> {
     let ChangeFile { mut edits, benchmarks, .. } = read_toml(path)?;
-    let schedule = resolve_entries(benchmarks, path, &mut Some(parent.schema_digest))?;
-    edits.extend(schedule.into_iter().map(Edit::ScheduleBenchmark));
+    let mut settings = Settings { activation_round, ..Settings::clone(parent) };
+    for edit in &edits {
+        if let Edit::ScheduleSchema(schema) = edit {
+            settings.schedule_schema(*schema)?;
+        }
+    }
+    for entry in benchmarks {
+        let schema_digest =
+            settings.get_schema_digest(entry.cutoff_round.unwrap_or(entry.first_round));
+        edits.push(Edit::ScheduleBenchmark(
+            entry.resolve_entry(get_directory(path), &mut Some(schema_digest))?,
+        ));
+    }
     if edits.is_empty() {
         return Err(GovernanceError::NoEdits);
     }
@@ -264,17 +284,6 @@ pub fn create_change(
     let child = change.apply_to(parent, activation_round)?;
     check_new_members(&child, Some(parent))?;
     Ok(change)
-}
-
-fn resolve_entries(
-    entries: Vec<BenchmarkEntry>,
-    path: &Path,
-    schema_digest: &mut Option<Digest>,
-) -> Result<Vec<ScheduledBenchmark>, GovernanceError> {
-    entries
-        .into_iter()
-        .map(|entry| entry.resolve_entry(get_directory(path), schema_digest))
-        .collect()
 }
 
 fn parse_start_time(value: toml::Value) -> Result<u64, GovernanceError> {

@@ -178,3 +178,24 @@ fn refuses_a_past_benchmark_as_a_holdout_after_it_has_left_the_schedule() {
     let result = check_digest(genesis.schedule[0].digest);
     assert!(matches!(result, Err(GovernanceError::ReusedHoldout { first_round: 1, .. })));
 }
+
+#[test]
+fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
+    let curator = "[[curators]]\nname = 'Fraud desk'\npublic_key = 'KEY0'";
+    let text = format!("schema_digest = 'KEY4'{}", GENESIS.replace("[[benchmarks]]", curator));
+    let genesis = read_genesis(&text).unwrap();
+    assert_eq!((genesis.has_curators(), genesis.get_max_benchmark_age_seconds()), (true, 86_400));
+
+    let (directory, path) = write_description("");
+    let benchmark = Benchmark::read_file(&directory.path().join("public.zkb")).unwrap();
+    let schema_digest = zkpot_ledger::Digest(benchmark.get_schema().get_digest());
+    let schedule_benchmark = |first_round: &str| {
+        let edit =
+            format!("schedule_schema = {{ first_round = 9, schema_digest = '{schema_digest}' }}");
+        let entry = PUBLIC_ENTRY.replace('1', first_round);
+        fs::write(&path, format!("[[edits]]\n{edit}\n[[benchmarks]]\n{entry}")).unwrap();
+        create_change(&path, &genesis, 3)
+    };
+    schedule_benchmark("9").unwrap();
+    assert!(matches!(schedule_benchmark("8"), Err(GovernanceError::WrongSchema { .. })));
+}

@@ -8,5 +8,6 @@ mod configuration;
 mod encoding;
 mod holdout;
 mod rewards;
+mod rolling;
 mod support;
 mod versions;

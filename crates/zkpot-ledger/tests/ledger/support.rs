@@ -84,6 +84,7 @@ impl TestLedger {
         let headers = transactions.iter().map(Transaction::get_header);
         let (record, state) = self.state.build_record(headers).unwrap();
         assert_eq!(self.state.apply_record(&record).as_ref(), Ok(&state));
+        assert_eq!(self.state.get_configuration().check_record(&record), Ok(()));
         let record = self.consortium.finalize_record(&self.get_committee(), record);
         self.state = borsh::from_slice(&borsh::to_vec(&state).unwrap()).unwrap();
         assert_eq!(self.state, state);

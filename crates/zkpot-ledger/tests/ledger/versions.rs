@@ -66,6 +66,7 @@ fn version_1_admits_nothing_of_version_2_but_its_activation() {
     for edits in [
         vec![Edit::SetRewardRule(rule), Edit::SetRewardRule(RewardRule::default())],
         vec![Edit::SetMaxVerificationCost(9), Edit::SetMaxHiddenUnits(9)],
+        vec![Edit::SetMaxBenchmarkAgeSeconds(9)],
         vec![Edit::SetRulesVersion(2), Edit::SetMaxVerificationCost(9)],
     ] {
         let message = ledger.check_admission(&ledger.sign_edits(edits)).unwrap_err().to_string();

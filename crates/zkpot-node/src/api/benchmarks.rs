@@ -10,7 +10,8 @@ use axum::response::{IntoResponse, Response};
 use tokio_util::io::ReaderStream;
 use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, paths};
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, SignatureScheme,
+    BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
+    SignatureScheme,
 };
 
 use super::request::{PathParameters, QueryParameters};
@@ -79,13 +80,16 @@ pub(super) async fn put_benchmark(
     QueryParameters(release): QueryParameters<BenchmarkRelease>,
     body: Body,
 ) -> ApiResult<StatusCode> {
-    let (configuration, curator) = check_release(&api, digest, release).await?;
-    let has_reservation = |key: &PublicKey| curator == Some(*key) || configuration.is_operator(key);
+    let (configuration, entry) = check_release(&api, digest, release).await?;
+    let is_curator =
+        |key| matches!(entry.evaluation, Evaluation::Holdout { curator, .. } if curator == key);
+    let has_reservation = |key: &PublicKey| is_curator(*key) || configuration.is_operator(key);
     let budget = api.upload_budgets.get_budget(client.public_key.filter(has_reservation));
     let import = async {
         let mut file = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
         let blocks = receive_upload(body, &mut file, budget).await?;
-        let (file, schema_digest) = (file.into_std().await, configuration.schema_digest);
+        let (file, schema_digest) =
+            (file.into_std().await, configuration.get_benchmark_schema(&entry));
         let result = api.benchmarks.import_upload(digest, schema_digest, file).await;
         drop(blocks);
         result.map_err(|error| {
@@ -109,22 +113,27 @@ pub(super) async fn put_benchmark(
 }
 
 /// Checks that the benchmark is scheduled and, if it is a holdout, that it may be published now.
-/// Returns the configuration that schedules it, and a holdout's curator.
+/// Returns the configuration that schedules it, and its entry.
 async fn check_release(
     api: &Api,
     digest: BenchmarkDigest,
     release: BenchmarkRelease,
-) -> ApiResult<(Arc<Configuration>, Option<PublicKey>)> {
+) -> ApiResult<(Arc<Configuration>, ScheduledBenchmark)> {
     let view = api.view.get_ledger_view();
     check_recovered(view.reported_round)?;
+    let rolling = view.ledger.get_holdout_queue().find_holdout(digest);
     let scheduled = view.get_configurations().into_iter().find_map(|configuration| {
-        Some((configuration, configuration.schedule.iter().find(|entry| entry.digest == digest)?))
+        let entry = configuration.schedule.iter().copied().find(|entry| entry.digest == digest);
+        Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?))
     });
     let (configuration, entry) = scheduled.ok_or_else(|| {
-        Failure::new(ErrorCode::WrongBenchmark, format!("benchmark {digest} is not scheduled"))
+        Failure::new(
+            ErrorCode::WrongBenchmark,
+            format!("benchmark {digest} is not scheduled or announced"),
+        )
     })?;
     let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
-        return Ok((Arc::clone(configuration), None));
+        return Ok((Arc::clone(configuration), entry));
     };
     let chain_id = view.ledger.get_configuration().chain_id;
     let signed_digest = BenchmarkRelease::compute_digest(chain_id, digest);
@@ -136,5 +145,5 @@ async fn check_release(
         let message = format!("cut-off round {cutoff_round} is not final here yet");
         return Err(Failure::new(ErrorCode::ReleaseTooEarly, message));
     }
-    Ok((Arc::clone(configuration), Some(curator)))
+    Ok((Arc::clone(configuration), entry))
 }

@@ -10,9 +10,9 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use zkpot_consensus::Event;
+use zkpot_consensus::{Event, Verdict};
 use zkpot_files::{FileErrorKind, FileFormat, IfExists};
-use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState};
+use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, TransactionId};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
@@ -207,22 +207,33 @@ impl BenchmarkStore {
         None
     }
 
-    /// Starts to fetch the benchmarks of the rounds after `ledger`, and returns their digests.
+    /// Starts to fetch the benchmarks of the rounds after `ledger`, and returns the digests of those
+    /// that the two open rounds use.
     pub fn follow_schedule(&self, ledger: &LedgerState) -> BTreeSet<BenchmarkDigest> {
-        let round = ledger.get_round();
-        let (current, newest) = (ledger.get_configuration(), ledger.get_newest_configuration());
-        let next = current.get_benchmark(round + 1).map(|entry| (entry, current.schema_digest));
-        let later = newest.get_benchmarks_from(round + ACTIVATION_DELAY).iter().take(2);
-        let scheduled: BTreeMap<_, _> =
-            (later.map(|entry| (*entry, newest.schema_digest)).chain(next))
-                .filter(|(entry, _)| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
-                .map(|(entry, schema_digest)| (entry.digest, schema_digest))
-                .collect();
+        let (round, newest) = (ledger.get_round(), ledger.get_newest_configuration());
+        let open = (round + 1..=round + ACTIVATION_DELAY)
+            .filter_map(|round| Some(ledger.get_benchmark(round)?.scheduled));
+        let later = newest.get_benchmarks_from(round + ACTIVATION_DELAY).iter().take(2).copied();
+        let rolling = ledger.get_holdout_queue().0.iter().map(|holdout| holdout.to_scheduled());
+        let scheduled: BTreeMap<_, _> = (rolling.chain(later).chain(open.clone()))
+            .filter(|entry| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
+            .map(|entry| (entry.digest, newest.get_benchmark_schema(&entry)))
+            .collect();
         self.inventory.send_if_modified(|inventory| {
             inventory.refused.retain(|digest| scheduled.contains_key(digest));
             std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
         });
-        scheduled.into_keys().collect()
+        open.map(|entry| entry.digest).collect()
+    }
+
+    /// Tells the replica whether it may vote for the release `id` of the benchmark `digest`.
+    pub fn send_verdict(&self, id: TransactionId, digest: BenchmarkDigest) {
+        let mut verdict = Verdict::Valid;
+        if !self.contains_benchmark(digest) {
+            self.require_benchmark(digest);
+            verdict = Verdict::BenchmarkUnavailable;
+        }
+        self.inbox.send_event(Event::ProofVerified(id, verdict));
     }
 
     /// Fetches the benchmark of a waiting proof until it is stored.

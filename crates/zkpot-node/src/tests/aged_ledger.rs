@@ -21,7 +21,7 @@ use crate::ApiAccess;
 use crate::storage::{DataDirectory, DirectoryIdentity, StoreWriter};
 
 #[global_allocator]
-static HEAP: PeakAlloc = PeakAlloc;
+pub(super) static HEAP: PeakAlloc = PeakAlloc;
 
 const VALIDATOR_COUNT: usize = 4;
 /// The validator that starts with an empty disk. All before it have the whole history.
@@ -49,10 +49,10 @@ struct Costs {
 
 /// Fills the data directories before [`EMPTY_INDEX`], starts their validators, and returns the hash
 /// of each record.
-fn start_on_history(
+pub(super) fn start_on_history(
     cluster: &mut TestCluster,
     round_count: Round,
-    create_transactions: impl Fn(&TestCluster, Round) -> Vec<Transaction>,
+    create_transactions: impl Fn(&TestCluster, &LedgerState) -> Vec<Transaction>,
 ) -> Vec<RecordHash> {
     let genesis = cluster.consortium.build_genesis();
     let open_writer = |index: usize| {
@@ -66,7 +66,7 @@ fn start_on_history(
     let (mut hashes, mut writes) = (Vec::new(), Vec::new());
     for round in 1..=round_count {
         let context = state.get_round_context(round, &Ed25519).unwrap();
-        let transactions = create_transactions(cluster, round);
+        let transactions = create_transactions(cluster, &state);
         let (record, next) =
             state.build_record(transactions.iter().map(|t| t.get_header())).unwrap();
         let record = Arc::new(cluster.consortium.finalize_record(context.get_committee(), record));
@@ -97,7 +97,7 @@ fn start_on_history(
     hashes
 }
 
-fn count_bytes(path: &Path) -> u64 {
+pub(super) fn count_bytes(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.map(|entry| count_bytes(&entry.unwrap().path())).sum(),
         Err(_) => path.metadata().unwrap().len(),
@@ -185,7 +185,8 @@ fn votes_within_30_seconds_when_a_day_of_full_rounds_behind() {
         (cluster.consortium.build_genesis(), Prover::new(cluster.benchmark.clone()));
     let digest = BenchmarkDigest(cluster.benchmark.get_digest());
     let models: Vec<_> = (0..BANK_COUNT).map(|bank| cluster.generate_model(bank)).collect();
-    let hashes = start_on_history(&mut cluster, ROUNDS_PER_DAY, |cluster, round| {
+    let hashes = start_on_history(&mut cluster, ROUNDS_PER_DAY, |cluster, state| {
+        let round = state.get_round() + 1;
         map_on_each_core(cluster.consortium.bank_keys.iter().zip(&models), |(key, model)| {
             let context = genesis.build_proof_context(round, &key.get_public_key()).unwrap();
             let (statement, proof) = prover.prove(&context, model).unwrap();

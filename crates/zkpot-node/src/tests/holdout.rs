@@ -7,8 +7,8 @@ use zkpot_client::RequestError;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    BenchmarkDigest, Body, Evaluation, Registration, ScheduledBenchmark, SecretKey, Signer,
-    Transaction,
+    Announcement, BenchmarkDigest, Body, Evaluation, Participant, Registration, Release,
+    ScheduledBenchmark, SecretKey, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::compute_commitment;
@@ -135,4 +135,38 @@ fn is_ready_and_names_the_missing_benchmark_until_its_release() {
         (cluster.benchmark.get_digest().into(), BenchmarkRelease { signature: None });
     cluster.runtime.block_on(endpoint.store_benchmark(digest, release, file)).unwrap();
     assert_eq!(cluster.fetch_text("/ready"), (200, "ready\n".into()));
+}
+
+#[test]
+fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
+    let mut fixture = HoldoutCluster::new(4, 64);
+    // The test cluster signs attempts only with the keys of its consortium.
+    fixture.curator = fixture.cluster.consortium.bank_keys[0].clone();
+    let settings = &mut fixture.cluster.consortium.settings;
+    settings.schedule.truncate(1);
+    settings
+        .curators
+        .push(Participant { name: "curator".into(), public_key: fixture.curator.get_public_key() });
+    let (chain_id, schema_digest, digest) =
+        (settings.chain_id, settings.schema_digest, fixture.digest);
+    fixture.cluster.start_nodes(0..4);
+    let HoldoutCluster { cluster, holdout, curator, .. } = &fixture;
+    let sign_body =
+        |round, body| Transaction::sign(curator, chain_id, round, body, Default::default());
+    cluster
+        .submit_to(0, &sign_body(1, Body::Announcement(Announcement { digest, schema_digest })))
+        .unwrap();
+    assert_eq!(
+        cluster.expect_code(fixture.release_file(curator, holdout)),
+        ErrorCode::WrongBenchmark
+    );
+    cluster.finalize_round(2);
+
+    let release = sign_body(3, Body::Release(Release { digest }));
+    let code = cluster.submit_to(0, &release).unwrap_err().get_code();
+    assert_eq!(code, Some(ErrorCode::BenchmarkUnavailable));
+    cluster.runtime.block_on(fixture.release_file(curator, holdout)).unwrap();
+    cluster.submit_to(0, &release).unwrap();
+    let benchmark = cluster.finalize_round(3).record.header.find_benchmark(5).flatten();
+    assert_eq!(benchmark.unwrap().scheduled.digest, digest);
 }

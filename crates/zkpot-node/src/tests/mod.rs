@@ -4,6 +4,7 @@
 //! the speed of the machine.
 
 mod access;
+mod aged_configuration;
 mod aged_ledger;
 mod cluster;
 mod connections;

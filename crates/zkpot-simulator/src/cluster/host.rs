@@ -342,6 +342,7 @@ impl Cluster {
                     let delay_ms = self.random.random_range(0..=self.setup.max_disk_delay_ms);
                     self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
                 }
+                Effect::CheckBenchmark(..) => unreachable!("no simulated consortium has a curator"),
                 Effect::Verify(job) => self.queue_verification(index, job),
                 Effect::ConfirmRewards(record) => {
                     let event = Event::RewardsConfirmed(record.record.header.round);

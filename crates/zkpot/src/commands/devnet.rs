@@ -40,6 +40,9 @@ pub struct Arguments {
     /// its digest is stored; the curator releases the file. Repeatable.
     #[arg(long, value_name = "ROUND=FILE")]
     holdout: Vec<Holdout>,
+    /// Appoint the curator, so that `zkpot curator` can supply rolling holdouts.
+    #[arg(long)]
+    curator: bool,
     /// The number of validators [default: 31].
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=MAX_VALIDATOR_COUNT as i64))]
     validators: Option<u16>,
@@ -124,6 +127,9 @@ impl Arguments {
             );
             consortium.schedule_holdout(&benchmark, *first_round, first_round - ACTIVATION_DELAY);
         }
+        if self.curator {
+            consortium.appoint_curator();
+        }
         Ok(consortium)
     }
 
@@ -136,6 +142,7 @@ impl Arguments {
         ] {
             ensure!(given.is_none_or(|given| given == stored), "{option} was {stored}");
         }
+        ensure!(!self.curator || genesis.has_curators(), "--curator was not given");
         let holdouts = self.holdout.iter().map(|entry| (entry.first_round, &entry.path));
         for (round, path) in self.benchmark.iter().map(|path| (1, path)).chain(holdouts) {
             let digest = Benchmark::read_file(path)?.get_digest();

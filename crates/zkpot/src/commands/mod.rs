@@ -4,6 +4,7 @@ mod agent;
 mod audit;
 mod benchmark;
 mod change;
+mod curator;
 mod demo;
 mod devnet;
 mod explorer;
@@ -41,6 +42,8 @@ pub enum Command {
     Submit(submit::Arguments),
     /// Prove and submit the current model in every round, unattended.
     Agent(agent::Arguments),
+    /// Turn each labelled file of a directory into a rolling holdout, unattended.
+    Curator(curator::Arguments),
     /// Check a submission's signature and proof, offline.
     Verify(verify::Arguments),
     /// Explain a receipt.
@@ -78,6 +81,7 @@ impl Command {
             Self::Prove(arguments) => arguments.run(output),
             Self::Submit(arguments) => arguments.run(output),
             Self::Agent(arguments) => arguments.run(output),
+            Self::Curator(arguments) => arguments.run(output),
             Self::Verify(arguments) => arguments.run(output),
             Self::Receipt(arguments) => arguments.run(output),
             Self::Ledger(arguments) => arguments.run(output),

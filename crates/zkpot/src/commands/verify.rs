@@ -36,8 +36,14 @@ impl Arguments {
         let submission = SubmissionReport::new(&session, &transaction)?;
         let round = transaction.get_header().round;
         let committee = session.get_client().get_chain().get_committee(round)?;
-        let scheduled = committee.get_configuration().get_benchmark(round);
-        let expected = scheduled.ok_or(HeaderError::NoBenchmark(round))?.digest;
+        let expected = match committee.get_configuration() {
+            // Only a record names a rolling holdout, and this command is offline.
+            configuration if configuration.has_curators() => {
+                transaction.get_header().body.get_required_benchmark()
+            }
+            configuration => configuration.get_benchmark(round).map(|entry| entry.digest),
+        };
+        let expected = expected.ok_or(HeaderError::NoBenchmark(round))?;
         let benchmark = match &self.benchmark {
             Some(path) => Benchmark::read_file(path)?,
             None => session.find_benchmark(expected)?.with_context(|| {

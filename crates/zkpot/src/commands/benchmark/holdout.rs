@@ -83,7 +83,12 @@ impl FetchArguments {
         let report = block_on(async {
             let session = self.config.connect_session().await?;
             let round = self.round.unwrap_or_else(|| session.get_next_round());
-            let scheduled = session.get_client().get_configuration(round).get_benchmark(round);
+            let scheduled = match session.get_client().get_configuration(round) {
+                configuration if !configuration.has_curators() => {
+                    configuration.get_benchmark(round)
+                }
+                _ => session.get_client().fetch_round_benchmark(round).await?.map(|b| b.scheduled),
+            };
             let digest = scheduled.ok_or(HeaderError::NoBenchmark(round))?.digest;
             let benchmark = session.load_benchmark(digest).await?;
             benchmark.write_file(&self.output, IfExists::Fail)?;

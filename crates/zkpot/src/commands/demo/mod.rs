@@ -34,7 +34,7 @@ pub struct Arguments {
     /// The number of rounds with submissions.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     rounds: u16,
-    /// Score on rows that are released only after the banks have registered their models.
+    /// Score on a rolling holdout, which a curator releases only after the banks have registered their models.
     #[arg(long)]
     holdout: bool,
 }

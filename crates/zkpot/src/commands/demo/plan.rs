@@ -20,8 +20,10 @@ const ADMISSION_COST: Duration = Duration::from_millis(3);
 /// submissions into half of the round, so the cores are then busy for about a third of the time.
 const ROUND_SLACK_FACTOR: u32 = 5;
 
-/// In a holdout demo, banks register in this round, and the rows are released in the next.
+/// In a holdout demo, the banks register and the curator announces the rows in this round.
 pub const CUTOFF_ROUND: Round = 1;
+/// The round of the curator's release transaction.
+pub const RELEASE_ROUND: Round = CUTOFF_ROUND + ACTIVATION_DELAY;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -53,11 +55,12 @@ impl Plan {
             spread_over_cores(costs.verify + ADMISSION_COST, bank_count * validator_count);
         let mut round_duration = MIN_ROUND_DURATION.max(admission * ROUND_SLACK_FACTOR);
         if arguments.holdout {
-            // All proofs are made in the round between the cut-off and the first scored round.
+            // All proofs are made in the three rounds between the cut-off and the first scored round.
             let proof_count = (bank_count + 4) * usize::from(arguments.rounds);
-            round_duration = round_duration.max(spread_over_cores(costs.prove, proof_count) * 2);
+            round_duration =
+                round_duration.max(spread_over_cores(costs.prove, proof_count) * 2 / 3);
         }
-        let first_round = if arguments.holdout { CUTOFF_ROUND + ACTIVATION_DELAY } else { 1 };
+        let first_round = if arguments.holdout { RELEASE_ROUND + ACTIVATION_DELAY } else { 1 };
         Ok(Self {
             core_count,
             validator_count,

@@ -104,7 +104,9 @@ impl RoundReport {
                 ),
             }
         }
-        let (saved_count, entry_count) = (receipt_durations.len(), record.entries.len());
+        let bank_entries =
+            record.entries.iter().filter(|entry| !matches!(entry.outcome, Outcome::Curated { .. }));
+        let (saved_count, entry_count) = (receipt_durations.len(), bank_entries.count());
         ensure!(entry_count == saved_count, "{entry_count} entries for {saved_count} receipts");
         receipt_durations.sort_unstable();
         let mut leaderboard: Vec<_> = record.entries.iter().filter_map(find_standing).collect();

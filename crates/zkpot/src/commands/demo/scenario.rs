@@ -4,19 +4,21 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use rand::RngExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use zkpot_client::audit::{Source, audit_rounds};
-use zkpot_client::{Client, SubmitOptions, get_time_ms};
+use zkpot_client::{Client, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
-use zkpot_ledger::{Round, Timing};
+use zkpot_ledger::{
+    AnnouncedHoldout, Announcement, Body, Release, Round, SecretKey, Signer, Timing, Transaction,
+};
 
 use super::Arguments;
 use super::banks::{Banks, Cheat, Dataset, Request};
-use super::plan::{CUTOFF_ROUND, Plan};
+use super::plan::{CUTOFF_ROUND, Plan, RELEASE_ROUND};
 use super::report::{Report, Response, RoundReport};
 use crate::terminal::create_progress_bar;
 
@@ -49,11 +51,19 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
     let sender = Sender { client: client.clone(), banks: banks.clone(), timing: genesis.timing };
 
     if plan.is_holdout {
-        eprintln!("Round {CUTOFF_ROUND}: the banks register their models");
+        eprintln!("Round {CUTOFF_ROUND}: the curator announces a holdout, and the banks register");
+        let (key, digest) = (&consortium.curator_key, banks.get_benchmark().get_digest().into());
+        let announcement = Announcement { digest, schema_digest: genesis.schema_digest };
+        sender.send_body(key, CUTOFF_ROUND, Body::Announcement(announcement)).await?;
         sender.settle_round(CUTOFF_ROUND, banks.sign_registrations(CUTOFF_ROUND), true).await?;
         eprintln!("Round {CUTOFF_ROUND} is final: the curator releases the rows");
-        client.release_benchmark(&consortium.curator_key, banks.get_benchmark()).await?;
-        requests = prove_rounds(&banks, &plan).await?;
+        let curator = key.get_public_key();
+        let holdout =
+            AnnouncedHoldout { digest, curator, cutoff_round: CUTOFF_ROUND, first_round: None };
+        client.upload_benchmark(key, banks.get_benchmark(), holdout.to_scheduled()).await?;
+        let release = sender.send_body(key, RELEASE_ROUND, Body::Release(Release { digest }));
+        requests = tokio::try_join!(prove_rounds(&banks, &plan), release)?.0;
+        sleep_until_ms(genesis.timing.get_deadline_ms(RELEASE_ROUND)).await;
     }
 
     let mut rounds = Vec::new();
@@ -83,7 +93,7 @@ fn prepare_banks(arguments: Arguments) -> anyhow::Result<(Plan, Consortium, Bank
         dataset.benchmark.clone(),
     );
     if plan.is_holdout {
-        consortium.schedule_holdout(&dataset.benchmark, *plan.scored_rounds.start(), CUTOFF_ROUND);
+        consortium.appoint_curator();
     }
     let banks =
         Banks::train_models(dataset, consortium.bank_keys.clone(), consortium.build_genesis()?)?;
@@ -140,6 +150,20 @@ impl Sender {
         let (responses, finality_ms) = tokio::try_join!(responses, self.wait_for_finality(round))?;
         let record = self.client.fetch_record(round).await?;
         RoundReport::check_responses(&record.record, &responses, finality_ms, is_holdout)
+    }
+
+    /// Sends a transaction of the curator once `round` has opened.
+    async fn send_body(&self, key: &SecretKey, round: Round, body: Body) -> anyhow::Result<()> {
+        sleep_until_ms(self.timing.get_deadline_ms(round - 1)).await;
+        let chain_id = self.client.get_configuration(round).chain_id;
+        let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
+        let outcome =
+            self.client.submit(key, &transaction, &SubmitOptions::default()).await?.outcome;
+        ensure!(
+            matches!(outcome, SubmitOutcome::Saved(_)),
+            "the curator has no receipt: {outcome:?}"
+        );
+        Ok(())
     }
 
     async fn send_request(self, round: Round, request: Request) -> anyhow::Result<Response> {

@@ -28,7 +28,12 @@ impl Arguments {
             let bank = self.config.open_bank()?;
             let report = bank.register_model(&model_file, &self.send.to_options()).await?;
             let round = report.header.round;
-            match bank.find_next_holdout(round) {
+            let schema_round =
+                bank.find_schema_round(round, model_file.get_private_model()).unwrap_or(round);
+            match bank.find_next_holdout(schema_round) {
+                _ if bank.get_client().get_chain().get_newest().has_curators() => eprintln!(
+                    "The registration counts for the holdouts announced from round {schema_round} on"
+                ),
                 Some(entry) => eprintln!(
                     "A registration in round {round} counts for the holdout benchmark of round {}",
                     entry.first_round
