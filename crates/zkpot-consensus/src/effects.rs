@@ -7,7 +7,7 @@ use std::time::Duration;
 use zkpot_ledger::{PublicKey, Round, TransactionId};
 
 use crate::clock::LatencyEstimate;
-use crate::{Checkpoint, Effect, Message, RequestId, Response, Verdict, Write};
+use crate::{Effect, Message, ReportingState, RequestId, Response, Verdict, Write};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
 const MAX_HELD_COUNT: usize = 1 << 16;
@@ -22,8 +22,8 @@ pub(crate) enum LocalEvent {
     Verdict(TransactionId, Verdict),
     /// The record of this round is durable.
     RecordStored(Round),
-    /// This checkpoint is durable.
-    CheckpointStored(Checkpoint),
+    /// This reporting state is durable.
+    ReportingStateStored(ReportingState),
 }
 
 #[derive(Debug)]
@@ -193,7 +193,7 @@ mod tests {
     fn a_full_queue_keeps_the_messages_to_the_validator_itself() {
         let (own_key, peer) = (PublicKey([0; 32]), PublicKey([1; 32]));
         let mut effects = EffectQueue::new(own_key);
-        effects.queue_write(Write::Checkpoint(Checkpoint::default()));
+        effects.queue_write(Write::ReportingState(ReportingState::default()));
         for _ in 0..MAX_HELD_COUNT {
             effects.send_when_durable([peer], Message::RecordRequest(1));
         }

@@ -54,7 +54,7 @@ pub use refusal::Refusal;
 pub use replica::Replica;
 pub use status::{PeerStatus, Phase, RoundStatus, Status};
 pub use storage::{
-    Checkpoint, DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, Write,
+    DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, ReportingState, Write,
 };
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;

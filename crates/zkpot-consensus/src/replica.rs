@@ -45,15 +45,15 @@ impl Replica {
         state: DurableState,
         now: Timestamp,
     ) -> Self {
-        let DurableState { ledger, checkpoint, journal, stored_transactions } = state;
-        let (final_round, reported_round) = (ledger.get_round(), checkpoint.reported_round);
+        let DurableState { ledger, reporting_state, journal, stored_transactions } = state;
+        let (final_round, reported_round) = (ledger.get_round(), reporting_state.reported_round);
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
             recovery: Some(Recovery::default()),
             catch_up: CatchUp::default(),
-            backfill: Backfill::new(checkpoint.backfilled_round, final_round),
-            reporter: Reporter::new(checkpoint, final_round, &journal),
+            backfill: Backfill::new(reporting_state.backfilled_round, final_round),
+            reporter: Reporter::new(reporting_state, final_round, &journal),
             requests: RequestRouter::new(context.identity.boot_id),
             context,
             ledger,
@@ -385,8 +385,8 @@ impl Replica {
             }
             LocalEvent::Verdict(id, verdict) => self.handle_verdict(id, verdict),
             LocalEvent::RecordStored(round) => self.reporter.stored_round = round,
-            LocalEvent::CheckpointStored(checkpoint) => {
-                self.reporter.handle_checkpoint_stored(checkpoint, &mut self.context);
+            LocalEvent::ReportingStateStored(reporting_state) => {
+                self.reporter.handle_state_stored(reporting_state, &mut self.context);
             }
         }
     }
@@ -424,7 +424,7 @@ impl Replica {
             self.catch_up.request_records(final_round, next_round.is_voting(context), context);
         }
         self.backfill.request_missing_data(stored_round, context);
-        let has_dropped_peer = self.reporter.advance_checkpoint(
+        let has_dropped_peer = self.reporter.advance_reporting(
             next_round.scope.get_committee(),
             &self.backfill,
             context,

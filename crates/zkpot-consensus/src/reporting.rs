@@ -10,14 +10,14 @@ use crate::backfill::Backfill;
 use crate::context::Context;
 use crate::effects::{EffectQueue, LocalEvent};
 use crate::peers::Peer;
-use crate::{Checkpoint, Effect, JournalEntry, Write};
+use crate::{Effect, JournalEntry, ReportingState, Write};
 
 #[derive(Debug)]
 pub(crate) struct Reporter {
     /// The last round whose record is durable.
     pub stored_round: Round,
-    /// The last checkpoint that is durable.
-    pub stored: Checkpoint,
+    /// The last reporting state that is durable.
+    pub stored: ReportingState,
     /// For each round that is not backfilled, one admitted transaction whose proof was invalid.
     invalid_admissions: BTreeMap<Round, TransactionId>,
     /// The earliest transaction on whose proof the host's two verifiers disagree.
@@ -26,9 +26,9 @@ pub(crate) struct Reporter {
     unconfirmed_round: Option<(Round, Option<Arc<FinalRecord>>)>,
     /// The round whose journal holds the invalid admissions and the disputed proof.
     first_open_round: Round,
-    /// The last checkpoint that was queued for writing.
-    written: Checkpoint,
-    current: Checkpoint,
+    /// The last reporting state that was queued for writing.
+    written: ReportingState,
+    current: ReportingState,
     /// The committee of the last round that became final since the start.
     last_committee: Option<Committee>,
     /// The last final round when recovery ended. It and all earlier rounds count as missed.
@@ -37,7 +37,7 @@ pub(crate) struct Reporter {
 
 impl Reporter {
     pub fn new(
-        checkpoint: Checkpoint,
+        reporting_state: ReportingState,
         stored_round: Round,
         journal: &[(Round, JournalEntry)],
     ) -> Self {
@@ -51,13 +51,13 @@ impl Reporter {
         });
         Self {
             stored_round,
-            stored: checkpoint.clone(),
+            stored: reporting_state.clone(),
             invalid_admissions: invalid_admissions.collect(),
             disputed_proof: disputed_proofs.min(),
             unconfirmed_round: None,
             first_open_round: stored_round + 1,
-            written: checkpoint.clone(),
-            current: checkpoint,
+            written: reporting_state.clone(),
+            current: reporting_state,
             last_committee: None,
             recovered_round: None,
         }
@@ -145,17 +145,17 @@ impl Reporter {
         self.recovered_round.is_some_and(|round| round <= self.stored.reported_round)
     }
 
-    pub fn handle_checkpoint_stored(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+    pub fn handle_state_stored(&mut self, reporting_state: ReportingState, context: &mut Context) {
         // Rule P3: a round is shown only once a restart cannot hide it again.
-        if checkpoint.reported_round > self.stored.reported_round {
-            context.effects.emit_effect(Effect::Report(checkpoint.reported_round));
+        if reporting_state.reported_round > self.stored.reported_round {
+            context.effects.emit_effect(Effect::Report(reporting_state.reported_round));
         }
-        self.stored = checkpoint;
+        self.stored = reporting_state;
     }
 
     /// `next` is the committee of the first open round. Returns whether a retired validator has
     /// ceased to be a peer.
-    pub fn advance_checkpoint(
+    pub fn advance_reporting(
         &mut self,
         next: &Committee,
         backfill: &Backfill,
@@ -184,8 +184,10 @@ impl Reporter {
 
         if self.current != self.written {
             self.written = self.current.clone();
-            context.effects.queue_write(Write::Checkpoint(self.current.clone()));
-            context.effects.notify_when_durable(LocalEvent::CheckpointStored(self.current.clone()));
+            context.effects.queue_write(Write::ReportingState(self.current.clone()));
+            context
+                .effects
+                .notify_when_durable(LocalEvent::ReportingStateStored(self.current.clone()));
         }
         self.current.retired_validators.len() < retired_count
     }

@@ -35,8 +35,8 @@ pub enum Write {
         /// Stored transactions of the round that are not in the record, to be deleted.
         discarded_transactions: Vec<TransactionId>,
     },
-    /// Replace the checkpoint.
-    Checkpoint(Checkpoint),
+    /// Replace the reporting state.
+    ReportingState(ReportingState),
 }
 
 /// A fact about an open round. The host stores it without interpreting it.
@@ -64,7 +64,7 @@ pub enum JournalEntry {
 
 /// How far the work that follows finalization has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
+pub struct ReportingState {
     /// The highest round that readers may have seen.
     pub reported_round: Round,
     /// Every transaction up to this round is verified and stored.
@@ -78,8 +78,8 @@ pub struct Checkpoint {
 pub struct DurableState {
     /// The state of the last [`Write::Record`].
     pub ledger: LedgerState,
-    /// The last [`Write::Checkpoint`].
-    pub checkpoint: Checkpoint,
+    /// The last [`Write::ReportingState`].
+    pub reporting_state: ReportingState,
     /// The journals of the rounds after the ledger's, each in the order of writing.
     pub journal: Vec<(Round, JournalEntry)>,
     /// The keys of the stored transactions of those rounds.
@@ -91,7 +91,7 @@ impl DurableState {
     pub fn from_genesis(genesis: Arc<Configuration>) -> Self {
         Self {
             ledger: LedgerState::from_genesis(genesis),
-            checkpoint: Checkpoint::default(),
+            reporting_state: ReportingState::default(),
             journal: Vec::new(),
             stored_transactions: Vec::new(),
         }
@@ -198,7 +198,7 @@ pub(crate) fn collect_reply<T: BorshSerialize>(items: impl Iterator<Item = T>) -
 #[derive(Clone, Debug)]
 pub struct MemoryStorage {
     ledger: LedgerState,
-    checkpoint: Checkpoint,
+    reporting_state: ReportingState,
     journal: Vec<(Round, JournalEntry)>,
     records: BTreeMap<Round, Arc<FinalRecord>>,
     transactions: BTreeMap<(Round, TransactionId), Transaction>,
@@ -207,10 +207,11 @@ pub struct MemoryStorage {
 impl MemoryStorage {
     /// Creates an empty disk.
     pub fn new(genesis: Arc<Configuration>) -> Self {
-        let DurableState { ledger, checkpoint, journal, .. } = DurableState::from_genesis(genesis);
+        let DurableState { ledger, reporting_state, journal, .. } =
+            DurableState::from_genesis(genesis);
         Self {
             ledger,
-            checkpoint,
+            reporting_state,
             journal,
             records: BTreeMap::new(),
             transactions: BTreeMap::new(),
@@ -233,7 +234,7 @@ impl MemoryStorage {
                 self.records.insert(final_round, record);
                 self.ledger = state;
             }
-            Write::Checkpoint(checkpoint) => self.checkpoint = checkpoint,
+            Write::ReportingState(reporting_state) => self.reporting_state = reporting_state,
         }
     }
 
@@ -242,7 +243,7 @@ impl MemoryStorage {
         let first_open_key = (self.ledger.get_round() + 1, TransactionId([0; 32]));
         DurableState {
             ledger: self.ledger.clone(),
-            checkpoint: self.checkpoint.clone(),
+            reporting_state: self.reporting_state.clone(),
             journal: self.journal.clone(),
             stored_transactions: self
                 .transactions

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
-use zkpot_consensus::Checkpoint;
+use zkpot_consensus::ReportingState;
 use zkpot_ledger::{LedgerState, Round, TransactionId};
 
 use super::StorageError;
@@ -70,7 +70,7 @@ impl IndexChanges {
 pub(super) struct Snapshot {
     pub log_length: u64,
     pub ledger: LedgerState,
-    pub checkpoint: Checkpoint,
+    pub reporting_state: ReportingState,
     /// The journal entries of the open rounds, in the order of writing.
     pub journal: Vec<(Round, Location)>,
     /// The transactions of the open rounds.

@@ -25,8 +25,8 @@ const WATERMARK_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
 pub(super) enum Key {
     /// A `JournalEntry` of an open round.
     Journal(Round),
-    /// A `Checkpoint`.
-    Checkpoint,
+    /// A `ReportingState`.
+    ReportingState,
     /// A transaction, with its signature and proof.
     Transaction(Round, TransactionId),
     /// A `FinalRecord`.

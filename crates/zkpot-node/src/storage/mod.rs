@@ -50,7 +50,7 @@ struct Head {
 impl Store {
     /// Returns what the replica starts from, after verifying every value of the open rounds.
     pub fn load_state(&self) -> Result<DurableState, StorageError> {
-        let Snapshot { ledger, checkpoint, journal, open_transactions, .. } =
+        let Snapshot { ledger, reporting_state, journal, open_transactions, .. } =
             self.head.lock().snapshot.clone();
         let journal = journal.into_iter().map(|(round, location)| {
             let value = read_value(&*self.log, Key::Journal(round), location)?;
@@ -61,7 +61,7 @@ impl Store {
         });
         Ok(DurableState {
             ledger,
-            checkpoint,
+            reporting_state,
             journal: journal.collect::<Result<_, StorageError>>()?,
             stored_transactions: stored_transactions.collect::<Result<_, _>>()?,
         })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zkpot_consensus::{Checkpoint, Write};
+use zkpot_consensus::{ReportingState, Write};
 use zkpot_ledger::{
     Configuration, ConfigurationTransition, FinalRecord, LedgerState, TransactionId,
 };
@@ -29,7 +29,7 @@ impl StoreWriter {
         let snapshot = snapshot.unwrap_or_else(|| Snapshot {
             log_length: 0,
             ledger: LedgerState::from_genesis(genesis),
-            checkpoint: Checkpoint::default(),
+            reporting_state: ReportingState::default(),
             journal: Vec::new(),
             open_transactions: BTreeMap::new(),
             activation_rounds: Vec::new(),
@@ -100,8 +100,8 @@ fn encode_writes(writes: Vec<Write>) -> (Frame, Vec<RecordResult>) {
             Write::Transaction(round, id, transaction) => {
                 frame.add_item(Key::Transaction(round, id), &encode_value(&transaction))
             }
-            Write::Checkpoint(checkpoint) => {
-                frame.add_item(Key::Checkpoint, &encode_value(&checkpoint));
+            Write::ReportingState(reporting_state) => {
+                frame.add_item(Key::ReportingState, &encode_value(&reporting_state));
             }
             // A transaction is indexed only if the record lists it, which discards the others.
             Write::Record { record, state, discarded_transactions: _ } => {
@@ -149,7 +149,7 @@ impl Store {
             let (snapshot, Item { key, location, value }) = (&mut head.snapshot, *item);
             match key {
                 Key::Journal(round) => snapshot.journal.push((round, location)),
-                Key::Checkpoint => snapshot.checkpoint = decode_value(value, location)?,
+                Key::ReportingState => snapshot.reporting_state = decode_value(value, location)?,
                 Key::Transaction(round, id) if round > snapshot.ledger.get_round() => {
                     snapshot.open_transactions.insert((round, id), location);
                 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use peak_alloc::PeakAlloc;
 use zkpot_client::RoundSelector;
-use zkpot_consensus::{Checkpoint, Write};
+use zkpot_consensus::{ReportingState, Write};
 use zkpot_devnet::map_on_each_core;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{BenchmarkDigest, Ed25519, LedgerState, RecordHash, Round, Signer, Transaction};
@@ -77,12 +77,12 @@ pub(super) fn start_on_history(
         }));
         writes.push(Write::Record { record, state: state.clone(), discarded_transactions: vec![] });
         if writes.len() >= MAX_WRITES_PER_COMMIT || round == round_count {
-            let checkpoint = Checkpoint {
+            let reporting_state = ReportingState {
                 reported_round: round,
                 backfilled_round: round,
-                ..Checkpoint::default()
+                ..ReportingState::default()
             };
-            writes.push(Write::Checkpoint(checkpoint));
+            writes.push(Write::ReportingState(reporting_state));
             let commit = |writer: StoreWriter| writer.commit_writes(writes.clone(), || {}).unwrap();
             writers = writers.into_iter().map(commit).collect();
             writers.iter().for_each(|writer| writer.get_store().update_index().unwrap());

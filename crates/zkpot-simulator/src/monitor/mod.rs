@@ -194,7 +194,7 @@ impl Monitor {
                 self.observe_transaction(host, *id, transaction)
             }
             Write::Record { record, state, .. } => self.observe_record(host, record, state),
-            Write::Checkpoint(_) => Ok(()),
+            Write::ReportingState(_) => Ok(()),
         }
     }
 

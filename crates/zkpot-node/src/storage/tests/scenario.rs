@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zkpot_consensus::{Checkpoint, DurableState, History, JournalEntry, MemoryStorage, Write};
+use zkpot_consensus::{DurableState, History, JournalEntry, MemoryStorage, ReportingState, Write};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
     Configuration, Ed25519, FinalRecord, LedgerState, Round, Transaction, TransactionId,
@@ -16,7 +16,7 @@ use crate::storage::{StorageError, Store, StoreWriter};
 #[derive(Debug, PartialEq)]
 pub struct Content {
     ledger: LedgerState,
-    checkpoint: Checkpoint,
+    reporting_state: ReportingState,
     journal: Vec<(Round, JournalEntry)>,
     stored_transactions: Vec<(Round, TransactionId)>,
     records: Vec<Option<FinalRecord>>,
@@ -56,7 +56,8 @@ impl Scenario {
                 state.build_record(recorded.iter().map(|t| t.get_header())).unwrap();
             let record = Arc::new(consortium.finalize_record(context.get_committee(), record));
             let discarded_transactions = vec![get_id(&sign(2, round))];
-            let checkpoint = Checkpoint { reported_round: round, ..Checkpoint::default() };
+            let reporting_state =
+                ReportingState { reported_round: round, ..ReportingState::default() };
             state = next;
             batches.extend([
                 vec![write_transaction(sign(2, round)), write_ids(round, sign(0, round))],
@@ -65,7 +66,7 @@ impl Scenario {
                     write_transaction(sign(0, round + 1)),
                     Write::Record { record, state: state.clone(), discarded_transactions },
                 ],
-                vec![write_transaction(sign(1, round)), Write::Checkpoint(checkpoint)],
+                vec![write_transaction(sign(1, round)), Write::ReportingState(reporting_state)],
             ]);
         }
         let transaction_keys = (1..=round_count + 1)
@@ -123,9 +124,9 @@ impl Scenario {
 }
 
 fn build_content(
-    DurableState { ledger, checkpoint, journal, stored_transactions }: DurableState,
+    DurableState { ledger, reporting_state, journal, stored_transactions }: DurableState,
     records: Vec<Option<FinalRecord>>,
     transactions: Vec<Option<Transaction>>,
 ) -> Content {
-    Content { ledger, checkpoint, journal, stored_transactions, records, transactions }
+    Content { ledger, reporting_state, journal, stored_transactions, records, transactions }
 }
