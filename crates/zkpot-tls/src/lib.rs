@@ -21,7 +21,7 @@ use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, CommonState, NamedGroup, ServerConfig};
+use rustls::{CipherSuite, ClientConfig, CommonState, NamedGroup, ServerConfig};
 use zeroize::Zeroizing;
 
 pub use rustls;
@@ -148,6 +148,10 @@ fn create_provider() -> Arc<CryptoProvider> {
     // A rustls server selects P-384 whenever both sides offer it, which costs a round trip and four
     // times the CPU time. X25519 has the same security level as the Ed25519 keys.
     provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    // The default suite derives its keys with SHA-384, for which processors have no instructions.
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
 
