@@ -3,8 +3,10 @@
 //! A binary file is an 8-byte magic value, a little-endian `u32` format version, the Borsh encoding
 //! of its content, and the SHA-256 of all the preceding bytes.
 
-use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, Read, Write};
+mod temporary;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -58,6 +60,8 @@ pub enum FileErrorKind {
     WrongFormat { expected: &'static str },
     #[error("format version {actual} is not supported; this release reads version {supported}")]
     UnsupportedVersion { actual: u32, supported: u32 },
+    #[error("mode {mode:04o} lets every user read or replace this secret; run `chmod o= FILE`")]
+    WorldAccessible { mode: u32 },
     #[error("checksum mismatch: the file is truncated or corrupted")]
     ChecksumMismatch,
     #[error(transparent)]
@@ -76,6 +80,8 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
     const MAX_LENGTH: u64;
     /// The permissions of a written file.
     const ACCESS: Access = Access::Public;
+    /// Whether a file that every user can read or write is refused.
+    const REFUSES_WORLD_ACCESS: bool = false;
 
     /// Returns the bytes of the file.
     fn encode_file(&self) -> Vec<u8> {
@@ -116,7 +122,13 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
 
     /// Reads and parses the file at `path`.
     fn read_file(path: &Path) -> Result<Self, FileError> {
-        attach_path(path, || Self::decode_file(&read_bounded(path, Self::MAX_LENGTH)?))
+        attach_path(path, || {
+            let value = Self::decode_file(&read_bounded(path, Self::MAX_LENGTH)?)?;
+            if Self::REFUSES_WORLD_ACCESS {
+                check_no_world_access(path)?;
+            }
+            Ok(value)
+        })
     }
 
     /// Writes the file with [`write_atomically`], unless it is too large to be read again.
@@ -171,15 +183,7 @@ pub fn write_atomically(
     attach_path(path, || {
         let directory =
             path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let mode = match access {
-            Access::Public => 0o644,
-            Access::OwnerOnly => 0o600,
-        };
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(directory)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
+        let file = temporary::write_temporary_file(directory, bytes, access)?;
         let persisted = match if_exists {
             IfExists::Fail => file.persist_noclobber(path),
             IfExists::Replace => file.persist(path),
@@ -208,6 +212,15 @@ pub fn create_directory(path: &Path, access: Access) -> io::Result<()> {
 /// Fails if `path` exists, so that a command can refuse its output path before any long work.
 pub fn check_absent(path: &Path) -> Result<(), FileError> {
     attach_path(path, || if fs::exists(path)? { Err(FileErrorKind::AlreadyExists) } else { Ok(()) })
+}
+
+fn check_no_world_access(path: &Path) -> Result<(), FileErrorKind> {
+    let metadata = fs::metadata(path)?;
+    let mode = metadata.permissions().mode() & 0o7777;
+    if metadata.is_file() && mode & 0o006 != 0 {
+        return Err(FileErrorKind::WorldAccessible { mode });
+    }
+    Ok(())
 }
 
 fn read_bounded(path: &Path, max_length: u64) -> Result<Vec<u8>, FileErrorKind> {

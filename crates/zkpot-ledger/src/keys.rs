@@ -130,4 +130,5 @@ impl FileFormat for SecretKey {
     const MAGIC: [u8; 8] = *b"ZKPOTKEY";
     const MAX_LENGTH: u64 = 1024;
     const ACCESS: Access = Access::OwnerOnly;
+    const REFUSES_WORLD_ACCESS: bool = true;
 }

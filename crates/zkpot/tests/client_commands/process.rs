@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -37,6 +38,19 @@ fn prints_a_usage_error_as_json_with_status_2() {
     assert!(message.contains("subcommand"), "{message}");
     let output = Command::new(PROGRAM).args(["--json", "--help"]).output().unwrap();
     assert!(output.status.success() && !output.stdout.contains(&b'{'));
+}
+
+#[test]
+fn refuses_a_secret_key_that_every_user_can_read() {
+    let workspace = Workspace::new();
+    workspace.generate_key("bank.key");
+    let set_mode = |mode| {
+        fs::set_permissions(workspace.get_path("bank.key"), fs::Permissions::from_mode(mode))
+    };
+    set_mode(0o644).unwrap();
+    assert!(workspace.get_failure("key show bank.key").contains("mode 0644"));
+    set_mode(0o640).unwrap();
+    workspace.run_command("key show bank.key").unwrap();
 }
 
 #[test]
