@@ -63,16 +63,21 @@ impl Bank {
         let prove =
             || prove_before_deadline(stored.timing, 0, &*self.report_progress, load_submission);
         let mut proof = pin!(maybe_done(prove()));
-        tokio::select! {
-            result = self.try_synchronize() => result?,
-            () = proof.as_mut().then(|()| pending()) => {}
-        }
+        let synchronization = tokio::select! {
+            result = self.session.synchronize() => result,
+            result = proof.as_mut().then(|()| pending()) => result,
+        };
         let round = first_round.max(self.session.get_next_round());
         let _connections = client.keep_connected(round, &options.to_submit_options());
         if client.get_chain().get_newest().get_hash() != stored.get_hash() {
             proof.set(maybe_done(prove()));
         }
         proof.as_mut().await;
-        proof.take_output().expect("the future is complete")
+        match (proof.take_output().expect("the future is complete"), synchronization) {
+            // The stored configuration may precede the bank's admission.
+            (Err(BankError::UnknownBank { .. }), Err(error)) => Err(error.into()),
+            // After any other failure to synchronize, the submission reports the cause.
+            (result, _) => result,
+        }
     }
 }

@@ -1,7 +1,11 @@
-//! Progress and warnings on standard error.
+//! What several commands print: progress, warnings, and the outcome of a transaction.
+
+use std::process::ExitCode;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use zkpot_bank::{OutcomeName, SendReport};
 use zkpot_client::QuorumRead;
+use zkpot_output::{Output, get_exit_code};
 
 /// Returns a progress bar over `count` items of `unit`, which shows only on a terminal.
 pub fn create_progress_bar(count: u64, unit: &'static str) -> ProgressBar {
@@ -22,4 +26,10 @@ pub fn accept_read<T>(read: QuorumRead<T>) -> T {
         );
     }
     read.value
+}
+
+/// Prints `report`, and returns success only if the transaction is saved.
+pub fn print_outcome(report: &SendReport, output: Output) -> anyhow::Result<ExitCode> {
+    output.print_report(report)?;
+    Ok(get_exit_code(report.outcome == OutcomeName::Saved))
 }

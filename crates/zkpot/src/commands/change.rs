@@ -19,9 +19,9 @@ use zkpot_ledger::{
 use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::{ConfigArgument, SendArguments};
-use crate::commands::submit::print_outcome;
 use crate::format::describe_edit;
 use crate::runtime::block_on;
+use crate::terminal::print_outcome;
 
 #[derive(Subcommand)]
 pub enum Arguments {

@@ -5,14 +5,15 @@ use std::process::ExitCode;
 
 use clap::Args;
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_bank::{ModelRefusal, OutcomeName, SendReport, read_model_file};
+use zkpot_bank::{ModelRefusal, SendReport, read_model_file};
 use zkpot_client::{Client, SessionError};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Transaction;
-use zkpot_output::{Output, get_exit_code};
+use zkpot_output::Output;
 
 use crate::arguments::{ConfigArgument, SendArguments};
 use crate::runtime::block_on;
+use crate::terminal::print_outcome;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -70,10 +71,4 @@ async fn finish_submission(
     let exit_code = print_outcome(report, output)?;
     client.wait_for_deliveries().await;
     Ok(exit_code)
-}
-
-/// Prints `report`, and returns success only if the transaction is saved.
-pub fn print_outcome(report: &SendReport, output: Output) -> anyhow::Result<ExitCode> {
-    output.print_report(report)?;
-    Ok(get_exit_code(report.outcome == OutcomeName::Saved))
 }

@@ -19,7 +19,7 @@ fn ranks_registered_models_and_refuses_one_fitted_to_the_rows() {
 
 #[test]
 #[ignore = "needs the card data; see .ci/checks/card-data.sh"]
-fn does_so_on_two_halves_of_the_card_data() {
+fn ranks_registered_models_on_a_holdout_of_the_card_data() {
     let workspace = Workspace::with_card_data();
     let file = File::open(workspace.get_path("data/creditcard_benchmark.csv.gz")).unwrap();
     let lines: Vec<_> =

@@ -9,6 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 use zkpot_model::MAX_ROW_COUNT;
 use zkpot_node::run_until_signal;
@@ -45,6 +46,9 @@ impl Arguments {
             !self.holdout || self.rows >= 2,
             "--holdout needs --rows 2 or more, because a cheating bank trains on both classes"
         );
+        // Each submission in flight has a connection to every validator.
+        let limit = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         let directory = tempfile::Builder::new().prefix("zkpot-demo-").tempdir()?;
         let runtime = tokio::runtime::Runtime::new()?;
         // Dropping the scenario kills the validators.

@@ -8,8 +8,8 @@ use zkpot_bank::read_model_file;
 use zkpot_output::Output;
 
 use crate::arguments::{ConfigArgument, SendArguments};
-use crate::commands::submit::print_outcome;
 use crate::runtime::block_on;
+use crate::terminal::print_outcome;
 
 #[derive(Args)]
 pub struct Arguments {
