@@ -40,7 +40,8 @@ fn run_handshake(
 ) -> Result<Option<PublicKeyBytes>, Error> {
     let mut client = ClientConnection::new(Arc::new(client_config), get_server_name())?.into();
     let mut server = ServerConnection::new(Arc::new(server_config))?.into();
-    for _ in 0..2 {
+    // A client whose first key share is for another group needs the third exchange.
+    for _ in 0..3 {
         transfer_records(&mut client, &mut server)?;
         transfer_records(&mut server, &mut client)?;
     }

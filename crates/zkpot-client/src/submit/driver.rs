@@ -195,6 +195,12 @@ async fn send_request(
             let message = format!("the validator lacks the configuration of round {round}");
             Err(ApiError::new(ErrorCode::Recovering, message).into())
         }
+        Err(RequestError::Api(error))
+            if error.code == ErrorCode::NotFound && newest_hash.is_none() =>
+        {
+            let message = "the validator runs release 0.1; use that release until one is upgraded";
+            Err(ApiError::new(error.code, message).into())
+        }
         result => result,
     }
 }
