@@ -43,7 +43,7 @@ class Statement:
 
     def count_feature_sums(self) -> int:
         """Returns `F'` (section 2.3)."""
-        return {1: 0, 2: self.feature_count}[self.proof_version]
+        return self.feature_count if self.proof_version == 2 and self.feature_count <= 64 else 0
 
     def encode_architecture(self) -> bytes:
         widths = self.hidden_widths

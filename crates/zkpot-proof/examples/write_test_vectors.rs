@@ -17,9 +17,11 @@ use zkpot_proof::{ProofVersion, Prover, Statement, Verifier};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// The name, row count, feature count, hidden widths and values of each valid vector.
-const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 9] = [
+const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 11] = [
     ("one-row", 1, 1, &[], ValueDistribution::Zero),
     ("logistic", 600, 70, &[], ValueDistribution::Uniform),
+    ("most-feature-sums", 20, 64, &[], ValueDistribution::Uniform),
+    ("no-feature-sums", 20, 65, &[], ValueDistribution::Uniform),
     ("many-rows", 4500, 9, &[], ValueDistribution::Extremes),
     ("one-layer", 256, 30, &[16], ValueDistribution::Uniform),
     ("padding-lanes", 100, 5, &[12], ValueDistribution::Uniform),
@@ -96,6 +98,18 @@ fn write_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
         let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model)?;
         let vector = Vector { benchmark, statement, proof };
         write_vector(&output_directory.join("valid").join(name), &vector, true)?;
+        // With 64 features, a proof has the same length in both versions.
+        for other_version in
+            PROOF_VERSIONS.into_iter().filter(|&other| feature_count == 64 && other != version)
+        {
+            let mut vector = vector.clone();
+            vector.statement.context.proof_version = other_version;
+            write_vector(
+                &output_directory.join(format!("invalid/as-version-{other_version}")),
+                &vector,
+                false,
+            )?;
+        }
         if name == MUTATED_SHAPE {
             for (name, mutate) in MUTATIONS {
                 let mut vector = vector.clone();
