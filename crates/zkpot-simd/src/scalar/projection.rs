@@ -127,16 +127,15 @@ fn compute_inner_product<W: Word>(
     W::run(
         #[inline(always)]
         || {
-            let mut sum = ProductSum::zero();
-            for (weight, integer) in weights.iter().zip(integers) {
+            let factors = weights.iter().zip(integers).map(|(weight, integer)| {
                 for limb in integer {
                     W::prefetch_address(
                         ptr::from_ref(limb).cast::<u8>().wrapping_add(PREFETCH_BYTES),
                     );
                 }
-                W::accumulate_product(&mut sum.0, weight.0, *integer);
-            }
-            sum.reduce()
+                (weight.0, *integer)
+            });
+            ProductSum(W::sum_products(factors)).reduce()
         },
     )
 }
