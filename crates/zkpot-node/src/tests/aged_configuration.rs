@@ -45,7 +45,10 @@ fn create_transactions(cluster: &TestCluster, state: &LedgerState) -> Vec<Transa
             let (first_round, digest) = (cutoff_round + 2, derive_digest(cutoff_round));
             Edit::ScheduleBenchmark(ScheduledBenchmark { first_round, digest, evaluation })
         });
-        let edits = holdouts.chain([Edit::SetMaxVerificationCost(round as u32)]).collect();
+        // The holdouts have no rows, so the open round needs a real benchmark.
+        let (digest, evaluation) = (cluster.benchmark.get_digest().into(), Evaluation::Public);
+        let last = ScheduledBenchmark { first_round: ROUND_COUNT + 1, digest, evaluation };
+        let edits = holdouts.chain([Edit::ScheduleBenchmark(last)]).collect();
         let change = Change { parent_hash: configuration.get_hash(), edits };
         let approvals = operator_keys.iter().map(|key| change.create_approval(key)).collect();
         bodies

@@ -148,10 +148,10 @@ fn a_curator_and_an_agent_follow_a_schema_change_without_missing_a_round() {
 
 /// Bank 2 trains on the newest released file in every round, and its agent registers that model.
 #[test]
-#[ignore = "starts 31 validators, and takes ten minutes"]
+#[ignore = "starts 31 validators, and takes 15 minutes"]
 fn two_hundred_rounds_have_new_holdouts_while_the_curator_and_ten_validators_are_killed() {
     const VALIDATOR_COUNT: usize = 31;
-    let mut cluster = start_cluster(VALIDATOR_COUNT, 3000, 230);
+    let mut cluster = start_cluster(VALIDATOR_COUNT, 4000, 230);
     fs::copy(cluster.get_path("model-0"), cluster.get_path("model-2")).unwrap();
     let _agents = [0, 1, 2].map(|index| {
         cluster
