@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Checks that no branch, address or running time of the verifier depends on its secrets. Memcheck
-# covers the AVX2 kernels and curve25519-dalek, and a timing test covers the fastest backend.
+# Checks with memcheck that no branch or address depends on the verifier's secrets, on AVX2 and on
+# curve25519-dalek. Valgrind cannot run AVX-512, so those kernels get a timing test, which detects
+# secret-dependent work but not a secret address within the L1 cache.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

@@ -128,7 +128,7 @@ run_case direct-feature-sums rejects_false_sum_of_each_feature "$accepted_by_dal
   benchmark_sums.rs 'sum_features(point) == sums' 'sum_features(point)[1..] == sums[1..]'
 run_case independent-factors rejects_false_sums_whose_changes_cancel "$accepted" \
   "$vector" "$draw_factors" "$draw_factors factors = vec![factors[0]; factors.len()];"
-run_case feature-renewal feature_key_forges "$accepted" "$vector" 'self.feature_key.store(key);' ''
+run_case feature-renewal feature_key_forges "$accepted" "$vector" 'fetch_add(1,' 'fetch_add(0,'
 
 # Batches.
 run_case batch-factors rejects_two_proofs_whose_errors_cancel "$accepted" \

@@ -260,10 +260,6 @@ impl BenchmarkStore {
         Ok(())
     }
 
-    pub fn list_cached_verifiers(&self) -> Vec<Verifier> {
-        self.cache.lock().iter().cloned().collect()
-    }
-
     fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
         let mut cache = self.cache.lock();
         let index = cache.iter().position(|v| v.get_benchmark().get_digest() == digest.0)?;

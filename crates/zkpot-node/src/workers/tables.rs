@@ -91,11 +91,10 @@ impl TableBuilder {
     }
 
     fn renew_secrets(&self) {
-        let verifiers = self.benchmarks.list_cached_verifiers();
         let renewal_counter = self.renewal_counter.clone();
         self.background_pool.spawn(move || {
-            verifiers.iter().for_each(|verifier| verifier.renew_secrets());
-            renewal_counter.inc_by(verifiers.len() as u64);
+            zkpot_proof::renew_secrets();
+            renewal_counter.inc();
         });
     }
 }

@@ -53,10 +53,10 @@ impl Arguments {
         let actual = BenchmarkDigest(benchmark.get_digest());
         ensure!(actual == expected, "the benchmark is {actual}, but round {round} uses {expected}");
         let verifier = Verifier::new(Arc::new(benchmark));
-        // The warm-up uses all cores, but builds more of the table than a linear model needs.
-        let body = transaction.get_header().get_submission();
-        if body.is_some_and(|body| body.shape.estimate_verification_cost() > 1) {
-            verifier.warm_up();
+        if let Some(statement) =
+            committee.get_configuration().build_statement(transaction.get_header())
+        {
+            verifier.warm_up_for(&statement);
         }
         verify_submission(&verifier, committee.get_configuration(), &transaction)?;
         output.print_report(&Report { submission })?;

@@ -8,9 +8,7 @@ use std::ops::{Add, Sub};
 use curve25519_dalek::ristretto::CompressedRistretto;
 
 pub(super) use self::dalek::DalekBackend;
-#[cfg(test)]
-pub(super) use self::vector::FeatureKey;
-pub(super) use self::vector::{PackedBenchmark, VectorBackend};
+pub(super) use self::vector::{FeatureKey, PackedBenchmark, VectorBackend};
 pub use self::vector::{SelfTestError, run_self_test};
 use super::factor::Factor;
 use super::hint::{HintKey, HintSeeds};

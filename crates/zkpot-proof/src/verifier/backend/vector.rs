@@ -1,6 +1,7 @@
 //! The fast backend, on the kernels of `zkpot-simd`.
 
 use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -88,7 +89,7 @@ pub(in crate::verifier) struct PackedBenchmark {
     benchmark: Arc<Benchmark>,
     features: OnceLock<IntegerColumns>,
     labels: OnceLock<IntegerColumns>,
-    pub feature_key: Renewable<FeatureKey>,
+    feature_key: Renewable<FeatureKey>,
 }
 
 /// The secret with which the feature sums of a version 2 proof are checked. Anyone who learns it
@@ -97,13 +98,24 @@ pub(in crate::verifier) struct FeatureKey {
     /// One for each feature.
     pub factors: Vec<u128>,
     projection: OnceLock<ColumnProjection>,
+    generation: u64,
 }
 
+/// Keys of an earlier generation have expired.
+static FEATURE_KEY_GENERATION: AtomicU64 = AtomicU64::new(0);
+
 impl FeatureKey {
+    /// Makes each verifier of the process replace its key before the next use. That takes about 3 ms
+    /// for 50,000 rows.
+    pub fn expire_all() {
+        FEATURE_KEY_GENERATION.fetch_add(1, Ordering::Relaxed);
+    }
+
     fn generate(benchmark: &Benchmark) -> Self {
         let mut factors = vec![0; benchmark.get_feature_count()];
         fill_secret(&mut factors);
-        Self { factors, projection: OnceLock::new() }
+        let generation = FEATURE_KEY_GENERATION.load(Ordering::Relaxed);
+        Self { factors, projection: OnceLock::new(), generation }
     }
 
     fn get_projection(&self, benchmark: &Benchmark) -> &ColumnProjection {
@@ -121,16 +133,16 @@ impl PackedBenchmark {
 
     pub fn build_columns(&self) {
         self.get_labels();
-        self.feature_key.load().get_projection(&self.benchmark);
+        self.load_feature_key().get_projection(&self.benchmark);
         self.get_features();
     }
 
-    pub fn renew_feature_key(&self) {
-        let key = FeatureKey::generate(&self.benchmark);
-        if self.feature_key.load().projection.get().is_some() {
-            key.get_projection(&self.benchmark);
+    /// Returns the key, after replacing it if it has expired.
+    pub fn load_feature_key(&self) -> Arc<FeatureKey> {
+        if self.feature_key.load().generation != FEATURE_KEY_GENERATION.load(Ordering::Relaxed) {
+            self.feature_key.store(FeatureKey::generate(&self.benchmark));
         }
-        self.feature_key.store(key);
+        self.feature_key.load()
     }
 
     fn get_features(&self) -> &IntegerColumns {
@@ -156,7 +168,7 @@ impl BenchmarkSums for PackedBenchmark {
     }
 
     fn are_feature_sums_correct(&self, point: &[Field], sums: &[Field]) -> bool {
-        let key = self.feature_key.load();
+        let key = self.load_feature_key();
         declassify_verdict(key.get_projection(&self.benchmark).are_values_correct(point, sums))
     }
 }

@@ -12,6 +12,7 @@ use crate::layout::WEIGHT_OFFSET;
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
+use crate::verifier::backend::FeatureKey;
 use crate::{Statement, Verifier, VerifyError};
 
 /// Has three input groups, the last with one feature.
@@ -102,13 +103,13 @@ fn rejects_false_sums_whose_changes_cancel() {
 #[test]
 fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
     let verifier = Verifier::new(Forgery::generate(SHAPE).benchmark);
-    let key = verifier.packed_benchmark.feature_key.load();
+    let key = verifier.packed_benchmark.load_feature_key();
     let [first, second] = [0, 1].map(|feature| Field::from(key.factors[feature]));
     let (statement, proof, other_result) = forge_proof(&[(0, second), (1, -first)]);
     assert_eq!(other_result, REJECTED);
     assert_eq!(verifier.verify_with_dalek(&statement, &proof), REJECTED);
 
     assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [Ok(())]);
-    verifier.packed_benchmark.renew_feature_key();
+    FeatureKey::expire_all();
     assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [REJECTED]);
 }

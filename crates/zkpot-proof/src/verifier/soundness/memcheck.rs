@@ -43,6 +43,7 @@ fn send_request(code: usize, bytes: &mut [u8]) {
 #[test]
 #[ignore = "needs Valgrind"]
 fn verifies_without_a_secret_branch_or_address() {
+    assert!(VectorBackend::is_available(), "the check needs AVX2, FMA and a passing self-test");
     // Four hints of version 1 are enough blocks to be added before the secret is applied.
     for (version, valid_count) in [(ProofVersion::V1, 3), (ProofVersion::V2, 1)] {
         let (verifier, statement, proof) = load_vector(version);
@@ -60,7 +61,7 @@ fn verifies_without_a_secret_branch_or_address() {
 #[test]
 #[ignore = "needs Valgrind"]
 fn leaks_the_feature_key() {
-    let key = load_vector(ProofVersion::V2).0.packed_benchmark.feature_key.load();
+    let key = load_vector(ProofVersion::V2).0.packed_benchmark.load_feature_key();
     read_table_entry(key.factors[0] as u8);
 }
 
