@@ -121,7 +121,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--program", type=Path, default=Path("target/release/zkpot"))
-    parser.add_argument("--last-round", default="6")
+    parser.add_argument("--last-round", default="10")
     parser.add_argument("--cores", type=int, nargs="+", default=[4, 32])
     arguments = parser.parse_args()
     program = arguments.program.resolve()

@@ -2,21 +2,19 @@
 //! proofs of several rounds are verified at once.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
 use zkpot_ledger::{
     Body, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext, Transaction,
     TransactionId, Verified,
 };
+use zkpot_model::Benchmark;
 use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, Verifier};
 
 use super::AuditErrorKind;
 use super::source::{RoundData, needs_transaction};
 use crate::SubmissionError;
-
-/// A proof on curve25519-dalek takes about ten times as long, so its batches are shorter.
-const DALEK_BATCH_SIZE: usize = 8;
 
 /// A round whose record is confirmed, and whose transactions are not yet.
 pub(super) struct ReplayedRound {
@@ -63,12 +61,39 @@ struct ProofJob {
     transaction: Verified<Transaction>,
 }
 
+/// The verifier of one benchmark, for all the rounds that use it.
+pub(super) struct SharedVerifier {
+    verifier: Verifier,
+    /// The longest proofs for which the tables are built, on dalek and on the fast backend.
+    prepared_lengths: Mutex<[usize; 2]>,
+}
+
+impl SharedVerifier {
+    pub fn new(benchmark: Benchmark) -> Self {
+        Self { verifier: Verifier::new(Arc::new(benchmark)), prepared_lengths: Mutex::default() }
+    }
+
+    /// Builds the tables on all cores. Otherwise one thread builds them while the others wait.
+    fn build_tables(&self, rewarded: &[ProofJob], others: &[ProofJob]) {
+        let mut lengths = self.prepared_lengths.lock().expect("building a table does not panic");
+        let warm_ups = [Verifier::warm_up_dalek_for, Verifier::warm_up_for];
+        for ((jobs, warm_up), length) in [rewarded, others].iter().zip(warm_ups).zip(&mut *lengths)
+        {
+            let longest = jobs.iter().max_by_key(|job| job.transaction.proof.len());
+            if let Some(job) = longest.filter(|job| job.transaction.proof.len() > *length) {
+                warm_up(&self.verifier, &job.statement);
+                *length = job.transaction.proof.len();
+            }
+        }
+    }
+}
+
 impl ReplayedRound {
     /// Checks each transaction's signature, admission rules and proof, on the global rayon pool.
     /// It blocks, and must not run on that pool, which builds the verifier's tables.
     pub fn check_transactions(
         &mut self,
-        verifier: Option<&Verifier>,
+        verifier: Option<&SharedVerifier>,
     ) -> Result<(), AuditErrorKind> {
         let (context, configuration) = (&self.context, self.context.get_configuration());
         let check_header = |transaction: Transaction| {
@@ -83,10 +108,10 @@ impl ReplayedRound {
         let jobs: Vec<Result<_, AuditErrorKind>> = transactions.map(check_header).collect();
         let jobs = jobs.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()?;
         let Some(first_job) = jobs.first() else { return Ok(()) };
-        let (verifier, scheduled) = verifier.zip(context.get_benchmark()).ok_or_else(|| {
+        let (shared, scheduled) = verifier.zip(context.get_benchmark()).ok_or_else(|| {
             describe_failure(first_job.id, HeaderError::NoBenchmark(context.get_round()))
         })?;
-        configuration.check_schema(&scheduled, verifier.get_benchmark())?;
+        configuration.check_schema(&scheduled, shared.verifier.get_benchmark())?;
 
         let rewarded_ids: BTreeSet<_> = (self.record.entries.iter())
             .filter(|entry| matches!(entry.outcome, Outcome::Scored { reward: 1.., .. }))
@@ -94,19 +119,19 @@ impl ReplayedRound {
             .collect();
         let (rewarded, others): (Vec<_>, Vec<_>) =
             jobs.into_iter().partition(|job| rewarded_ids.contains(&job.id));
-        verify_proofs(verifier, &rewarded, &others)
+        verify_proofs(shared, &rewarded, &others)
     }
 }
 
 /// No payment rests on this project's own curve arithmetic: `rewarded` is verified on dalek.
 fn verify_proofs(
-    verifier: &Verifier,
+    shared: &SharedVerifier,
     rewarded: &[ProofJob],
     others: &[ProofJob],
 ) -> Result<(), AuditErrorKind> {
-    rewarded.iter().for_each(|job| verifier.warm_up_dalek_for(&job.statement));
-    others.iter().for_each(|job| verifier.warm_up_for(&job.statement));
-    let batches = (rewarded.par_chunks(DALEK_BATCH_SIZE).map(|jobs| (jobs, true)))
+    shared.build_tables(rewarded, others);
+    let verifier = &shared.verifier;
+    let batches = (rewarded.par_chunks(PREFERRED_BATCH_SIZE).map(|jobs| (jobs, true)))
         .chain(others.par_chunks(PREFERRED_BATCH_SIZE).map(|jobs| (jobs, false)));
     let failure = batches.with_max_len(1).find_map_first(|(jobs, is_rewarded)| {
         let batch: Vec<_> =

@@ -19,7 +19,7 @@ use crate::{Client, Endpoint, ReadError, RequestError};
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 /// The transactions per page start low enough for a link of 10 Mbit/s, and adapt so that a page
 /// takes about half of [`BULK_HEDGE_DELAY`].
-const INITIAL_PAGE_LENGTH: usize = 8;
+const INITIAL_PAGE_LENGTH: usize = 2;
 const MAX_PAGE_LENGTH: usize = 64;
 /// The requests that replace one page at a validator of release 0.1.
 const CONCURRENT_SINGLE_REQUEST_COUNT: usize = 4;

@@ -23,9 +23,8 @@ use zkpot_ledger::{
     BenchmarkDigest, ChainError, Configuration, Entry, LedgerState, Outcome, Record, RecordError,
     RecordHash, Round, TransactionId, WrongSchema,
 };
-use zkpot_proof::Verifier;
 
-use self::checks::{ReplayedRound, replay_round};
+use self::checks::{ReplayedRound, SharedVerifier, replay_round};
 pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
 pub use self::export::{Export, ExportError, export_rounds};
 pub use self::source::Source;
@@ -158,7 +157,7 @@ impl Audit {
             proof_count: 0,
             total_rewards: 0,
         };
-        let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<Verifier>>)> = None;
+        let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)> = None;
         let start_checks = |(round, data): (Round, Result<source::RoundData, _>)| {
             let started = data.and_then(|data| {
                 let verifier = data.get_required_benchmark().map(|digest| {
@@ -193,17 +192,15 @@ impl Audit {
 async fn check_transactions(
     source: Source,
     mut round: ReplayedRound,
-    verifier: Option<(BenchmarkDigest, Arc<OnceCell<Verifier>>)>,
+    verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)>,
 ) -> Result<ReplayedRound, AuditErrorKind> {
-    let verifier = match verifier {
-        Some((digest, cell)) => {
-            let load =
-                || source.load_benchmark(digest).map_ok(|rows| Verifier::new(Arc::new(rows)));
-            Some(cell.get_or_try_init(load).await?.clone())
-        }
-        None => None,
-    };
-    let check = spawn_blocking(move || round.check_transactions(verifier.as_ref()).map(|()| round));
+    if let Some((digest, cell)) = &verifier {
+        cell.get_or_try_init(|| source.load_benchmark(*digest).map_ok(SharedVerifier::new)).await?;
+    }
+    let check = spawn_blocking(move || {
+        round.check_transactions(verifier.as_ref().and_then(|(_, cell)| cell.get()))?;
+        Ok(round)
+    });
     check.await.expect("the checks do not panic")
 }
 
