@@ -4,7 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket};
+use rustix::event::{PollFd, PollFlags, poll};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Every bank may connect at the same moment. Linux lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -19,18 +20,42 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Returns the next connection from `accept`. A failure, such as a lack of file descriptors, is retried.
-pub(crate) async fn retry_accept<T, F: Future<Output = io::Result<T>>>(
-    accept: impl Fn() -> F,
-) -> T {
+/// Returns the next connection. A failure, such as a lack of file descriptors, is retried.
+pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
-        match accept().await {
+        match listener.accept().await {
             Ok(connection) => return connection,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
+            Err(error) => tokio::time::sleep(report_accept_error(&error)).await,
         }
     }
+}
+
+/// Like [`accept_connection`], but it blocks, and returns `None` once `stop_pipe` is closed.
+pub(crate) fn accept_until_stopped(
+    listener: &std::net::TcpListener,
+    stop_pipe: &io::PipeReader,
+) -> Option<(std::net::TcpStream, SocketAddr)> {
+    loop {
+        let mut descriptors =
+            [PollFd::new(stop_pipe, PollFlags::IN), PollFd::new(listener, PollFlags::IN)];
+        if poll(&mut descriptors, None).is_ok() && !descriptors[0].revents().is_empty() {
+            return None;
+        }
+        match listener.accept() {
+            Ok(connection) => return Some(connection),
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::ConnectionAborted | io::ErrorKind::WouldBlock
+                ) => {}
+            Err(error) => std::thread::sleep(report_accept_error(&error)),
+        }
+    }
+}
+
+/// Logs `error`, and returns the delay before the next try.
+fn report_accept_error(error: &io::Error) -> Duration {
+    tracing::warn!(%error, "cannot accept a connection");
+    ACCEPT_RETRY_DELAY
 }

@@ -28,7 +28,8 @@ use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_sig
 
 /// Names are resolved on the blocking threads, and one slow name server must not occupy them all.
 const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking: 64 };
-const MAX_API_BLOCKING_THREAD_COUNT: usize = 8;
+/// One of them accepts connections.
+const MAX_API_BLOCKING_THREAD_COUNT: usize = 9;
 const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
@@ -175,7 +176,7 @@ impl Node {
             api_runtime,
             "api_listen_address",
             config.api_listen_address,
-            api::bind_api_listener,
+            api::ApiListener::bind,
         )?;
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();

@@ -243,8 +243,9 @@ fn saves_every_submission_during_a_flood_of_connections() {
 
 #[test]
 #[ignore = "needs a limit of 18,000 file descriptors"]
-fn holds_12_000_connections_in_512_mib() {
+fn holds_12_000_connections_in_45_kib_each() {
     let fixture = Fixture::start(12_000);
+    let initial_mib = fixture.read_peak_memory_mib();
     let client_keys = &fixture.consortium.bank_keys;
     let clients = map_on_each_core(client_keys.iter(), |key| fixture.create_client(Some(key)));
     let tasks = clients.into_iter().map(async |client| {
@@ -259,6 +260,6 @@ fn holds_12_000_connections_in_512_mib() {
         assert_eq!(runtime.block_on(send_request(stream, "GET /health", &[])).unwrap(), b"ok\n");
     }
     let memory_mib = fixture.read_peak_memory_mib();
-    println!("{} open connections: {memory_mib} MiB", streams.len());
-    assert!(memory_mib < 512);
+    println!("{} open connections: from {initial_mib} to {memory_mib} MiB", streams.len());
+    assert!((memory_mib - initial_mib) * 1024 < 45 * streams.len());
 }

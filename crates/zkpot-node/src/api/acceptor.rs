@@ -2,13 +2,14 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -20,9 +21,9 @@ use zkpot_tls::ClientPolicy;
 use super::Api;
 use super::handshake_queue::{HandshakeQueue, Placement};
 use super::quota::Quota;
-use super::server::{BUFFER_LENGTH, Client, serve_requests};
+use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_requests};
 use crate::lease::{Holder, Lease};
-use crate::listener::retry_accept;
+use crate::listener::accept_until_stopped;
 use crate::{ApiAccess, ByteStream};
 
 /// The limit on the background connections, and the least one on the others.
@@ -39,9 +40,8 @@ const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
 const CLOSED_FLAG: PollFlags = PollFlags::HUP;
 
-/// An accepted connection and its source. The foreground runtime receives its readiness events,
-/// whichever runtime serves it.
-type Incoming = (TcpStream, IpAddr);
+/// An accepted connection that no runtime polls yet, and its source.
+type Incoming = (std::net::TcpStream, IpAddr);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Priority {
@@ -59,24 +59,19 @@ struct Acceptor {
     max_connection_count: usize,
 }
 
-pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: TcpListener) {
+/// Accepts on a thread of its own, so that a backlog of handshakes cannot fill the listen queue, and
+/// a connection that is refused costs no thread that serves requests any time.
+pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiListener) {
+    let ApiListener { socket, stop_reader, stop_writer: _closed_on_drop } = listener;
     let acceptor = Arc::new(Acceptor::new(Arc::clone(&api), router));
     api.background_runtime.spawn(Arc::clone(&acceptor).serve_queue());
-    loop {
-        let (stream, address) = retry_accept(|| listener.accept()).await;
-        let source = Holder::compute_source(address.ip());
-        let placement = match acceptor.tls_acceptor {
-            Some(_) => acceptor.queue.lock().push_connection(source, (stream, source)),
-            None => Placement::Foreground((stream, source)),
-        };
-        match placement {
-            Placement::Foreground(incoming) => acceptor.start_task(incoming, Priority::Foreground),
-            Placement::Queued { evicted } => {
-                api.metrics.refused_connections.inc_by(evicted.is_some().into());
-                acceptor.connection_queued.notify_one();
-            }
+    let accept_all = move || {
+        while let Some((stream, address)) = accept_until_stopped(&socket, &stop_reader) {
+            acceptor.place_connection((stream, Holder::compute_source(address.ip())));
         }
-    }
+    };
+    let result = tokio::task::spawn_blocking(accept_all).await;
+    assert!(!result.is_err_and(|error| error.is_panic()), "the accepting thread panicked");
 }
 
 impl Acceptor {
@@ -97,6 +92,20 @@ impl Acceptor {
             queue: Mutex::new(HandshakeQueue::new(queue_capacity)),
             connection_queued: Notify::new(),
             max_connection_count: descriptor_count - queue_capacity,
+        }
+    }
+
+    fn place_connection(self: &Arc<Self>, incoming: Incoming) {
+        let placement = match self.tls_acceptor {
+            Some(_) => self.queue.lock().push_connection(incoming.1, incoming),
+            None => Placement::Foreground(incoming),
+        };
+        match placement {
+            Placement::Foreground(incoming) => self.start_task(incoming, Priority::Foreground),
+            Placement::Queued { evicted } => {
+                self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
+                self.connection_queued.notify_one();
+            }
         }
     }
 
@@ -141,72 +150,86 @@ impl Acceptor {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
         let lease = self.acquire_lease(&holder, priority);
         self.get_runtime(priority).spawn(async move {
-            let handshake = Box::pin(acceptor.open_stream(stream));
-            match holder.evicted.run_until_cancelled(handshake).await {
-                Some(Ok((stream, key))) => {
-                    acceptor.serve_client(stream, key, holder, lease, priority).await;
-                }
-                Some(Err(error)) => tracing::debug!(%source, %error, "a client's handshake failed"),
-                None => tracing::debug!(%source, "evicted a client during its handshake"),
+            let evicted = holder.evicted.clone();
+            let client = Client {
+                public_key: None,
+                holder,
+                quota: Arc::default(),
+                demoted: Default::default(),
+            };
+            let opening = Box::pin(acceptor.open_connection(stream, client, lease, priority));
+            if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
+                tracing::debug!(%source, %error, "a client's handshake failed");
             }
         });
     }
 
-    /// Returns the stream of plaintext, and the key that the client has proved to hold.
-    async fn open_stream(
-        &self,
-        stream: TcpStream,
-    ) -> io::Result<(Box<dyn ByteStream>, Option<PublicKey>)> {
-        let Some(tls_acceptor) = &self.tls_acceptor else { return Ok((Box::new(stream), None)) };
+    /// Authenticates the client, promotes a member that is within its quota, and starts to serve it.
+    async fn open_connection(
+        self: &Arc<Self>,
+        stream: std::net::TcpStream,
+        mut client: Client,
+        mut lease: Lease,
+        mut priority: Priority,
+    ) -> io::Result<()> {
+        stream.set_nonblocking(true)?;
+        let stream = TcpStream::from_std(stream)?;
+        let Some(tls_acceptor) = &self.tls_acceptor else {
+            self.start_serving(Box::new(stream), client, lease, priority);
+            return Ok(());
+        };
         let handshake = accept_unless_closed(tls_acceptor, stream);
         let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
-        stream.get_mut().1.set_buffer_limit(Some(BUFFER_LENGTH));
-        let public_key = zkpot_tls::get_peer_key(stream.get_ref().1).map(PublicKey);
-        Ok((Box::new(stream), public_key))
+        let (socket, session) = stream.get_mut();
+        session.set_buffer_limit(Some(BUFFER_LENGTH));
+        client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);
+        if self.charge_member(&mut client) {
+            let promoted = self.queue.lock().record_authentication(client.holder.source);
+            promoted.into_iter().for_each(|other| self.start_task(other, Priority::Foreground));
+            if priority == Priority::Background {
+                priority = Priority::Foreground;
+                lease = self.acquire_lease(&client.holder, priority);
+                // A socket gets its readiness events from the runtime that registered it.
+                let _guard = self.foreground_runtime.enter();
+                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+            }
+        }
+        self.start_serving(Box::new(stream), client, lease, priority);
+        Ok(())
     }
 
-    /// Promotes a member that is within its quota, and serves its requests.
-    async fn serve_client(
-        self: &Arc<Self>,
+    /// Gives a member the quota of its key, and returns whether this connection is within it.
+    fn charge_member(&self, client: &mut Client) -> bool {
+        let is_member = |key: &PublicKey| self.api.view.ledger.borrow().is_participant(key);
+        let Some(key) = client.public_key.filter(is_member) else { return false };
+        client.quota = self.api.member_quotas.get_quota(key);
+        client.quota.charge_connection()
+    }
+
+    /// Serves the connection at `priority`, and in the background once it is demoted.
+    fn start_serving(
+        &self,
         stream: Box<dyn ByteStream>,
-        public_key: Option<PublicKey>,
-        holder: Holder,
-        mut lease: Lease,
-        handshake_priority: Priority,
+        client: Client,
+        lease: Lease,
+        priority: Priority,
     ) {
-        let api = Arc::clone(&self.api);
-        let member_key = public_key.filter(|key| api.view.ledger.borrow().is_participant(key));
-        let quota = member_key.map_or_else(Arc::default, |key| api.member_quotas.get_quota(key));
-        let client = Client { public_key, holder, quota, demoted: Default::default() };
-        let (source, demoted) = (client.holder.source, client.demoted.clone());
-        if member_key.is_some() && client.quota.charge_connection() {
-            let promoted = self.queue.lock().record_authentication(source);
-            promoted.into_iter().for_each(|other| self.start_task(other, Priority::Foreground));
-            if handshake_priority == Priority::Background {
-                lease = self.acquire_lease(&client.holder, Priority::Foreground);
-            }
-        } else if handshake_priority == Priority::Background {
+        let (api, router) = (Arc::clone(&self.api), self.router.clone());
+        let (Holder { source, evicted }, demoted) = (client.holder.clone(), client.demoted.clone());
+        if priority == Priority::Background {
             demoted.cancel();
         }
-
-        let (router, evicted) = (self.router.clone(), client.holder.evicted.clone());
         let mut connection = Box::pin(evicted.run_until_cancelled_owned(async move {
             if let Err(error) = serve_requests(stream, router, client, lease, &api).await {
                 tracing::debug!(%source, %error, "a client's connection failed");
             }
         }));
         let background_runtime = self.api.background_runtime.clone();
-        let is_promoted = handshake_priority == Priority::Background && !demoted.is_cancelled();
-        let serve_until_demotion = async move {
+        self.get_runtime(priority).spawn(async move {
             if demoted.run_until_cancelled(&mut connection).await.is_none() {
                 background_runtime.spawn(connection);
             }
-        };
-        if is_promoted {
-            self.foreground_runtime.spawn(serve_until_demotion);
-        } else {
-            serve_until_demotion.await;
-        }
+        });
     }
 }
 
@@ -228,6 +251,7 @@ async fn accept_unless_closed(
 mod tests {
     use std::io::{ErrorKind, Write};
 
+    use tokio::net::TcpListener;
     use zkpot_tls::Identity;
 
     use super::*;

@@ -13,7 +13,6 @@ mod response;
 mod server;
 mod upload;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -22,7 +21,6 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
-use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
@@ -37,12 +35,12 @@ use self::ledger::RecordCache;
 use self::quota::MemberQuotas;
 pub(crate) use self::quota::Quota;
 use self::response::{ApiResult, Failure};
+pub(crate) use self::server::ApiListener;
 use self::server::Client;
 use self::upload::UploadBudgets;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::lease::LeasePool;
-use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
 use crate::storage::{Store, report_damage};
@@ -104,15 +102,8 @@ type ApiState = State<Arc<Api>>;
 ))]
 struct ApiDocument;
 
-/// Listens on `address`. It must be called inside the API's runtime.
-pub(crate) fn bind_api_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let listener = bind_listener(address)?;
-    server::configure_listener(&listener)?;
-    Ok(listener)
-}
-
 /// Serves clients until the task is dropped.
-pub(crate) async fn serve_api(settings: ApiSettings, listener: TcpListener) {
+pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
     let api = Arc::new(Api {
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,

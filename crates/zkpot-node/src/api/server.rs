@@ -1,5 +1,7 @@
 //! HTTP/1.1 on one connection, and its limits.
 
+use std::io::{PipeReader, PipeWriter};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ use super::Api;
 use super::quota::Quota;
 use crate::ByteStream;
 use crate::lease::{Holder, Lease};
+use crate::listener::bind_listener;
 
 /// How long a connection may be idle or take to send a request's header.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,16 +45,29 @@ pub(super) struct Client {
     pub demoted: CancellationToken,
 }
 
-/// Sets the options that the accepted sockets inherit.
-pub(super) fn configure_listener(listener: &tokio::net::TcpListener) -> std::io::Result<()> {
-    let socket = socket2::SockRef::from(listener);
-    // Otherwise the kernel buffers up to 4 MiB, without a timeout, for a client that never reads.
-    #[cfg(target_os = "linux")]
-    {
-        socket.set_tcp_notsent_lowat(2 * BUFFER_LENGTH as u32)?;
-        socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+/// A non-blocking listener, with the pipe whose closing stops its thread.
+pub(crate) struct ApiListener {
+    pub socket: TcpListener,
+    pub stop_reader: PipeReader,
+    pub stop_writer: PipeWriter,
+}
+
+impl ApiListener {
+    /// Listens on `address`. It must be called inside a Tokio runtime.
+    pub fn bind(address: SocketAddr) -> std::io::Result<Self> {
+        let socket = bind_listener(address)?.into_std()?;
+        // The accepted sockets inherit these options.
+        let options = socket2::SockRef::from(&socket);
+        options.set_tcp_nodelay(true)?;
+        // Otherwise the kernel buffers up to 4 MiB, without a timeout, for a client that never reads.
+        #[cfg(target_os = "linux")]
+        {
+            options.set_tcp_notsent_lowat(2 * BUFFER_LENGTH as u32)?;
+            options.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        }
+        let (stop_reader, stop_writer) = std::io::pipe()?;
+        Ok(Self { socket, stop_reader, stop_writer })
     }
-    socket.set_tcp_nodelay(true)
 }
 
 pub(super) async fn serve_requests(

@@ -84,9 +84,11 @@ fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_n
 fn the_kernel_buffers_little_for_a_client_that_never_reads() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _guard = runtime.enter();
-    let listener = crate::api::bind_api_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = crate::api::ApiListener::bind(([127, 0, 0, 1], 0).into()).unwrap().socket;
+    listener.set_nonblocking(false).unwrap();
     let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let mut stream = runtime.block_on(listener.accept()).unwrap().0.into_std().unwrap();
+    let mut stream = listener.accept().unwrap().0;
+    stream.set_nonblocking(true).unwrap();
     let length: usize = std::iter::from_fn(|| stream.write(&[0; 16 << 10]).ok()).sum();
     assert!(length < 512 << 10, "{length} bytes");
     assert!(stream.nodelay().unwrap());

@@ -23,7 +23,7 @@ use super::{Context, Peer};
 use crate::ByteStream;
 use crate::inbox::{Envelope, Input};
 use crate::lease::{Holder, LeasePool};
-use crate::listener::retry_accept;
+use crate::listener::accept_connection;
 use crate::threads::measure_cpu_time;
 
 /// Enough for every connection of the largest committee at once.
@@ -49,7 +49,7 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let acceptor = TlsAcceptor::from(Arc::new(tls_config));
     let handshakes = LeasePool::new(MAX_HANDSHAKE_COUNT);
     loop {
-        let (stream, address) = retry_accept(|| listener.accept()).await;
+        let (stream, address) = accept_connection(&listener).await;
         let holder = Holder::new(address.ip());
         let lease = handshakes.acquire_lease(&holder, 1);
         let (context, acceptor) = (Arc::clone(&context), acceptor.clone());
