@@ -60,6 +60,7 @@ pub use hash::{
 };
 pub use history::ConfigurationHistory;
 pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, SignedDigest, Signer};
+pub use merkle::MerkleTree;
 pub use metric::{Metric, MetricValue};
 pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, InclusionProof, Outcome, Record,

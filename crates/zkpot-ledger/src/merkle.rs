@@ -11,15 +11,21 @@ pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
     leaves.pop().unwrap_or_else(|| compute_hash(Domain::MerkleNode, &()))
 }
 
-/// Returns the siblings of the leaf at `index` and of its ancestors, lowest first.
-pub(crate) fn compute_path(mut level: Vec<Digest>, mut index: usize) -> Vec<Digest> {
-    let mut path = Vec::new();
-    while level.len() > 1 {
-        path.extend(level.get(index ^ 1));
-        level = compute_parents(&level);
-        index /= 2;
+/// The levels below a record's root, lowest first. With them, each further path costs no hash.
+#[derive(Clone, Debug)]
+pub struct MerkleTree(Vec<Vec<Digest>>);
+
+impl MerkleTree {
+    pub(crate) fn from_leaves(leaves: Vec<Digest>) -> Self {
+        let levels = std::iter::successors(Some(leaves), |level| Some(compute_parents(level)));
+        Self(levels.take_while(|level| level.len() > 1).collect())
     }
-    path
+
+    /// Returns the siblings of the leaf at `index` and of its ancestors, lowest first.
+    pub(crate) fn get_path(&self, index: usize) -> Vec<Digest> {
+        let levels = self.0.iter().enumerate();
+        levels.filter_map(|(height, level)| level.get((index >> height) ^ 1)).copied().collect()
+    }
 }
 
 /// Returns the root that `path` leads to, or `None` if it has the wrong length for `index`.

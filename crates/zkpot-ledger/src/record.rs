@@ -3,6 +3,8 @@
 
 use std::io;
 
+use std::sync::OnceLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -10,9 +12,9 @@ use utoipa::ToSchema;
 use crate::claims::Finalize;
 use crate::rules::{MarkedOption, decode_value};
 use crate::{
-    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue, Metric,
-    RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId, ValidatorIndex,
-    compute_hash, merkle,
+    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue,
+    MerkleTree, Metric, RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId,
+    ValidatorIndex, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -244,13 +246,23 @@ impl FinalRecord {
 
     /// Returns the proof that the record contains `transaction_id`, if it does.
     pub fn prove_inclusion(&self, transaction_id: TransactionId) -> Option<InclusionProof> {
+        self.prove_inclusion_with(transaction_id, &OnceLock::new())
+    }
+
+    /// Like [`Self::prove_inclusion`], but keeps this record's `tree` for the next call.
+    pub fn prove_inclusion_with(
+        &self,
+        transaction_id: TransactionId,
+        tree: &OnceLock<MerkleTree>,
+    ) -> Option<InclusionProof> {
         let index = self.record.find_entry_index(transaction_id)?;
-        let leaves = self.record.entries.iter().map(Entry::compute_leaf).collect();
+        let leaves = self.record.entries.iter().map(Entry::compute_leaf);
+        let tree = tree.get_or_init(|| MerkleTree::from_leaves(leaves.collect()));
         Some(InclusionProof {
             final_header: self.to_final_header(),
             entry: self.record.entries[index].clone(),
             entry_index: index.try_into().ok()?,
-            path: merkle::compute_path(leaves, index),
+            path: tree.get_path(index),
         })
     }
 }

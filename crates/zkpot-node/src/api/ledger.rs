@@ -31,6 +31,7 @@ pub(super) struct RecordCache(Mutex<Option<Arc<CachedRecord>>>);
 
 struct CachedRecord {
     final_record: FinalRecord,
+    tree: std::sync::OnceLock<zkpot_ledger::MerkleTree>,
     /// Indexed by [`Encoding`].
     encodings: [std::sync::OnceLock<Bytes>; 2],
 }
@@ -47,7 +48,11 @@ impl Api {
         let read = || -> ApiResult<_> {
             let record = self.check_read(self.store.read_record(round))?;
             let final_record = record.ok_or_else(|| refuse_round(round))?;
-            Ok(Arc::new(CachedRecord { final_record, encodings: Default::default() }))
+            Ok(Arc::new(CachedRecord {
+                final_record,
+                tree: Default::default(),
+                encodings: Default::default(),
+            }))
         };
         let mut cache = self.record_cache.0.lock();
         match &*cache {
@@ -79,7 +84,8 @@ impl Api {
         round: Round,
         id: TransactionId,
     ) -> ApiResult<Option<InclusionProof>> {
-        Ok(self.load_record(round)?.0.final_record.prove_inclusion(id))
+        let (record, _) = self.load_record(round)?;
+        Ok(record.final_record.prove_inclusion_with(id, &record.tree))
     }
 
     /// Parses a round number or `latest`, and waits as the query asks until that round is reported.
