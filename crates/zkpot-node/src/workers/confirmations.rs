@@ -133,6 +133,13 @@ impl Confirmations {
         state.unconfirmed_rewards.remove(&job.id) && state.unconfirmed_rewards.is_empty()
     }
 
+    /// Lets a leader's job that ended without a verdict run again if the record rewards it.
+    pub fn record_failure(&mut self, job: &ConfirmationJob) {
+        if let Some(state) = self.0.get_mut(&job.round) {
+            state.started_jobs.remove(&job.id);
+        }
+    }
+
     fn start_job(
         &mut self,
         take_job: impl Fn(&mut RoundState) -> Option<ConfirmationJob>,
@@ -170,6 +177,15 @@ mod tests {
         assert_eq!(confirmations.count_queued_leaders(), 4);
         let jobs = std::iter::from_fn(|| confirmations.start_leader());
         assert_eq!(jobs.map(|job| job.bank_id).collect::<Vec<_>>(), [2, 6, 5, 4]);
+    }
+
+    #[test]
+    fn repeats_the_failed_job_of_a_leader_for_its_reward() {
+        let (mut confirmations, record) = add_candidates(&[40]);
+        let job = confirmations.start_leader().unwrap();
+        confirmations.record_failure(&job);
+        assert!(!confirmations.require_rewards(&record));
+        assert_eq!(confirmations.start_reward(), Some(job));
     }
 
     #[test]

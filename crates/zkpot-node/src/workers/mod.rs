@@ -125,13 +125,16 @@ impl WorkerPool {
 
     fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {
         for jobs in jobs.chunk_by(|left, right| left.round == right.round) {
-            for job in context.confirm_proofs(jobs) {
-                self.edit_queue(|queue| {
-                    if queue.confirmations.record_confirmation(&job) {
+            let confirmed_jobs = context.confirm_proofs(jobs);
+            self.edit_queue(|queue| {
+                for job in jobs {
+                    if !confirmed_jobs.contains(job) {
+                        queue.confirmations.record_failure(job);
+                    } else if queue.confirmations.record_confirmation(job) {
                         context.inbox.send_event(Event::RewardsConfirmed(job.round));
                     }
-                });
-            }
+                }
+            });
         }
     }
 
