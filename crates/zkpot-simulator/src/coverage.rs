@@ -115,6 +115,7 @@ pub enum Counter {
     BankOwedReceipt,
     BankLatencyChecked,
     BankOnTime,
+    BankLate,
     BankReachedOnlyMinority,
 }
 

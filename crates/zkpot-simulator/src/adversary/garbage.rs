@@ -30,7 +30,7 @@ impl Attack<'_> {
         let (ids, view) = (self.draw_ids(), self.draw_number(0) as View);
         let content_hash = ids.compute_hash();
         let transaction_id = ids.as_slice().first().copied().unwrap_or(TransactionId([0; 32]));
-        match self.attacker.random.random_range(0..14) {
+        match self.attacker.random.random_range(0..15) {
             0 => RoundMessage::Drained,
             1 => RoundMessage::Candidate(content_hash),
             2 => RoundMessage::Candidate(Digest(self.attacker.random.random())),
@@ -44,6 +44,7 @@ impl Attack<'_> {
             10 => RoundMessage::Closed(self.draw_signed(sender, Closed)),
             11 => RoundMessage::Manifest(self.draw_signed(sender, Manifest { content_hash })),
             12 => RoundMessage::Announcement(ids),
+            13 => RoundMessage::Pending(ids),
             _ => RoundMessage::Ballot(SignedBallot::Nullify(
                 self.draw_signed(sender, Nullify { view }),
             )),

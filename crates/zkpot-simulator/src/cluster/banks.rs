@@ -33,6 +33,8 @@ pub struct BankProcess {
     pub(super) machine: Option<SubmissionMachine>,
     /// Whether it is valid, on time, and reaches a healthy quorum.
     pub(super) is_receipt_owed: bool,
+    /// Whether, at its start, it knew and reached a healthy quorum.
+    pub(super) reaches_ready_quorum: bool,
     /// Whether the machine may have another committee than its round's.
     is_stale: bool,
     /// The number of the request in flight to each validator.
@@ -79,6 +81,10 @@ impl Cluster {
         self.banks.push(BankProcess {
             machine: Some(machine.expect("the options allow every gateway")),
             is_receipt_owed: self.is_receipt_owed(&submission),
+            reaches_ready_quorum: !is_stale
+                && self.monitor.get_round(round).is_some_and(|log| {
+                    log.is_quorum(self.list_ready_hosts(round) & submission.reachable)
+                }),
             submission,
             transaction,
             started_at_ms: now_ms,

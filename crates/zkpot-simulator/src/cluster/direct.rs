@@ -23,12 +23,16 @@ pub(super) struct DirectLog {
     pub arrived_at_ms: u64,
     /// The host's wall clock at that time.
     pub arrival_wall_ms: u64,
+    /// Whether that was before the deadline, by any clock that the host can believe in.
+    is_before_deadline: bool,
     /// Whether the host was then in a healthy quorum that could admit the transaction.
     pub is_host_ready: bool,
     /// Whether it is a valid attempt that such a host got well inside the round.
     is_receipt_owed: bool,
     /// Whether at most f validators could have closed the round by then.
     was_round_open: bool,
+    /// Whether the host itself had.
+    pub had_host_closed: bool,
     /// When it left the host's queue.
     pub passed_at_ms: Option<u64>,
     /// Whether it has left that queue, and the replica has taken responsibility for it.
@@ -61,6 +65,7 @@ impl Cluster {
             caller,
             arrived_at_ms: now_ms,
             arrival_wall_ms: self.hosts[host].read_wall_clock(now_ms),
+            is_before_deadline: self.is_before_deadline(host, round),
             is_host_ready: is_attempt && self.list_ready_hosts(round).contains(host),
             is_receipt_owed: is_attempt
                 && self.list_obliged_gateways(round).contains(host)
@@ -70,6 +75,7 @@ impl Cluster {
                 (self.monitor.list_closed_hosts(round) | self.setup.byzantine).len()
                     <= committee.get_fault_limit()
             }),
+            had_host_closed: self.monitor.list_closed_hosts(round).contains(host),
             is_accepted: false,
             is_answered_on_arrival: false,
             is_answered: false,
@@ -127,6 +133,16 @@ impl Cluster {
         }
     }
 
+    fn has_on_time_request(&self, host: HostIndex, id: TransactionId) -> bool {
+        let direct =
+            self.direct_requests.iter().map(|l| (l.host, l.transaction_id, l.is_before_deadline));
+        let others = self
+            .requests
+            .iter()
+            .map(|l| (l.gateway, l.attempt.attempt.transaction_id, l.is_before_deadline));
+        direct.chain(others).any(|request| request == (host, id, true))
+    }
+
     fn check_direct_response(
         &mut self,
         index: usize,
@@ -147,6 +163,11 @@ impl Cluster {
             && !log.is_answered_on_arrival
         {
             return reject("it refused as late an attempt that it had accepted");
+        }
+        if matches!(response, Response::Progress(Progress::Vote { .. }))
+            && !self.has_on_time_request(host, id)
+        {
+            return reject("it gave a direct vote without a request from before the deadline");
         }
         if log.is_receipt_owed && matches!(response, Response::Refused(_)) {
             self.check_denial(host, transaction.get_header(), log.arrived_at_ms, response)?;

@@ -27,6 +27,7 @@ pub struct RequestLog {
     pub is_receipt_owed: bool,
     /// The gateway's boot, or `None` if the gateway was down or the adversary took the request.
     pub(super) boot_count: Option<u32>,
+    pub(super) is_before_deadline: bool,
     is_replay: bool,
     is_forgery: bool,
     retry_count: u32,
@@ -135,7 +136,7 @@ impl Cluster {
             ) {
                 log.boot_count = None;
             }
-        } else if host.read_slowest_clock(now_ms) >= self.genesis.timing.get_deadline_ms(round)
+        } else if !log.is_before_deadline
             && host.process.as_ref().is_some_and(|process| process.backlog.is_none())
         {
             self.monitor.observe_refusal(vote.attempt_id)?;
@@ -154,6 +155,7 @@ impl Cluster {
     ) -> RequestLog {
         let host = &self.hosts[gateway];
         RequestLog {
+            is_before_deadline: self.is_before_deadline(gateway, transaction.get_header().round),
             attempt,
             transaction,
             gateway,

@@ -70,7 +70,9 @@ impl Cluster {
         };
         let parameters = &self.setup.parameters;
         let skew_ms = parameters.max_clock_skew.as_millis() as u64;
-        let accepted = list_hosts(&|log| log.arrival_wall_ms < deadline_ms && log.is_accepted);
+        let accepted = list_hosts(&|log| {
+            log.arrival_wall_ms < deadline_ms && log.is_accepted && !log.had_host_closed
+        });
         let seen = list_hosts(&|log| log.arrival_wall_ms < deadline_ms + skew_ms);
         let sent_at_ms = logs.first()?.arrived_at_ms;
         if accepted.is_empty() || self.is_over_limit(header) {

@@ -69,6 +69,12 @@ impl Cluster {
         self.monitor.count_transactions(header) > self.setup.parameters.max_transactions_per_sender
     }
 
+    /// Returns whether `round` is open by any clock that `host` can believe in.
+    pub(super) fn is_before_deadline(&self, host: HostIndex, round: Round) -> bool {
+        self.hosts[host].read_slowest_clock(self.get_time_ms())
+            < self.genesis.timing.get_deadline_ms(round)
+    }
+
     /// Returns the largest offset of a healthy clock.
     pub(super) fn get_clock_error_ms(&self) -> u64 {
         let hosts = self.list_healthy_hosts().iter();

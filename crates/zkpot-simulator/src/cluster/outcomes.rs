@@ -74,6 +74,14 @@ impl Cluster {
                 "it was on time",
             ),
             (
+                (self.is_late_at_healthy_quorum(bank), Counter::BankLate),
+                !matches!(counter, Counter::BankRefused | Counter::BankSaved)
+                    || is_valid
+                        && self.is_only_sender(bank)
+                        && refusal.is_some_and(|error| error.code != ErrorCode::Late),
+                "it was late",
+            ),
+            (
                 (self.reaches_only_minority(bank), Counter::BankReachedOnlyMinority),
                 counter != Counter::BankRefused,
                 "it reached only a minority",
@@ -127,6 +135,13 @@ impl Cluster {
         let mut committees = [1, bank.submission.round].into_iter().map(|r| self.get_committee(r));
         self.is_on_time(bank.submission.round, bank.started_at_ms)
             && committees.all(|c| c.is_none_or(|c| faulty_count <= c.get_fault_limit()))
+    }
+
+    /// Returns whether `bank` started after the deadline on every clock of a healthy quorum that it
+    /// reaches, and so must get an explicit refusal unless another process was on time.
+    fn is_late_at_healthy_quorum(&self, bank: &BankProcess) -> bool {
+        let deadline_ms = bank.submission.round * self.setup.round_duration_ms;
+        bank.reaches_ready_quorum && bank.started_at_ms > deadline_ms + self.get_clock_error_ms()
     }
 
     /// Returns whether `bank` collects the votes of a healthy quorum that has no backlog.

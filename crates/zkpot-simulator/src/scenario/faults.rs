@@ -49,14 +49,15 @@ impl Generator {
         self.scenario.stopped =
             draw_one(&mut self.random, &[HostSet::EMPTY, minority, minority - byzantine]);
         let is_spared = self.has_spike() && self.random.random_bool(0.7);
-        match if is_spared { 0 } else { self.random.random_range(0..9) } {
+        match if is_spared { 0 } else { self.random.random_range(0..10) } {
             0 | 1 => {
                 self.add_action(0, Action::DeclareHealthy(validators - minority));
                 self.add_random_faults(minority, minority);
             }
-            8 => self.add_action(0, Action::DeclareHealthy(correct)),
             2 => self.add_rotating_quorum(),
             3 | 4 => self.add_contested_agreement(),
+            5 => self.add_action(0, Action::DeclareHealthy(correct)),
+            6 => self.add_split(),
             _ => self.add_random_faults(validators, minority),
         }
         if self.has_behavior(Behavior::RunTwins) {
@@ -87,6 +88,17 @@ impl Generator {
             self.add_action(time_ms, action);
             time_ms += period_ms;
         }
+    }
+
+    /// Partitions the validators once, with banks on each side besides those that reach both.
+    fn add_split(&mut self) {
+        let validators = self.scenario.setup.list_validators();
+        let side = self.draw_targets(validators);
+        let time_ms = self.random.random_range(0..self.scenario.end_time_ms - 5_000);
+        let duration_ms = self.random.random_range(2_000..12_000);
+        self.add_action(time_ms, Action::Isolate(side, duration_ms));
+        self.add_minority_submission(side, time_ms);
+        self.add_minority_submission(validators - side, time_ms);
     }
 
     /// Splits the manifests, and then loses and delays ballots for many views.
@@ -170,12 +182,7 @@ impl Generator {
             let duration_ms = if is_lasting { FOREVER_MS } else { magnitude_ms };
             let hosts = self.draw_targets(targets);
             let action = match kind {
-                FaultKind::Partition => {
-                    if duration_ms > 4_000 {
-                        self.add_minority_submission(hosts, time_ms);
-                    }
-                    Action::Isolate(hosts, duration_ms)
-                }
+                FaultKind::Partition => Action::Isolate(hosts, duration_ms),
                 FaultKind::UnstableBankLinks => Action::DisturbBankLinks(hosts),
                 FaultKind::OneWayCut => Action::DisturbLinks(
                     self.draw_link_rule(targets).with_fault(LinkFault::Cut),

@@ -122,6 +122,26 @@ fn a_forwarder_that_certifies_and_restarts_does_not_make_the_bank_report_refused
 }
 
 #[test]
+fn a_peer_cannot_revive_a_standby_at_its_restarted_gateway() -> TestResult {
+    let (byzantine, behaviors) = (select_host(3), Behavior::Replay.into());
+    let mut replay_count = 0;
+    for seed in 0..32 {
+        let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(4) })?;
+        let trigger = CrashTrigger::AfterSend(MessageKind::Attempt.into());
+        cluster.apply_action(Action::Crash(
+            select_host(0),
+            Crash::from_downtime(0).with_trigger(trigger),
+        ))?;
+        let (reachable, fault) = (select_host(0), BankFault::CrashAfterSending);
+        cluster.start_bank(Submission { reachable, fault, ..build_submission(0) })?;
+        assert_eq!(cluster.count_entries(1)?, 0);
+        replay_count += cluster.get_coverage()[Counter::RequestReplayed];
+    }
+    assert!(replay_count > 0);
+    Ok(())
+}
+
+#[test]
 fn a_byzantine_forwarder_cannot_keep_the_only_on_time_standby_from_the_record() -> TestResult {
     let (byzantine, behaviors) = (select_host(0), Behavior::Equivocate | Behavior::Censor);
     let mut checked_count = 0;
@@ -151,7 +171,8 @@ fn standbys_that_lack_one_vote_do_not_hold_back_another_banks() -> TestResult {
     let fault = BankFault::CrashAfterSending;
     for bank in 1..8 {
         for score in 0..16 {
-            let reachable = HostSet::of(if score < 8 { 0..1 } else { 1..3 });
+            let part = select_host(bank % 3);
+            let reachable = if score < 8 { part } else { HostSet::of(0..3) - part };
             let kind = TransactionKind::Submission(score);
             cluster.start_bank(Submission { kind, reachable, fault, ..build_submission(bank) })?;
         }
