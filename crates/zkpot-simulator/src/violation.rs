@@ -33,7 +33,9 @@ pub enum Violation {
     InvalidEffect { host: HostIndex, cause: &'static str },
     #[error("healthy host {host} answered the on-time transaction {id:.8} with {response:?}")]
     ReceiptDenied { host: HostIndex, id: TransactionId, response: Box<Response> },
-    #[error("the record of round {round} lacks {id:.8}, in spite of the condition {condition}")]
+    #[error(
+        "a quorum of manifests of round {round} lacks {id:.8}, in spite of the condition {condition}"
+    )]
     AcceptedMissing { round: Round, id: TransactionId, condition: Counter },
     #[error("host {host} sealed round {round} after {actual_ms} ms, expected at most {max_ms} ms")]
     SlowSeal { host: HostIndex, round: Round, actual_ms: u64, max_ms: u64 },

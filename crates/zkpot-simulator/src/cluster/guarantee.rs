@@ -30,7 +30,7 @@ impl Cluster {
         for (id, (header, logs)) in transactions {
             let Some(condition) = self.find_guarantee(header, &logs) else { continue };
             self.monitor.coverage.increment(condition);
-            if record.find_entry_index(id).is_none() {
+            if record.find_entry_index(id).is_none() || self.monitor.can_exclude(round, id) {
                 return Err(Violation::AcceptedMissing { round, id, condition });
             }
         }

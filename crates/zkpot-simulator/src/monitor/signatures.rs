@@ -54,6 +54,14 @@ impl Monitor {
         Ok(())
     }
 
+    /// Returns whether a proposer can find a quorum of manifests of `round` that lack `id`.
+    pub fn can_exclude(&self, round: Round, id: TransactionId) -> bool {
+        let log = &self.rounds[round as usize - 1];
+        let lacks_id = |manifest: &Manifest| !self.id_sets[&manifest.content_hash].contains(&id);
+        let manifests = log.signatures.manifests.iter().filter(|(manifest, _)| lacks_id(manifest));
+        log.is_quorum(manifests.fold(self.byzantine, |hosts, (_, signers)| hosts | *signers))
+    }
+
     fn observe_round_message(
         &mut self,
         host: HostIndex,

@@ -68,6 +68,20 @@ fn one_fast_clock_among_21_does_not_refuse_an_on_time_bank() -> TestResult {
 }
 
 #[test]
+fn a_validator_that_refused_a_request_as_late_votes_for_a_slow_standby() -> TestResult {
+    // On these links the request is all that validator 0 sees before the standby is forwarded.
+    let mut cluster = start_cluster(Setup { old_wire_hosts: HostSet::ALL, ..Setup::new(4) })?;
+    cluster.stop_hosts(select_host(3))?;
+    cluster.apply_action(Action::SetClocks(select_host(0), 1_500))?;
+    cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 1_900))?;
+    cluster.run_until(ROUND_MS - 1_000)?;
+    let fault = BankFault::CrashAfterSending;
+    cluster.start_bank(Submission { fault, ..build_submission(0) })?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+#[test]
 fn withheld_certificates_delay_the_record_by_round_trips_only() -> TestResult {
     let mut cluster = start_healthy_cluster(Setup::new(31))?;
     cluster.run_until(ROUND_MS - 150)?;
