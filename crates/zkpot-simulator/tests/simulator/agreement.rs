@@ -2,23 +2,18 @@
 
 use zkpot_consensus::{BallotCertificate, Message, Proposal, RoundMessage, SignedBallot};
 use zkpot_ledger::claims::{Closed, Finalize, Nullify, View};
-use zkpot_ledger::{Certificate, Claim, Committee, RecordHash, Signed, ValidatorSignature};
+use zkpot_ledger::{Certificate, Claim, Committee, RecordHash, ValidatorSignature};
 use zkpot_simulator::MessageKind::{
     ClosedCertificate, FinalityCertificate, Notarization, Notarize, Nullification,
 };
 use zkpot_simulator::{
     Action, Behavior, Cluster, Counter, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostIndex,
-    HostSet, LinkFault, LinkRule, MessageKind, Setup, Violation, get_validator_signer,
+    HostSet, LinkFault, LinkRule, MessageKind, Setup, Violation,
 };
 
-use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
+use crate::support::{ROUND_MS, Steps, TestResult, select_host, sign_claim, start_cluster};
 
 const ALL: HostSet = HostSet::ALL;
-
-fn sign_claim<C: Claim>(committee: &Committee, host: HostIndex, claim: C) -> Signed<C> {
-    let signed = committee.sign_claim(&get_validator_signer(host), claim);
-    signed.expect("the host is a member").into_inner()
-}
 
 fn get_decided_view(cluster: &Cluster, host: HostIndex) -> View {
     cluster.read_record(host, 1).expect("round 1 is final").certificate.claim.view

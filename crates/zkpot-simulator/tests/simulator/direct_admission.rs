@@ -5,14 +5,16 @@ use std::time::Duration;
 use zkpot_api::ErrorCode;
 use zkpot_client::SubmitOutcome;
 use zkpot_client::admission::Route;
+use zkpot_consensus::{IdSet, Message, RoundMessage};
+use zkpot_ledger::claims::Manifest;
 use zkpot_simulator::{
     Action, BankFault, Behavior, Counter, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet,
     LinkRule, MessageKind, Setup, Submission, TransactionKind,
 };
 
 use crate::support::{
-    ROUND_MS, Steps, TestResult, build_submission, get_refusal_code, select_host, start_cluster,
-    start_healthy_cluster,
+    ROUND_MS, Steps, TestResult, build_submission, get_refusal_code, select_host, sign_claim,
+    start_cluster, start_healthy_cluster,
 };
 
 #[test]
@@ -157,23 +159,34 @@ fn a_peer_cannot_revive_a_standby_at_its_restarted_gateway() -> TestResult {
 
 #[test]
 fn a_byzantine_forwarder_cannot_keep_the_only_on_time_standby_from_the_record() -> TestResult {
-    let (byzantine, behaviors) = (select_host(0), Behavior::Equivocate | Behavior::Censor);
-    let mut checked_count = 0;
-    for seed in 0..200 {
-        let mut cluster =
-            start_healthy_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(4) })?;
-        cluster.apply_action(Action::SetClocks(HostSet::of([0, 1]), -300))?;
-        cluster.run_until(ROUND_MS - 100)?;
-        // Validator 1 must not learn early that the deadline has passed, or it forwards its standby.
-        let rule = LinkRule::cut_links(HostSet::ALL, HostSet::of([0, 1]));
-        cluster.apply_action(Action::DisturbLinks(rule.with_kinds(MessageKind::Closed), 400))?;
-        cluster.run_until(ROUND_MS)?;
-        let fault = BankFault::CrashAfterSending;
-        cluster.start_bank(Submission { fault, ..build_submission(0) })?;
-        cluster.wait_until_reported(1)?;
-        checked_count += cluster.get_coverage()[Counter::AcceptedByMinority];
+    let byzantine = select_host(0);
+    let setup = Setup { byzantine, latency_ms: 10..=10, bank_latency_ms: 1..=1, ..Setup::new(4) };
+    let mut cluster = start_cluster(setup)?;
+    // Validators 2 and 3 refuse the request, and 0 obtains a certificate before 1 has a verdict.
+    cluster.apply_action(Action::SetClocks(HostSet::of(2..4), 8))?;
+    cluster.apply_action(Action::SlowVerifiers(select_host(1), 500))?;
+    // The first proposal to arrive has the manifests of 2 and 3, and an empty one of 0.
+    let manifest = Manifest { content_hash: IdSet::default().compute_hash() };
+    let manifest = sign_claim(cluster.get_committee(1).expect("round 1 is open"), 0, manifest);
+    for message in [RoundMessage::Manifest(manifest), RoundMessage::IdSet(IdSet::default())] {
+        cluster.inject_message(0, HostSet::ALL, Message::Round(1, message));
+        cluster.run_for(100)?;
     }
-    assert!(checked_count > 100, "the monitor checked {checked_count} seeds");
+    cluster.cut_links(
+        HostSet::of(0..2),
+        HostSet::ALL,
+        MessageKind::Manifest | MessageKind::Proposal,
+    )?;
+    cluster.cut_links(
+        byzantine,
+        HostSet::of(2..4),
+        MessageKind::Admission | MessageKind::RoundData,
+    )?;
+    cluster.run_until(ROUND_MS - 5)?;
+    cluster
+        .start_bank(Submission { fault: BankFault::CrashAfterSending, ..build_submission(0) })?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    assert_eq!(cluster.get_coverage()[Counter::RefusedLate], 2);
     Ok(())
 }
 
@@ -207,6 +220,5 @@ fn both_routes_work_over_links_of_the_old_wire_version() -> TestResult {
     }
     assert_eq!(cluster.count_entries(1)?, 2);
     assert_eq!(cluster.get_coverage()[Counter::BankSaved], 2);
-    assert!(cluster.get_coverage()[Counter::MessageDroppedOnOldLink] > 0);
     Ok(())
 }

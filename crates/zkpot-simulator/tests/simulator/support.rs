@@ -4,11 +4,11 @@ use enumset::EnumSet;
 use zkpot_api::ErrorCode;
 use zkpot_client::SubmitOutcome;
 use zkpot_consensus::{Phase, Response};
-use zkpot_ledger::Round;
 use zkpot_ledger::claims::View;
+use zkpot_ledger::{Claim, Committee, Round, Signed};
 use zkpot_simulator::{
     Action, Cluster, Crash, FOREVER_MS, HostIndex, HostSet, LinkRule, MessageKind, Request,
-    RequestLog, Setup, Submission, TransactionKind, Violation,
+    RequestLog, Setup, Submission, TransactionKind, Violation, get_validator_signer,
 };
 
 pub type TestResult = Result<(), Violation>;
@@ -39,6 +39,11 @@ pub fn build_submission(bank: usize) -> Submission {
 
 pub fn get_refusal_code(outcome: &SubmitOutcome) -> Option<ErrorCode> {
     if let SubmitOutcome::Refused(error) = outcome { Some(error.code) } else { None }
+}
+
+pub fn sign_claim<C: Claim>(committee: &Committee, host: HostIndex, claim: C) -> Signed<C> {
+    let signed = committee.sign_claim(&get_validator_signer(host), claim);
+    signed.expect("the host is a member").into_inner()
 }
 
 /// The steps of a scenario.
