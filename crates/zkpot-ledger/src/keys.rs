@@ -4,12 +4,13 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{SigningKey, VerificationKey};
 use rand::RngExt;
 use zkpot_files::{Access, FileFormat};
 
 use crate::Digest;
 use crate::byte_array::define_byte_array;
+use crate::signature_batch::check_batch_equation;
 
 define_byte_array! {
     /// An Ed25519 public key.
@@ -68,11 +69,7 @@ impl SignatureScheme for Ed25519 {
     }
 
     fn are_all_valid(&self, signatures: &[SignedDigest]) -> bool {
-        let mut verifier = batch::Verifier::new();
-        for SignedDigest { digest, key, signature } in signatures {
-            verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &digest.0));
-        }
-        verifier.verify(rand::rng()).is_ok()
+        check_batch_equation(signatures) == Some(true)
     }
 }
 

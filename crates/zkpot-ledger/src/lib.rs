@@ -36,6 +36,7 @@ mod schedule;
 mod schema;
 mod scoring;
 mod settings;
+mod signature_batch;
 mod state;
 #[cfg(feature = "test-support")]
 pub mod testing;
