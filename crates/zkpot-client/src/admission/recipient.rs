@@ -39,6 +39,11 @@ pub(super) struct Demand {
     pub has_certificate: bool,
     /// Whether another validator should get the transaction.
     pub needs_holder: bool,
+    /// Whether fewer than a quorum hold the transaction or its certificate, so that a validator that
+    /// has failed is worth another connection or upload.
+    pub needs_retry: bool,
+    /// Whether a holder should be polled.
+    pub needs_poll: bool,
     /// Whether a validator should be asked to collect the receipt.
     pub needs_gateway: bool,
 }
@@ -82,13 +87,18 @@ impl Recipient {
         let (kind, is_due) = match &self.phase {
             _ if self.in_flight.is_some() => return None,
             Phase::Failed(_) if now < self.timer => return None,
+            Phase::Failed(Answer::NotSent(_)) if !demand.needs_retry => return None,
             Phase::Acked => (RequestKind::Poll(goal), demand.needs_gateway),
             // Even a validator that refused the attempt acknowledges a certificate (rule A8).
             _ if demand.has_certificate => (RequestKind::Admission, true),
             Phase::Unprobed => (RequestKind::Probe, demand.needs_holder),
             Phase::Reachable if now >= self.timer => (RequestKind::Probe, demand.needs_holder),
             Phase::Reachable => (RequestKind::Attempt(goal), demand.needs_holder),
-            Phase::Holding => (RequestKind::Poll(goal), demand.needs_gateway || now >= self.timer),
+            Phase::Holding => (
+                RequestKind::Poll(goal),
+                demand.needs_gateway || (demand.needs_poll && now >= self.timer),
+            ),
+            Phase::Failed(_) if !demand.needs_retry => return None,
             Phase::Failed(Answer::Unknown(_)) => {
                 (RequestKind::Probe, demand.needs_holder && now < schedule.resend_end_time)
             }
@@ -101,6 +111,11 @@ impl Recipient {
 
     pub fn is_holder(&self) -> bool {
         self.phase == Phase::Holding
+    }
+
+    /// Returns whether it holds the transaction or its certificate, or an attempt is in flight.
+    pub fn is_participating(&self) -> bool {
+        matches!(self.phase, Phase::Holding | Phase::Acked)
     }
 
     pub fn has_failed(&self) -> bool {

@@ -74,3 +74,9 @@ impl Schedule {
 pub(super) fn get_poll_time(now: Duration) -> Duration {
     now + (now / 2).clamp(POLL_INTERVAL, MAX_REQUEST_INTERVAL)
 }
+
+/// Returns when a quorum's acks, requested at `now`, are overdue. A backlog that has delayed the
+/// votes can delay the acks as much.
+pub(super) fn get_gateway_time(now: Duration) -> Duration {
+    2 * now + MAX_REQUEST_INTERVAL
+}

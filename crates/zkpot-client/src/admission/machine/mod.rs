@@ -41,6 +41,8 @@ pub struct SubmissionMachine {
     acks: SignatureCollector<Ack>,
     /// The first admission certificate, and when it was obtained.
     certificate: Option<(Verified<Certificate<Vote>>, Duration)>,
+    /// When one more holder is polled. `None` once a poll is refused: all holders are then polled.
+    next_poll_time: Option<Duration>,
     /// When the acks are overdue, so that one more validator is asked to collect them.
     next_gateway_time: Duration,
     record_read: RecordRead,
@@ -76,6 +78,7 @@ impl SubmissionMachine {
             votes: SignatureCollector::new(Vote { transaction_id, attempt_id }),
             acks: SignatureCollector::new(Ack { transaction_id }),
             certificate: None,
+            next_poll_time: Some(Duration::ZERO),
             next_gateway_time: Duration::MAX,
             record_read: RecordRead::Unneeded,
             outcome: None,
@@ -172,6 +175,7 @@ impl SubmissionMachine {
         let Schedule { deadline, retry_end_time, resend_end_time, end_time, .. } = self.schedule;
         [deadline, retry_end_time, resend_end_time, self.next_gateway_time]
             .into_iter()
+            .chain(self.next_poll_time)
             .chain(self.record_read.get_due_time())
             .chain(self.recipients.iter().map(|recipient| recipient.timer))
             .filter(|time| *time > now)

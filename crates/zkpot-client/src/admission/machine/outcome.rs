@@ -69,13 +69,13 @@ impl SubmissionMachine {
         self.set_outcome(outcome, now);
     }
 
-    /// Starts to read the record if the round has closed and no quorum is left. The other
+    /// Starts to read the record if the round has closed and a quorum has refused. The other
     /// validators first get as long again to answer, up to one poll interval, which usually makes
     /// the read unnecessary.
     pub(super) fn start_record_read(&mut self, now: Duration) -> Option<Action> {
         if self.record_read == RecordRead::Unneeded
             && self.is_round_closed(now)
-            && self.includes_correct_recipient(|r| r.is_exhausted(&self.schedule, now))
+            && self.is_quorum_exhausted(now)
         {
             let elapsed = now.checked_sub(self.schedule.deadline).unwrap_or(now);
             self.record_read = RecordRead::DueAt(get_poll_time(now).min(now + elapsed));
@@ -117,14 +117,9 @@ impl SubmissionMachine {
     }
 
     fn is_round_closed(&self, now: Duration) -> bool {
+        let late_count = self.count_recipients(|r| r.get_refusal_code() == Some(ErrorCode::Late));
         now >= self.schedule.deadline
-            || self.includes_correct_recipient(|r| r.get_refusal_code() == Some(ErrorCode::Late))
-    }
-
-    /// Returns whether `predicate` holds for f + 1 recipients, or for all if there are fewer.
-    fn includes_correct_recipient(&self, predicate: impl Fn(&Recipient) -> bool) -> bool {
-        let count = self.count_recipients(predicate);
-        count > self.committee.get_fault_limit() || count == self.recipients.len()
+            || late_count >= self.recipients.len().min(self.committee.get_fault_limit() + 1)
     }
 
     fn select_refusal(&self, now: Duration) -> Option<ApiError> {

@@ -12,7 +12,7 @@ use zkpot_ledger::{
 
 use super::SubmissionMachine;
 use crate::admission::recipient::{Phase, RequestKind};
-use crate::admission::schedule::get_poll_time;
+use crate::admission::schedule::{get_gateway_time, get_poll_time};
 use crate::admission::{Answer, AttemptRecord, Reply};
 use crate::reads::check_answer;
 use crate::{RequestError, SubmitOutcome};
@@ -135,7 +135,8 @@ impl SubmissionMachine {
     }
 
     fn set_certificate(&mut self, certificate: Verified<Certificate<Vote>>, now: Duration) {
-        (self.certificate, self.next_gateway_time) = (Some((certificate, now)), get_poll_time(now));
+        (self.certificate, self.next_gateway_time) =
+            (Some((certificate, now)), get_gateway_time(now));
         for recipient in self.recipients.iter_mut().filter(|r| r.in_flight.is_none()) {
             recipient.timer = now;
         }
@@ -170,6 +171,9 @@ impl SubmissionMachine {
             (RequestKind::Poll(_), Answer::NotSent(_)) => Answer::Unknown(error),
             (_, answer) => answer,
         };
+        if matches!((kind, &answer), (RequestKind::Poll(_), Answer::Refused(_))) {
+            self.next_poll_time = None;
+        }
         self.record_answer(position, kind, answer.clone(), now);
         let recipient = &mut self.recipients[position];
         recipient.phase = Phase::Failed(answer);

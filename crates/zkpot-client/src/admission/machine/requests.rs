@@ -1,4 +1,7 @@
 //! Decides what to send (rules B1 and B2).
+//!
+//! A validator with a backlog looks like one that stalls. So while a quorum may still answer, a
+//! waiting sender adds next to no load: one poll per interval, to one validator.
 
 use std::time::Duration;
 
@@ -8,13 +11,16 @@ use zkpot_ledger::{Admission, Attempt, Certificate, DirectRequest, Goal, Signer,
 use super::SubmissionMachine;
 use crate::RequestError;
 use crate::admission::recipient::{Demand, Phase, Recipient, RequestKind};
-use crate::admission::schedule::get_poll_time;
+use crate::admission::schedule::{get_gateway_time, get_poll_time};
 use crate::admission::{Action, Answer, AttemptRecord, Request, Route};
 
 impl SubmissionMachine {
-    /// Abandons a request whose connection may be dead, if it can be repeated.
+    /// Abandons a request whose connection may be dead, if it can be repeated. That is unnecessary
+    /// once f + 1 validators have accepted the transaction, because one of them completes it.
     pub(super) fn cancel_overdue_request(&mut self, now: Duration) -> Option<Action> {
-        let may_resend = now < self.schedule.resend_end_time;
+        let is_idle_holder = |r: &Recipient| r.is_participating() && r.in_flight.is_none();
+        let may_resend = now < self.schedule.resend_end_time
+            && self.count_recipients(is_idle_holder) <= self.committee.get_fault_limit();
         let mut recipients = self.recipients.iter_mut();
         let recipient =
             recipients.find(|r| may_resend && r.in_flight.is_some() && now >= r.timer)?;
@@ -35,9 +41,10 @@ impl SubmissionMachine {
             self.recipients.iter().enumerate().filter_map(|(position, recipient)| {
                 Some((position, recipient.select_request(demand, &self.schedule, now)?))
             });
-        // A validator that has failed as a gateway is the last to be asked again.
+        // Validators take turns, and one that has failed is the last to be asked again.
+        let get_priority = |recipient: &Recipient| (recipient.failure_count, recipient.timer);
         let (position, mut kind) =
-            due_requests.min_by_key(|(position, _)| self.recipients[*position].failure_count)?;
+            due_requests.min_by_key(|(position, _)| get_priority(&self.recipients[*position]))?;
         let is_accepted =
             |(_, index): &(_, usize)| self.attempts[*index].answer == Answer::Accepted;
         let request = match (kind, self.recipients[position].attempt.filter(is_accepted)) {
@@ -54,7 +61,10 @@ impl SubmissionMachine {
         };
         let action = self.start_request(position, kind, request, now);
         if demand.has_certificate && self.recipients[position].is_gateway() {
-            self.next_gateway_time = get_poll_time(now);
+            self.next_gateway_time = get_gateway_time(now);
+        }
+        if kind == RequestKind::Poll(Goal::Vote) {
+            self.next_poll_time = self.next_poll_time.map(|_| get_poll_time(now));
         }
         Some(action)
     }
@@ -83,10 +93,17 @@ impl SubmissionMachine {
             Route::Direct => self.committee.get_validator_count(),
             Route::Standby => self.committee.get_fault_limit() + 1,
         };
-        let signer_count = self.count_recipients(|r| !r.has_failed()).min(holder_limit);
-        let lacks_quorum = signer_count < self.committee.get_quorum_size();
+        let (has_certificate, quorum_size) =
+            (self.certificate.is_some(), self.committee.get_quorum_size());
+        // A probe that has taken longer than a quorum's votes is not expected to succeed.
+        let may_sign =
+            |r: &Recipient| !(r.has_failed() || has_certificate && r.phase == Phase::Unprobed);
+        let lacks_quorum = self.count_recipients(may_sign).min(holder_limit) < quorum_size;
         Demand {
-            has_certificate: self.certificate.is_some(),
+            has_certificate,
+            needs_retry: self.count_recipients(Recipient::is_participating) < quorum_size,
+            needs_poll: self.route == Route::Standby
+                || self.next_poll_time.is_none_or(|time| now >= time),
             needs_holder: self.count_recipients(Recipient::is_holder) < holder_limit,
             needs_gateway: now >= self.next_gateway_time
                 || (lacks_quorum && !self.recipients.iter().any(Recipient::is_gateway)),

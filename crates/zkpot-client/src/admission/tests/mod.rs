@@ -172,6 +172,18 @@ fn sends_each_validator_one_attempt_and_the_certificate() {
 }
 
 #[test]
+fn a_backlog_at_one_of_21_validators_causes_only_a_few_polls() {
+    let backlog = Duration::from_secs(12);
+    let network = Network { backlog, remaining_ms: 1_000, ..Network::new(PROOF_LENGTH) };
+    let killed: Behaviour = |_| refuse_connection();
+    let run = network.run_submission(combine_behaviours(10, killed, |c| c.answer_correctly()));
+    assert_eq!((run.get_outcome_name(), run.outcome_time), ("saved", 4 * ROUND_TRIP + 2 * backlog));
+    let poll_count = run.count_requests(|request| matches!(request, DirectRequest::Poll { .. }));
+    assert_eq!((poll_count, run.count_requests(asks_for_receipt)), (9, 0));
+    assert_eq!(run.requests.len() - poll_count, 31 + 21 + 21);
+}
+
+#[test]
 fn does_not_wait_after_the_receipt_for_validators_that_hold_nothing() {
     let run = Network::new(PROOF_LENGTH).run_submission(combine_behaviours(
         FAULT_LIMIT,

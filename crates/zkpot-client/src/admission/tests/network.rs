@@ -93,6 +93,8 @@ pub struct Network {
     pub remaining_ms: i64,
     /// The sender's outdated committee, which it replaces at the first response.
     pub stale_committee: Option<Committee>,
+    /// How long the last validator takes to answer a request other than a probe.
+    pub backlog: Duration,
     /// When the round becomes final without the transaction.
     pub absence_time: Option<Duration>,
 }
@@ -133,6 +135,7 @@ impl Network {
             options: SubmitOptions::default(),
             remaining_ms: 30_000,
             stale_committee: None,
+            backlog: Duration::ZERO,
             absence_time: None,
             consortium,
         }
@@ -157,8 +160,12 @@ impl Network {
                         continue;
                     };
                     let call = Call { network: self, index, request: &request, time: now };
-                    // A new connection takes one round trip for TCP and one for TLS.
-                    let delay = ROUND_TRIP * if request == Request::Probe { 2 } else { 1 };
+                    let delay = match (&request, index) {
+                        // A new connection takes one round trip for TCP and one for TLS.
+                        (Request::Probe, _) => 2 * ROUND_TRIP,
+                        (_, 30) => ROUND_TRIP + self.backlog,
+                        _ => ROUND_TRIP,
+                    };
                     replies.extend(answer(&call).map(|r| ((now + delay, index), (validator, r))));
                     requests.push((now, index, request));
                 }
