@@ -116,7 +116,8 @@ pub struct Endpoint {
     response_time: Mutex<Option<Duration>>,
     /// When the validator last answered, unless a request has failed since.
     answer_time: Mutex<Option<tokio::time::Instant>>,
-    /// Held during a health check, so that concurrent ones share a connection.
+    /// Held while a connection is prepared or probed, so that a submission waits for it instead
+    /// of opening a second one.
     probe_lock: tokio::sync::Mutex<()>,
 }
 

@@ -45,4 +45,4 @@ pub use record_hashes::RecordReference;
 pub use release::{ReleaseError, ReleaseReport};
 pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
-pub use submit::{ConnectionGuard, SubmitError, SubmitOutcome, SubmitReport};
+pub use submit::{SubmitError, SubmitOutcome, SubmitReport};

@@ -6,6 +6,7 @@
 //!
 //! Session resumption is disabled, so every connection proves possession of the key again.
 
+mod signer;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use rcgen::{CertificateParams, KeyPair, PKCS_ED25519};
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
+use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
@@ -26,6 +27,7 @@ use zeroize::Zeroizing;
 
 pub use rustls;
 
+use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;
 use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
 
@@ -49,11 +51,9 @@ pub struct Identity {
 impl Identity {
     /// Creates the identity of the Ed25519 key with the given secret seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let (key_pair, certificate) = create_certificate(seed);
-        let private_key = PrivateKeyDer::Pkcs8(Zeroizing::new(key_pair).serialize_der().into());
-        let certified_key =
-            CertifiedKey::from_der(vec![certificate.into()], private_key, &create_provider())
-                .expect("the certificate was created from this Ed25519 key");
+        let (_, certificate) = create_certificate(seed);
+        let signer = Arc::new(HandshakeSigner::from_seed(seed));
+        let certified_key = CertifiedKey::new(vec![certificate.into()], signer);
         Self { certified_key: Arc::new(certified_key) }
     }
 
@@ -76,7 +76,7 @@ impl fmt::Debug for Identity {
 /// Returns the certificate and the secret key as one PEM document, as `curl --cert` reads it.
 pub fn encode_identity_pem(seed: &[u8; 32]) -> Zeroizing<String> {
     let (key_pair, certificate) = create_certificate(seed);
-    Zeroizing::new(certificate.pem() + &Zeroizing::new(key_pair).serialize_pem())
+    Zeroizing::new(certificate.pem() + &key_pair.serialize_pem())
 }
 
 /// Which clients complete a handshake with a server.
@@ -97,7 +97,7 @@ pub fn create_client_config(
     server_key: PublicKeyBytes,
 ) -> ClientConfig {
     let provider = create_provider();
-    let verifier = ServerKeyVerifier::new(server_key, &provider);
+    let verifier = ServerKeyVerifier::new(server_key);
     let builder = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the ring provider supports TLS 1.3")
@@ -114,7 +114,7 @@ pub fn create_client_config(
 /// Creates the configuration of a server.
 pub fn create_server_config(identity: &Identity, client_policy: ClientPolicy) -> ServerConfig {
     let provider = create_provider();
-    let verifier = ClientKeyVerifier::new(client_policy, &provider);
+    let verifier = ClientKeyVerifier::new(client_policy);
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the ring provider supports TLS 1.3")
@@ -155,7 +155,7 @@ fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-fn create_certificate(seed: &[u8; 32]) -> (KeyPair, rcgen::Certificate) {
+fn create_certificate(seed: &[u8; 32]) -> (Zeroizing<KeyPair>, rcgen::Certificate) {
     let document = Zeroizing::new([&PKCS8_PREFIX[..], seed].concat());
     let key_pair = KeyPair::from_pkcs8_der_and_sign_algo(
         &PrivatePkcs8KeyDer::from(&document[..]),
@@ -165,5 +165,5 @@ fn create_certificate(seed: &[u8; 32]) -> (KeyPair, rcgen::Certificate) {
     let certificate = CertificateParams::new([SUBJECT_NAME.to_owned()])
         .and_then(|parameters| parameters.self_signed(&key_pair))
         .expect("the certificate parameters are constant and valid");
-    (key_pair, certificate)
+    (Zeroizing::new(key_pair), certificate)
 }

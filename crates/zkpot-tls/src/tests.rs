@@ -126,13 +126,17 @@ fn rejects_a_server_with_a_copied_certificate() {
 #[test]
 fn encodes_the_certificate_and_the_key_as_pem() {
     use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::PrivateKeyDer;
     use rustls::pki_types::pem::PemObject;
 
     let pem = encode_identity_pem(&[2; 32]);
     let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
     assert_eq!(parse_public_key(&certificate), Ok(create_identity(2).get_public_key()));
     let private_key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).unwrap();
-    CertifiedKey::from_der(vec![certificate], private_key, &create_provider()).unwrap();
+    // This key signs with ring, so the handshake also compares the two Ed25519 libraries.
+    let key = CertifiedKey::from_der(vec![certificate], private_key, &create_provider()).unwrap();
+    let server = Identity { certified_key: Arc::new(key) };
+    assert_eq!(connect_to_server(&server, &server), Ok(()));
 }
 
 /// curl and Python offer P-256 and P-384 too. `run_handshake` asserts the group.
@@ -141,7 +145,7 @@ fn selects_x25519_for_a_client_that_offers_every_group() {
     let server = create_identity(1);
     let kx_groups = rustls::crypto::ring::ALL_KX_GROUPS.to_vec();
     let provider = CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(create_provider()) };
-    let verifier = ServerKeyVerifier::new(server.get_public_key(), &provider);
+    let verifier = ServerKeyVerifier::new(server.get_public_key());
     let builder = ClientConfig::builder_with_provider(provider.into());
     let builder = builder.with_protocol_versions(&[&TLS13]).unwrap().dangerous();
     let config = builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth();

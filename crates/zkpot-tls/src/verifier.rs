@@ -7,8 +7,8 @@
 use std::fmt;
 use std::sync::Arc;
 
+use ed25519_zebra::{Signature, VerificationKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -52,6 +52,23 @@ pub(crate) fn parse_public_key(certificate: &CertificateDer<'_>) -> Result<Publi
     Ok(key.ok_or(KeyError::NotEd25519)?)
 }
 
+/// Checks a handshake signature with the ledger's Ed25519 library, which is a third faster than ring.
+fn verify_signature(
+    message: &[u8],
+    certificate: &CertificateDer<'_>,
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let key = VerificationKey::try_from(parse_public_key(certificate)?);
+    match (signed.scheme, key, Signature::from_slice(signed.signature())) {
+        (SignatureScheme::ED25519, Ok(key), Ok(signature))
+            if key.verify(&signature, message).is_ok() =>
+        {
+            Ok(HandshakeSignatureValid::assertion())
+        }
+        _ => Err(CertificateError::BadSignature.into()),
+    }
+}
+
 /// Implements the handshake signature methods, which both verifier traits declare identically.
 macro_rules! implement_signature_methods {
     () => {
@@ -70,7 +87,7 @@ macro_rules! implement_signature_methods {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls13_signature(message, certificate, signature, &self.algorithms)
+            verify_signature(message, certificate, signature)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -82,12 +99,11 @@ macro_rules! implement_signature_methods {
 #[derive(Debug)]
 pub(crate) struct ServerKeyVerifier {
     expected_key: PublicKeyBytes,
-    algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl ServerKeyVerifier {
-    pub(crate) fn new(expected_key: PublicKeyBytes, provider: &CryptoProvider) -> Self {
-        Self { expected_key, algorithms: provider.signature_verification_algorithms }
+    pub(crate) fn new(expected_key: PublicKeyBytes) -> Self {
+        Self { expected_key }
     }
 }
 
@@ -112,12 +128,11 @@ impl ServerCertVerifier for ServerKeyVerifier {
 
 pub(crate) struct ClientKeyVerifier {
     policy: ClientPolicy,
-    algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl ClientKeyVerifier {
-    pub(crate) fn new(policy: ClientPolicy, provider: &CryptoProvider) -> Self {
-        Self { policy, algorithms: provider.signature_verification_algorithms }
+    pub(crate) fn new(policy: ClientPolicy) -> Self {
+        Self { policy }
     }
 }
 

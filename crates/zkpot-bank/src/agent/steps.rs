@@ -92,9 +92,9 @@ impl StepContext {
             result => result?,
         };
         let model = self.select_model(round, &benchmark.scheduled).await?;
-        let connections = bank.get_client().keep_connected(round, &SubmitOptions::default());
+        bank.get_client().open_connections(round, &SubmitOptions::default());
         let transaction = bank.load_submission(round, benchmark, &model).await?;
-        drop((connections, preparation));
+        drop(preparation);
         if reported_ids.contains(&transaction.get_header().compute_id()) {
             return Ok(StepReport::COMPLETE);
         }

@@ -86,8 +86,9 @@ async fn send_request(
         options.retry_timeout = Some(Duration::ZERO);
     }
     if workload.connect_ahead_seconds > 0.0 {
-        let is_honest = scheduled.purpose == Purpose::Honest;
-        let _guard = is_honest.then(|| client.keep_connected(scheduled.round, &options));
+        if scheduled.purpose == Purpose::Honest {
+            client.open_connections(scheduled.round, &options);
+        }
         tokio::time::sleep(get_duration_until(scheduled_us)).await;
     }
     let start_us = get_time_us();

@@ -32,6 +32,12 @@ impl Connector for TcpConnector {
         _: &'a Validator,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
-        Box::pin(async move { Ok(Box::new(connect_tcp(address).await?) as Box<dyn ByteStream>) })
+        Box::pin(async move {
+            let stream = connect_tcp(address).await?;
+            // Each response is followed by a request or the close, which can carry its ACK.
+            #[cfg(target_os = "linux")]
+            let _ = stream.set_quickack(false);
+            Ok(Box::new(stream) as Box<dyn ByteStream>)
+        })
     }
 }

@@ -22,11 +22,10 @@ use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
 use crate::RequestError;
-use crate::admission::POLL_INTERVAL;
 use crate::endpoint::sanitize_text;
 
 /// A validator counts as reachable for this long after an answer (rule B1).
-pub(crate) const MAX_ANSWER_AGE: Duration = POLL_INTERVAL.saturating_mul(2);
+pub(crate) const MAX_ANSWER_AGE: Duration = Duration::from_secs(2);
 /// A validator closes a connection that is idle for 120 s.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
 /// An error may quote a transaction's header.
@@ -40,7 +39,8 @@ pub(crate) struct Connection {
     driver: Fuse<Box<Driver>>,
     /// When it was opened, or its last response ended.
     idle_start_time: Instant,
-    has_sent_request: bool,
+    /// Whether the end of the TLS handshake has been written.
+    is_flushed: bool,
     /// The newest configuration that the validator knew at the last response.
     configuration_hash: Option<ConfigurationHash>,
 }
@@ -52,7 +52,7 @@ impl Connection {
             sender,
             driver: Box::new(driver).fuse(),
             idle_start_time: Instant::now(),
-            has_sent_request: false,
+            is_flushed: false,
             configuration_hash: None,
         })
     }
@@ -61,13 +61,19 @@ impl Connection {
         self.configuration_hash
     }
 
+    /// Writes the end of the TLS handshake, and notices if the validator has closed the connection.
+    pub(crate) fn flush(&mut self) {
+        self.is_flushed = true;
+        (&mut self.driver).now_or_never();
+    }
+
     /// Returns whether the validator has left it open. Before the first request it is not polled,
     /// because that would flush the end of the TLS handshake.
     fn is_reusable(&mut self) -> bool {
-        if !self.has_sent_request {
+        if !self.is_flushed {
             return self.idle_start_time.elapsed() < MAX_ANSWER_AGE;
         }
-        (&mut self.driver).now_or_never();
+        self.flush();
         !self.driver.is_terminated() && self.idle_start_time.elapsed() < MAX_IDLE_DURATION
     }
 
@@ -78,7 +84,7 @@ impl Connection {
         request: Request<Bytes>,
         max_length: usize,
     ) -> Result<Vec<u8>, RequestError> {
-        self.has_sent_request = true;
+        self.is_flushed = true;
         let Self { sender, driver, configuration_hash, .. } = self;
         // The request is queued before the driver flushes the end of the TLS handshake.
         let response = sender.send_request(request.map(Full::new));

@@ -1,15 +1,12 @@
 //! The requests of direct admission.
 
-use std::time::Duration;
-
 use hyper::Method;
 use tokio::time::Instant;
 use zkpot_api::paths;
 use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse};
 
 use super::{Endpoint, RequestError, SMALL_RESPONSE};
-use crate::admission::POLL_INTERVAL;
-use crate::connection::MAX_ANSWER_AGE;
+use crate::connection::{Connection, MAX_ANSWER_AGE};
 
 impl Endpoint {
     /// Sends `request`, and waits for its answer without a timeout. Also returns the newest
@@ -22,10 +19,7 @@ impl Endpoint {
         let exchange = async {
             let body = borsh::to_vec(request).expect("a request has a total Borsh encoding");
             let request = self.pool.build_request(Method::POST, paths::DIRECT, body.into())?;
-            let mut connection = match self.pool.take_idle_connection() {
-                Some(connection) => connection,
-                None => self.pool.open_connection().await?,
-            };
+            let mut connection = self.obtain_connection().await?;
             let result = connection.send_request(request, SMALL_RESPONSE.max_length).await;
             configuration_hash = connection.get_configuration_hash();
             self.finish_request(connection, &result);
@@ -34,37 +28,40 @@ impl Endpoint {
         (exchange.await, configuration_hash)
     }
 
-    /// Sends `GET /health`, unless the validator has answered in the last 500 ms.
-    pub async fn check_health(&self) -> Result<(), RequestError> {
+    /// Opens a connection and completes its handshake, unless there is an idle one.
+    pub(crate) async fn prepare_connection(&self) -> Result<(), RequestError> {
         let _guard = self.probe_lock.lock().await;
-        if self.has_answered_within(POLL_INTERVAL) { Ok(()) } else { self.fetch_health().await }
+        let mut connection = self.obtain_connection().await?;
+        connection.flush();
+        self.pool.release_connection(connection);
+        Ok(())
     }
 
     /// Succeeds once the validator has answered within [`MAX_ANSWER_AGE`] (rule B1). A TLS handshake
     /// is an answer. A TCP handshake is not, because the kernel completes it for a paused process.
     pub(crate) async fn check_reachability(&self) -> Result<(), RequestError> {
-        // A health check may be in flight, and its connection is about to be free.
         let _guard = self.probe_lock.lock().await;
-        if self.has_answered_within(MAX_ANSWER_AGE) {
-            return Ok(());
+        if !self.has_answered_recently() {
+            self.pool.release_connection(self.obtain_connection().await?);
         }
-        match self.pool.take_idle_connection() {
-            Some(connection) => self.pool.release_connection(connection),
-            None if self.pool.is_encrypted() => {
-                self.pool.release_connection(self.pool.open_connection().await?);
-                *self.lock_answer_time() = Some(Instant::now());
-                return Ok(());
-            }
-            None => {}
+        if !self.has_answered_recently() {
+            self.fetch_bytes(self.build_get(paths::HEALTH, &[]), SMALL_RESPONSE).await?;
         }
-        self.fetch_health().await
+        Ok(())
     }
 
-    async fn fetch_health(&self) -> Result<(), RequestError> {
-        self.fetch_bytes(self.build_get(paths::HEALTH, &[]), SMALL_RESPONSE).await.map(drop)
+    async fn obtain_connection(&self) -> Result<Connection, RequestError> {
+        if let Some(connection) = self.pool.take_idle_connection() {
+            return Ok(connection);
+        }
+        let connection = self.pool.open_connection().await?;
+        if self.pool.is_encrypted() {
+            *self.lock_answer_time() = Some(Instant::now());
+        }
+        Ok(connection)
     }
 
-    fn has_answered_within(&self, max_age: Duration) -> bool {
-        self.lock_answer_time().is_some_and(|time| time.elapsed() < max_age)
+    fn has_answered_recently(&self) -> bool {
+        self.lock_answer_time().is_some_and(|time| time.elapsed() < MAX_ANSWER_AGE)
     }
 }

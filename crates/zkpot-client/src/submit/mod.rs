@@ -4,21 +4,12 @@ mod driver;
 mod report;
 
 use rand::RngExt;
-use tokio::sync::watch;
-use tokio::time::timeout;
 use zkpot_ledger::{Round, Signer, Transaction};
 
 use self::driver::Driver;
 pub use self::report::{SubmitError, SubmitOutcome, SubmitReport};
-use crate::admission::{POLL_INTERVAL, SubmissionMachine};
+use crate::admission::SubmissionMachine;
 use crate::{Client, SubmitOptions, get_time_ms};
-
-/// Keeps connections ready for a submission until it is dropped. See [`Client::keep_connected`].
-#[derive(Debug)]
-#[must_use = "dropping it stops the health checks"]
-pub struct ConnectionGuard {
-    _stop_on_drop: watch::Sender<()>,
-}
 
 impl Client {
     /// Sends `transaction` until it is saved or refused, or `options.timeout` ends. `sender` signs
@@ -70,22 +61,16 @@ impl Client {
         self.deliveries.closed().await;
     }
 
-    /// Connects in the background to the validators of `round` that `options` allows, and checks
-    /// each one's health twice a second. A submission that starts right after the guard is dropped
-    /// needs two round trips instead of four. A bank holds the guard while it proves.
-    pub fn keep_connected(&self, round: Round, options: &SubmitOptions) -> ConnectionGuard {
-        let (configuration, stop_sender) = (self.get_configuration(round), watch::Sender::new(()));
+    /// Connects in the background to the validators of `round` that `options` allows. A bank calls it
+    /// before it proves. A submission then needs two round trips instead of four if it starts within
+    /// 2 s of the handshakes, and three within 90 s.
+    pub fn open_connections(&self, round: Round, options: &SubmitOptions) {
+        let configuration = self.get_configuration(round);
         let validators = (0..).zip(&configuration.validators);
         for (_, validator) in validators.filter(|(index, _)| options.allows_gateway(*index)) {
-            let (endpoint, mut stop) = (self.get_endpoint(validator), stop_sender.subscribe());
-            // A check in flight is completed, because cancelling it would close its connection.
-            tokio::spawn(async move {
-                while stop.has_changed().is_ok() {
-                    let _ = endpoint.check_health().await;
-                    let _ = timeout(POLL_INTERVAL, stop.changed()).await;
-                }
-            });
+            let endpoint = self.get_endpoint(validator);
+            // The submission reports a validator that cannot be reached.
+            tokio::spawn(async move { endpoint.prepare_connection().await.ok() });
         }
-        ConnectionGuard { _stop_on_drop: stop_sender }
     }
 }
