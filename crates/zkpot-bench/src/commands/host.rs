@@ -58,7 +58,7 @@ impl Arguments {
         let (host_index, host_count) = (self.host_index, self.cluster.hosts.len());
         ensure!(host_index < host_count, "--host-index is {host_index}, expected 0..{host_count}");
         let indexes = (host_index..validators.len()).step_by(host_count);
-        let layout = Layout::new(&self.directory);
+        let layout = Layout::new(&self.directory).share_machine(indexes.len());
         if let Ok(file) = fs::read(layout.get_genesis_path()) {
             let directory = self.directory.display();
             ensure!(file == genesis.encode_file(), "{directory} holds the files of another run");
