@@ -20,6 +20,7 @@ pub(crate) struct Candidate {
     job: ConfirmationJob,
     value: MetricValue,
     rewarded_position_count: usize,
+    member_count: usize,
 }
 
 impl Candidate {
@@ -35,6 +36,7 @@ impl Candidate {
             job: ConfirmationJob { round: header.round, id, bank_id },
             value: rule.metric.compute_value(score),
             rewarded_position_count: rule.count_positions(configuration.get_member_count()),
+            member_count: configuration.get_member_count(),
         })
     }
 }
@@ -50,11 +52,25 @@ struct Tie {
 struct RoundState {
     leaders: BTreeMap<MetricValue, Tie>,
     leader_count: usize,
-    queued_leader_count: usize,
+    candidate_count: usize,
+    /// The positions that are likely to stay rewarded once every member has submitted.
+    stable_position_count: usize,
     /// The jobs that have started, and whether each has confirmed its proof.
     started_jobs: HashMap<TransactionId, bool>,
     queued_rewards: Vec<ConfirmationJob>,
     unconfirmed_rewards: HashSet<TransactionId>,
+}
+
+impl RoundState {
+    /// Returns the best score that has a queued job and a stable position.
+    fn find_queued_tie(&self) -> Option<MetricValue> {
+        let mut position = 0;
+        let mut stable_ties = self.leaders.iter().rev().take_while(|(_, tie)| {
+            position += tie.size;
+            position - tie.size < self.stable_position_count
+        });
+        stable_ties.find(|(_, tie)| !tie.queued_jobs.is_empty()).map(|(value, _)| *value)
+    }
 }
 
 /// The state of the two open rounds and the last final one.
@@ -69,13 +85,13 @@ impl Confirmations {
         tie.size += 1;
         tie.queued_jobs.push(candidate.job);
         state.leader_count += 1;
-        state.queued_leader_count += 1;
+        state.candidate_count += 1;
+        state.stable_position_count = (candidate.rewarded_position_count * state.candidate_count)
+            .div_ceil(candidate.member_count);
         while let Some(last_tie) = state.leaders.first_entry()
             && state.leader_count - last_tie.get().size >= candidate.rewarded_position_count
         {
-            let Tie { size, queued_jobs } = last_tie.remove();
-            state.leader_count -= size;
-            state.queued_leader_count -= queued_jobs.len();
+            state.leader_count -= last_tie.remove().size;
         }
     }
 
@@ -109,8 +125,8 @@ impl Confirmations {
         self.0.values().map(|state| state.queued_rewards.len()).sum()
     }
 
-    pub fn count_queued_leaders(&self) -> usize {
-        self.0.values().map(|state| state.queued_leader_count).sum()
+    pub fn has_queued_leader(&self) -> bool {
+        self.0.values().any(|state| state.find_queued_tie().is_some())
     }
 
     pub fn start_reward(&mut self) -> Option<ConfirmationJob> {
@@ -119,11 +135,7 @@ impl Confirmations {
 
     /// Returns the best queued leader, which is the least likely to be displaced.
     pub fn start_leader(&mut self) -> Option<ConfirmationJob> {
-        self.start_job(|state| {
-            let job = state.leaders.values_mut().rev().find_map(|tie| tie.queued_jobs.pop())?;
-            state.queued_leader_count -= 1;
-            Some(job)
-        })
+        self.start_job(|state| state.leaders.get_mut(&state.find_queued_tie()?)?.queued_jobs.pop())
     }
 
     /// Notes that the proof of `job` is valid, and returns whether it was its round's last reward.
@@ -151,15 +163,18 @@ impl Confirmations {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use zkpot_ledger::LedgerState;
     use zkpot_ledger::testing::TestConsortium;
 
     use super::*;
 
-    /// Adds one submission per bank, with these true positives. Three positions are rewarded.
-    fn add_candidates(true_positives: &[u32]) -> (Confirmations, Record) {
-        let consortium = TestConsortium::new(1, 1, true_positives.len());
+    /// Adds submissions with these true positives. A tenth of the members are rewarded, at least 3.
+    pub(in crate::workers) fn add_candidates(
+        member_count: usize,
+        true_positives: &[u32],
+    ) -> (Confirmations, Record) {
+        let consortium = TestConsortium::new(1, 1, member_count);
         let (genesis, mut confirmations) = (consortium.build_genesis(), Confirmations::default());
         let sign = |(bank, &count)| consortium.sign_submission(bank, 1, count, Default::default());
         let transactions: Vec<_> = true_positives.iter().enumerate().map(sign).collect();
@@ -173,15 +188,20 @@ mod tests {
 
     #[test]
     fn queues_the_rewarded_positions_and_their_ties_from_the_best_on() {
-        let (mut confirmations, _) = add_candidates(&[10, 20, 50, 0, 30, 30, 40, 15]);
-        assert_eq!(confirmations.count_queued_leaders(), 4);
+        let (mut confirmations, _) = add_candidates(8, &[10, 20, 50, 0, 30, 30, 40, 15]);
         let jobs = std::iter::from_fn(|| confirmations.start_leader());
         assert_eq!(jobs.map(|job| job.bank_id).collect::<Vec<_>>(), [2, 6, 5, 4]);
     }
 
     #[test]
+    fn skips_the_leaders_that_later_submissions_are_likely_to_displace() {
+        let (mut confirmations, _) = add_candidates(100, &Vec::from_iter(1..=20));
+        assert_eq!(std::iter::from_fn(|| confirmations.start_leader()).count(), 2);
+    }
+
+    #[test]
     fn repeats_the_failed_job_of_a_leader_for_its_reward() {
-        let (mut confirmations, record) = add_candidates(&[40]);
+        let (mut confirmations, record) = add_candidates(1, &[40]);
         let job = confirmations.start_leader().unwrap();
         confirmations.record_failure(&job);
         assert!(!confirmations.require_rewards(&record));
@@ -190,7 +210,7 @@ mod tests {
 
     #[test]
     fn confirms_a_record_after_one_job_for_each_reward() {
-        let (mut confirmations, record) = add_candidates(&[40, 30, 20, 10]);
+        let (mut confirmations, record) = add_candidates(4, &[40, 30, 20, 10]);
         let [finished, running] = [(); 2].map(|()| confirmations.start_leader().unwrap());
         assert!(!confirmations.record_confirmation(&finished));
         assert!(!confirmations.require_rewards(&record));

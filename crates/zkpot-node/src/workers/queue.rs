@@ -11,12 +11,12 @@ use super::confirmations::{ConfirmationJob, Confirmations};
 use crate::fair_queue::FairQueue;
 
 /// The most requests whose signatures are checked together.
-const MAX_REQUEST_BATCH_SIZE: usize = 2 * PREFERRED_BATCH_SIZE;
+const MAX_REQUEST_BATCH_SIZE: usize = 4 * PREFERRED_BATCH_SIZE;
 /// The most bytes of proofs in a batch, unless it has only one. The time of a verification is
 /// linear in the proof's length, so this bounds how long a batch delays other jobs.
 const MAX_PROOF_BATCH_LENGTH: usize = PREFERRED_BATCH_SIZE * (13 << 10);
 /// A proof takes ten times as long on dalek, where larger batches also gain little.
-const MAX_CONFIRMATION_BATCH_SIZE: usize = PREFERRED_BATCH_SIZE / 8;
+const MAX_CONFIRMATION_BATCH_SIZE: usize = PREFERRED_BATCH_SIZE / 4;
 
 /// Identifies the client of a request.
 pub(super) type ClientId = usize;
@@ -51,7 +51,7 @@ pub(super) enum JobClass {
 }
 
 impl JobClass {
-    /// These precede all others, in this order.
+    /// These precede all others. They take turns, so that requests accumulate into larger batches.
     const FOREGROUND: [Self; 2] = [Self::Request, Self::AwaitedProof];
     /// These take turns, because some have no bound on their arrivals.
     const BACKGROUND: [Self; 5] =
@@ -59,7 +59,7 @@ impl JobClass {
 
     /// Returns whether its jobs leave one worker free, because a batch cannot be interrupted.
     fn is_limited(self) -> bool {
-        matches!(self, Self::DemotedRequest | Self::DemotedProof | Self::Leader)
+        matches!(self, Self::DemotedRequest | Self::DemotedProof)
     }
 }
 
@@ -75,8 +75,9 @@ pub(super) struct JobQueue<R> {
     admitted_proofs: VecDeque<QueuedProof>,
     demoted_proofs: VecDeque<QueuedProof>,
     pub confirmations: Confirmations,
-    /// The least recently served class is first.
-    background_order: VecDeque<JobClass>,
+    /// The foreground and the background classes, each from the least recently served one on.
+    class_orders: [VecDeque<JobClass>; 2],
+    worker_count: usize,
     idle_worker_count: usize,
     /// How many more workers may run jobs of a limited class.
     limited_slot_count: usize,
@@ -92,7 +93,8 @@ impl<R> JobQueue<R> {
             admitted_proofs: VecDeque::new(),
             demoted_proofs: VecDeque::new(),
             confirmations: Confirmations::default(),
-            background_order: JobClass::BACKGROUND.into(),
+            class_orders: [JobClass::FOREGROUND.into(), JobClass::BACKGROUND.into()],
+            worker_count,
             idle_worker_count: worker_count,
             limited_slot_count: (worker_count - 1).max(1),
         }
@@ -134,18 +136,16 @@ impl<R> JobQueue<R> {
             }
             // An invalid signature makes a batch cost more than separate checks.
             JobClass::DemotedRequest => Batch::Requests(vec![self.demoted_requests.pop_in_turn()?]),
-            JobClass::Reward | JobClass::Leader => {
-                let jobs = std::iter::from_fn(|| match class {
-                    JobClass::Reward => self.confirmations.start_reward(),
-                    _ => self.confirmations.start_leader(),
-                });
+            JobClass::Leader => Batch::Confirmations(vec![self.confirmations.start_leader()?]),
+            JobClass::Reward => {
+                let jobs = std::iter::from_fn(|| self.confirmations.start_reward());
                 Batch::Confirmations(jobs.take(share.min(MAX_CONFIRMATION_BATCH_SIZE)).collect())
             }
             _ => Batch::Proofs(self.take_proofs(class, share.min(PREFERRED_BATCH_SIZE))),
         };
-        if let Some(index) = self.background_order.iter().position(|other| *other == class) {
-            self.background_order.remove(index);
-            self.background_order.push_back(class);
+        for order in self.class_orders.iter_mut().filter(|order| order.contains(&class)) {
+            order.retain(|other| *other != class);
+            order.push_back(class);
         }
         self.idle_worker_count -= 1;
         self.limited_slot_count -= usize::from(class.is_limited());
@@ -158,7 +158,7 @@ impl<R> JobQueue<R> {
     }
 
     fn select_class(&self) -> Option<JobClass> {
-        let mut classes = JobClass::FOREGROUND.iter().chain(&self.background_order).copied();
+        let mut classes = self.class_orders.iter().flatten().copied();
         classes.find(|&class| {
             self.count_jobs(class) > 0 && (!class.is_limited() || self.limited_slot_count > 0)
         })
@@ -172,7 +172,11 @@ impl<R> JobQueue<R> {
             JobClass::DemotedRequest => self.demoted_requests.len(),
             JobClass::DemotedProof => self.demoted_proofs.len(),
             JobClass::Reward => self.confirmations.count_queued_rewards(),
-            JobClass::Leader => self.confirmations.count_queued_leaders(),
+            // One at a time, and none while any other job is in progress.
+            JobClass::Leader => usize::from(
+                self.idle_worker_count == self.worker_count
+                    && self.confirmations.has_queued_leader(),
+            ),
         }
     }
 
@@ -214,6 +218,7 @@ impl<R> JobQueue<R> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workers::confirmations::tests::add_candidates;
     use crate::workers::testing::build_job;
 
     /// Queues proofs with these ids, which are also what [`start_batch`] returns.
@@ -289,6 +294,29 @@ mod tests {
         let mut queue = JobQueue::new(4);
         push_proofs(&mut queue, 0..10, Priority::Receipt, 1);
         assert_eq!([(); 4].map(|()| start_batch(&mut queue).unwrap().1.len()), [3, 3, 2, 2]);
+    }
+
+    #[test]
+    fn alternates_between_requests_and_awaited_proofs() {
+        let mut queue = JobQueue::new(1);
+        push_proofs(&mut queue, [20], Priority::Receipt, 1);
+        queue.push_request(1, false, 1);
+        let (class, _) = start_batch(&mut queue).unwrap();
+        queue.push_request(1, false, 2);
+        queue.finish_batch(class);
+        assert_eq!(run_batches(&mut queue), [[20], [2]]);
+    }
+
+    #[test]
+    fn confirms_a_leader_only_while_all_workers_are_idle() {
+        let mut queue = JobQueue::new(4);
+        queue.confirmations = add_candidates(4, &[40, 30, 20, 10]).0;
+        push_proofs(&mut queue, [1], Priority::Receipt, 1);
+        for expected in [JobClass::AwaitedProof, JobClass::Leader, JobClass::Leader] {
+            assert_eq!(start_batch(&mut queue).unwrap().0, expected);
+            assert!(!queue.has_batch());
+            queue.finish_batch(expected);
+        }
     }
 
     #[test]
