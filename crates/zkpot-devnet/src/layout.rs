@@ -32,7 +32,7 @@ const DATA_DIRECTORY: &str = "data";
 /// The cores of a production validator.
 const MAX_THREAD_COUNT: usize = 4;
 /// The verifiers must also yield to the clients' threads, or a burst is sent late.
-const SHARED_VERIFIER_NICENESS: u8 = 10;
+const SHARED_VERIFIER_NICENESS: u8 = 15;
 
 /// The paths under a devnet's directory.
 #[derive(Clone, Debug)]

@@ -13,8 +13,8 @@ use crate::workers::WorkerSettings;
 
 /// More threads would outrun the single consensus thread.
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
-/// A verifier then has a third of the weight of a thread that receives requests.
-const DEFAULT_VERIFIER_NICENESS: u8 = 5;
+/// A verifier then has a tenth of the weight of a thread that receives requests.
+const DEFAULT_VERIFIER_NICENESS: u8 = 10;
 
 /// The content of `validator.toml`. Relative paths start at the directory of that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct ValidatorConfig {
     /// count, from 2 to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verifier_threads: Option<NonZeroUsize>,
-    /// What those threads add to the nice value of the process. By default it is 5.
+    /// What those threads add to the nice value of the process. By default it is 10.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verifier_niceness: Option<u8>,
     /// Current validators to catch up from if those of the genesis have been replaced. What they

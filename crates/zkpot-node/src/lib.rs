@@ -11,6 +11,7 @@
 //! Results come back to the driver as events in its `inbox`. A failed write or a panic in any of
 //! them stops the whole validator.
 
+mod allocator;
 mod api;
 mod benchmarks;
 mod config;

@@ -82,6 +82,8 @@ define_metrics! {
     vote_seconds: Histogram = create_latency_histogram(),
     /// The time from the arrival of a sender's admission certificate to its durable ack.
     ack_seconds: Histogram = create_latency_histogram(),
+    /// The time that an accepted connection with credit waits for an API thread.
+    handshake_wait_seconds: Histogram = create_latency_histogram(),
     /// The time from a client request's arrival, through its signature check, to the consensus thread.
     request_wait_seconds: Histogram = create_latency_histogram(),
     /// The time that an event waits for the consensus thread.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// Beside a thread of normal priority, a background thread gets a tenth of a core.
-pub(crate) const BACKGROUND_NICENESS: u8 = 10;
+/// A background thread has a third of the default weight of a verifier.
+pub(crate) const BACKGROUND_NICENESS: u8 = 15;
 
 /// Adds `niceness` to the nice value of the current thread. Only Linux has one per thread.
 pub(crate) fn lower_thread_priority(niceness: u8) {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use parking_lot::Mutex;
@@ -149,7 +149,15 @@ impl Acceptor {
     fn start_task(self: &Arc<Self>, (stream, source): Incoming, priority: Priority) {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
         let lease = self.acquire_lease(&holder, priority);
+        let queue_time = Instant::now();
         self.get_runtime(priority).spawn(async move {
+            if priority == Priority::Foreground {
+                acceptor
+                    .api
+                    .metrics
+                    .handshake_wait_seconds
+                    .observe(queue_time.elapsed().as_secs_f64());
+            }
             let evicted = holder.evicted.clone();
             let client = Client {
                 public_key: None,
@@ -164,7 +172,7 @@ impl Acceptor {
         });
     }
 
-    /// Authenticates the client, promotes a member that is within its quota, and starts to serve it.
+    /// Authenticates the client, and starts to serve it: a member within its quota in the foreground.
     async fn open_connection(
         self: &Arc<Self>,
         stream: std::net::TcpStream,
@@ -183,16 +191,17 @@ impl Acceptor {
         let (socket, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
         client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);
+        let handshake_priority = std::mem::replace(&mut priority, Priority::Background);
         if self.charge_member(&mut client) {
+            priority = Priority::Foreground;
             let promoted = self.queue.lock().record_authentication(client.holder.source);
-            promoted.into_iter().for_each(|other| self.start_task(other, Priority::Foreground));
-            if priority == Priority::Background {
-                priority = Priority::Foreground;
-                lease = self.acquire_lease(&client.holder, priority);
-                // A socket gets its readiness events from the runtime that registered it.
-                let _guard = self.foreground_runtime.enter();
-                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-            }
+            promoted.into_iter().for_each(|other| self.start_task(other, priority));
+        }
+        if priority != handshake_priority {
+            lease = self.acquire_lease(&client.holder, priority);
+            // A socket gets its readiness events from the runtime that registered it.
+            let _guard = self.get_runtime(priority).enter();
+            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         }
         self.start_serving(Box::new(stream), client, lease, priority);
         Ok(())

@@ -12,6 +12,9 @@ use crate::fair_queue::FairQueue;
 const CREDITS_PER_AUTHENTICATION: usize = 2;
 /// The limit of each balance, and so of the handshakes that a former member's address can waste.
 const MAX_CREDIT_COUNT: usize = 4_096;
+/// Covers the banks behind one new address that connect before the first of them has authenticated.
+/// A flood can spend it once, in about 0.1 CPU-seconds.
+const MAX_OVERDRAFT: usize = 512;
 /// A balance is forgotten after between one and two times this many other addresses have connected.
 const GENERATION_LENGTH: usize = 1 << 16;
 
@@ -21,6 +24,8 @@ pub(super) struct HandshakeQueue<T> {
     previous_balances: HashMap<IpAddr, usize>,
     /// Pays for the first connection of each address. Every authentication adds to it.
     shared_balance: usize,
+    /// Pays for an address without credit. Every authentication restores one.
+    remaining_overdraft: usize,
     waiting_connections: FairQueue<IpAddr, T>,
     capacity: usize,
 }
@@ -39,13 +44,24 @@ impl<T> HandshakeQueue<T> {
     pub fn new(capacity: usize) -> Self {
         let (balances, previous_balances, waiting_connections) = Default::default();
         let shared_balance = MAX_CREDIT_COUNT;
-        Self { balances, previous_balances, shared_balance, waiting_connections, capacity }
+        Self {
+            balances,
+            previous_balances,
+            shared_balance,
+            remaining_overdraft: MAX_OVERDRAFT,
+            waiting_connections,
+            capacity,
+        }
     }
 
     pub fn push_connection(&mut self, source: IpAddr, connection: T) -> Placement<T> {
         let balance = self.get_balance_mut(source);
         if *balance > 0 {
             *balance -= 1;
+            return Placement::Foreground(connection);
+        }
+        if self.remaining_overdraft > 0 {
+            self.remaining_overdraft -= 1;
             return Placement::Foreground(connection);
         }
         self.waiting_connections.push_item(source, connection);
@@ -67,6 +83,7 @@ impl<T> HandshakeQueue<T> {
         *balance = MAX_CREDIT_COUNT.min(*balance + CREDITS_PER_AUTHENTICATION - connections.len());
         self.shared_balance =
             MAX_CREDIT_COUNT.min(self.shared_balance + CREDITS_PER_AUTHENTICATION);
+        self.remaining_overdraft = MAX_OVERDRAFT.min(self.remaining_overdraft + 1);
         connections
     }
 
@@ -106,7 +123,7 @@ mod tests {
     #[test]
     fn a_flood_gets_one_foreground_handshake_per_address_and_evicts_only_itself() {
         let mut queue = HandshakeQueue::new(512);
-        assert_eq!(push_connections(&mut queue, [999, 999]), 1);
+        assert_eq!(push_connections(&mut queue, [999; MAX_OVERDRAFT + 2]), MAX_OVERDRAFT + 1);
         assert_eq!(push_connections(&mut queue, (0..256).cycle().take(20_000)), 256);
         assert_eq!(push_connections(&mut queue, [1_000]), 1);
         let waiting: Vec<_> = std::iter::from_fn(|| queue.pop_connection()).collect();
@@ -116,19 +133,22 @@ mod tests {
     #[test]
     fn authentications_promote_waiting_connections_and_then_pay_for_new_ones() {
         let mut queue = HandshakeQueue::new(512);
-        assert_eq!(push_connections(&mut queue, [1; 4]), 1);
+        assert_eq!(push_connections(&mut queue, [1; MAX_OVERDRAFT + 4]), MAX_OVERDRAFT + 1);
         let counts = [(); 3].map(|()| queue.record_authentication(get_address(1)).len());
         assert_eq!(counts, [2, 1, 0]);
-        assert_eq!(push_connections(&mut queue, [1; 9]), 3);
+        assert_eq!(push_connections(&mut queue, [1; 9]), 3 + counts.len());
     }
 
     #[test]
     fn a_flood_of_new_addresses_has_a_bounded_cost_and_leaves_a_members_credits() {
         let mut queue = HandshakeQueue::new(512);
-        assert_eq!(push_connections(&mut queue, 0..3 * GENERATION_LENGTH), MAX_CREDIT_COUNT);
+        assert_eq!(
+            push_connections(&mut queue, 0..3 * GENERATION_LENGTH),
+            MAX_CREDIT_COUNT + MAX_OVERDRAFT
+        );
         assert!(queue.balances.len() + queue.previous_balances.len() <= 2 * GENERATION_LENGTH);
         queue.record_authentication(get_address(usize::MAX));
-        assert_eq!(push_connections(&mut queue, 0..GENERATION_LENGTH), 2);
+        assert_eq!(push_connections(&mut queue, 0..GENERATION_LENGTH), 3);
         assert_eq!(push_connections(&mut queue, [usize::MAX; 3]), 2);
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -65,6 +65,9 @@ impl ApiListener {
             options.set_tcp_notsent_lowat(2 * BUFFER_LENGTH as u32)?;
             options.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
         }
+        // Acknowledgements then travel with the responses, instead of in packets of their own.
+        #[cfg(target_os = "linux")]
+        options.set_tcp_quickack(false)?;
         let (stop_reader, stop_writer) = std::io::pipe()?;
         Ok(Self { socket, stop_reader, stop_writer })
     }
@@ -93,7 +96,7 @@ pub(super) async fn serve_requests(
             response
         })
     });
-    http1::Builder::new()
+    let result = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         // Otherwise hyper discards a complete request as soon as its client closes.
@@ -103,11 +106,17 @@ pub(super) async fn serve_requests(
         // hyper then holds a response's bytes, and so its lease, until they are written.
         .writev(true)
         .serve_connection(TokioIo::new(&mut stream), service)
+        .without_shutdown()
         .await
-        .map_err(std::io::Error::other)?;
+        .map(drop)
+        .map_err(std::io::Error::other);
+    // A client that has closed needs no TLS alert, which would cost a packet and a reset.
+    if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
+        return result;
+    }
     let linger = async {
         stream.shutdown().await?;
         tokio::io::copy(&mut stream.take(MAX_LINGER_LENGTH), &mut tokio::io::sink()).await
     };
-    timeout(LINGER_TIMEOUT, linger).await?.map(drop)
+    timeout(LINGER_TIMEOUT, linger).await?.and(result)
 }

@@ -54,14 +54,14 @@ fn start_with_tls() -> TestCluster {
 #[test]
 fn runs_the_handshakes_of_anonymous_clients_in_the_background_and_not_those_of_members() {
     let cluster = start_with_tls();
-    let count_background_handshakes = |key| {
+    let count_background_handshakes = |count, key| {
         let initial_count = cluster.get_metrics().background_handshakes.get();
-        assert!((0..50).all(|_| cluster.open_served_stream(key).is_some()));
+        assert!((0..count).all(|_| cluster.open_served_stream(key).is_some()));
         cluster.get_metrics().background_handshakes.get() - initial_count
     };
-    assert!(count_background_handshakes(None) >= 45);
+    assert!(count_background_handshakes(512 + 50, None) >= 45);
     // The first one restores the credit of the address.
-    assert_eq!(count_background_handshakes(Some(&cluster.consortium.bank_keys[1])), 1);
+    assert_eq!(count_background_handshakes(50, Some(&cluster.consortium.bank_keys[1])), 1);
 }
 
 #[test]
