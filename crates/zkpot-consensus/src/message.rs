@@ -61,13 +61,22 @@ pub enum Message {
     RecoveryRequest(RecoveryRequest),
     /// A signed answer. A recipient other than the requester relays it.
     RecoveryAnswer(Box<RecoveryAnswer>, Signature),
+    /// The newest wire version of the sender's boot. It is sent whenever a link is reset.
+    WireVersion(BootId, u32),
 }
 
 impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Round(_, RoundMessage::Announcement(_) | RoundMessage::Pending(_)) => 3,
+            Self::WireVersion(..)
+            | Self::Round(
+                _,
+                RoundMessage::Announcement(_)
+                | RoundMessage::Pending(_)
+                | RoundMessage::ShortAttempt(..)
+                | RoundMessage::AttemptRequest(..),
+            ) => 3,
             _ => WIRE_VERSION,
         }
     }
@@ -77,6 +86,7 @@ impl Message {
         match self {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
+            | Self::WireVersion(..)
             | Self::RecordRequest(_)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,
@@ -162,6 +172,10 @@ pub enum RoundMessage {
     Announcement(IdSet),
     /// The transactions of the sender's own attempts at the deadline, which it may forward later.
     Pending(IdSet),
+    /// Like `Attempt`, for a recipient that probably has the transaction. The key is its sender's.
+    ShortAttempt(SignedAttempt, PublicKey),
+    /// Asks the gateway of a `ShortAttempt` for the whole `Attempt`.
+    AttemptRequest(TransactionId, AttemptId),
 }
 
 impl RoundMessage {

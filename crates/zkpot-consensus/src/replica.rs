@@ -17,8 +17,8 @@ use crate::requests::{RequestHeader, RequestRouter};
 use crate::round::OpenRounds;
 use crate::storage::{Query, QueryResult};
 use crate::{
-    CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity, Message, Parameters, Read,
-    ReadResult, Status, Timestamp, Verdict, Write,
+    CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity, Message,
+    NEWEST_WIRE_VERSION, Parameters, Read, ReadResult, Status, Timestamp, Verdict, Write,
 };
 
 /// One validator's part in the protocol.
@@ -236,6 +236,9 @@ impl Replica {
             Message::Round(..) | Message::Transactions(..) => {
                 unreachable!("the checker converts these messages")
             }
+            Message::WireVersion(boot_id, version) => {
+                context.peers.set_wire_version(peer, boot_id, version)
+            }
             Message::RecordRequest(first_round) => {
                 self.start_read(peer, Query::Records { peer, first_round });
             }
@@ -396,6 +399,8 @@ impl Replica {
         let context = &mut self.context;
         let resend_interval = context.parameters.retry_interval;
         for peer in context.peers.detect_changes(&mut context.clock, resend_interval) {
+            let message = Message::WireVersion(context.identity.boot_id, NEWEST_WIRE_VERSION);
+            context.effects.send_message([peer], message);
             self.rounds.iter_mut().for_each(|round| round.resend_state(peer, context));
         }
         if let Some(recovery) = &mut self.recovery {

@@ -43,7 +43,7 @@ impl MessageKind {
 
     pub(crate) fn from_message(message: &Message) -> Self {
         match message {
-            Message::Heartbeat(_) => Self::Heartbeat,
+            Message::Heartbeat(_) | Message::WireVersion(..) => Self::Heartbeat,
             Message::Round(_, message) => Self::classify_round_message(message),
             Message::RecordRequest(_) | Message::Records(_) => Self::Records,
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,
@@ -53,7 +53,9 @@ impl MessageKind {
 
     fn classify_round_message(message: &RoundMessage) -> Self {
         match message {
-            RoundMessage::Attempt(..) => Self::Attempt,
+            RoundMessage::Attempt(..)
+            | RoundMessage::ShortAttempt(..)
+            | RoundMessage::AttemptRequest(..) => Self::Attempt,
             RoundMessage::Vote(_) | RoundMessage::Decline(..) => Self::Vote,
             RoundMessage::Admission(_) => Self::Admission,
             RoundMessage::Ack(_) => Self::Ack,

@@ -99,6 +99,9 @@ pub(crate) enum StoreInput {
 pub(crate) enum AdmissionInput {
     /// The transaction's sender signed this attempt, which names the peer as its gateway.
     Attempt(AttemptId, TransactionId, Verified<Transaction>),
+    /// The holder of the key signed this attempt, which names the peer as its gateway.
+    ShortAttempt(AttemptId, TransactionId, PublicKey),
+    AttemptRequest(Vote),
     Vote(Verified<Signed<Vote>>),
     Decline(Vote, CheckedDecline),
     Admission(CheckedAdmission),

@@ -55,6 +55,9 @@ impl RoundChecker {
             | Event::Message(_, Message::Round(_, RoundMessage::Attempt(attempt, transaction))) => {
                 vec![attempt.extract_signature(transaction.get_header().sender)]
             }
+            Event::Message(_, Message::Round(_, RoundMessage::ShortAttempt(attempt, sender))) => {
+                vec![attempt.extract_signature(*sender)]
+            }
             Event::Direct { request: DirectRequest::Admission(admission), .. }
             | Event::Message(_, Message::Round(_, RoundMessage::Admission(admission))) => {
                 self.list_votes(admission)
@@ -102,6 +105,18 @@ impl RoundChecker {
                     attempt.transaction_id,
                     transaction,
                 ))
+            }
+            RoundMessage::ShortAttempt(signed @ SignedAttempt { attempt, .. }, sender) => {
+                InvalidMessage::check_sender(peer, attempt.gateway)?;
+                signed.verify(attempt.transaction_id, &sender, &*self.scheme)?;
+                Admission(AdmissionInput::ShortAttempt(
+                    attempt.compute_id(),
+                    attempt.transaction_id,
+                    sender,
+                ))
+            }
+            RoundMessage::AttemptRequest(transaction_id, attempt_id) => {
+                Admission(AdmissionInput::AttemptRequest(Vote { transaction_id, attempt_id }))
             }
             RoundMessage::Vote(vote) => {
                 Admission(AdmissionInput::Vote(self.check_signed(peer, vote)?))

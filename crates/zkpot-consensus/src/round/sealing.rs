@@ -84,6 +84,12 @@ impl Sealer {
         self.closed_by_peers_at.is_some_and(|time| time <= arrival)
     }
 
+    /// Returns whether a peer may have given a direct vote after its `Closed`, so that nobody waits
+    /// for its standby (rule S2).
+    pub fn may_peers_be_closed(&self) -> bool {
+        self.is_deadline_passed() || !self.closed_validators.is_empty()
+    }
+
     pub fn is_drained(&self, peer: &PublicKey) -> bool {
         self.drained_validators.contains(peer)
     }

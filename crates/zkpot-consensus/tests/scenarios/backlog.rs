@@ -89,7 +89,7 @@ fn standbys_at_every_validator_are_forwarded_less_than_twice_each() {
     let bank_count = 500;
     let mut cluster = start_cluster(bank_count);
     let message_count =
-        cluster.count_messages(|message| matches!(message, RoundMessage::Attempt(..)));
+        cluster.count_messages(|message| matches!(message, RoundMessage::ShortAttempt(..)));
     for index in 0..bank_count {
         Bank::new(cluster.sign_submission(index, 1)).send_standbys(&mut cluster, 0..4);
     }
@@ -97,15 +97,16 @@ fn standbys_at_every_validator_are_forwarded_less_than_twice_each() {
     assert!(message_count.get() / 3 < 2 * bank_count, "{message_count:?}");
 }
 
-#[test]
-fn no_standby_is_forwarded_while_a_slow_validator_delays_every_certificate() {
+/// Returns how many standbys five validators forward for 400 banks that send at `start`, if one
+/// validator delays their certificates by up to 2 s.
+fn count_forwards_for_live_banks(start: Duration) -> usize {
     let bank_count = 400;
     let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, bank_count), milliseconds(40));
     (5..7).for_each(|index| cluster.stop(index));
-    cluster.run_for(seconds(1));
+    cluster.run_to(start);
     cluster.nodes[4].verification_cost = milliseconds(5);
     let message_count =
-        cluster.count_messages(|message| matches!(message, RoundMessage::Attempt(..)));
+        cluster.count_messages(|message| matches!(message, RoundMessage::ShortAttempt(..)));
     let banks: Vec<_> =
         (0..bank_count).map(|index| Bank::new(cluster.sign_submission(index, 1))).collect();
     let requests: Vec<_> =
@@ -116,5 +117,12 @@ fn no_standby_is_forwarded_while_a_slow_validator_delays_every_certificate() {
             cluster.send_request(index, DirectRequest::Admission(admission.clone()));
         }
     }
-    assert_eq!(message_count.get(), 0);
+    message_count.get() / 4
+}
+
+#[test]
+fn few_standbys_are_forwarded_while_a_slow_validator_delays_every_certificate() {
+    assert_eq!(count_forwards_for_live_banks(seconds(3)), 0);
+    let forward_count = count_forwards_for_live_banks(ROUND_DURATION - milliseconds(500));
+    assert!(forward_count <= 5 * 16, "{forward_count}");
 }

@@ -1,12 +1,18 @@
 //! Standbys admit what the bank does not (rules A3, A4, A12, S2 and S4).
 
-use zkpot_consensus::{Message, NEWEST_WIRE_VERSION, Refusal, Response, RoundMessage};
-use zkpot_ledger::Goal;
+use zkpot_consensus::{Event, Message, NEWEST_WIRE_VERSION, Refusal, Response, RoundMessage};
 use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{DirectRequest, Goal, Signer};
 use zkpot_model::MAX_PROOF_LENGTH;
 
-use crate::bank::Bank;
+use crate::bank::{Bank, collect_acks};
 use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
+
+fn restart_with_oldest_wire_version(cluster: &mut Cluster) {
+    cluster.drop_messages(|_, _, message| message.get_wire_version() == NEWEST_WIRE_VERSION);
+    (0..cluster.nodes.len()).for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(1));
+}
 
 #[test]
 fn a_bank_that_crashes_after_reaching_one_validator_is_admitted_within_a_second() {
@@ -27,7 +33,7 @@ fn one_fast_clock_among_exactly_a_quorum_refuses_no_on_time_submission() {
     // After 4 s of backlog, only the refused request makes the forwarded attempts on time.
     for backlog in [seconds(0), seconds(4)] {
         let mut cluster = Cluster::start(31);
-        cluster.drop_messages(|_, _, message| message.get_wire_version() == NEWEST_WIRE_VERSION);
+        restart_with_oldest_wire_version(&mut cluster);
         (21..31).for_each(|index| cluster.stop(index));
         cluster.nodes[20].clock_offset_ms = 1_500;
         cluster.nodes[..20].iter_mut().for_each(|node| node.verification_cost = backlog);
@@ -96,7 +102,7 @@ fn an_admission_that_a_faulty_gateway_shows_only_to_the_on_time_validator_is_rec
 #[test]
 fn peers_of_the_oldest_wire_version_admit_standbys() {
     let mut cluster = Cluster::start(4);
-    cluster.drop_messages(|_, _, message| message.get_wire_version() == NEWEST_WIRE_VERSION);
+    restart_with_oldest_wire_version(&mut cluster);
     let banks = [0, 1].map(|index| Bank::new(cluster.sign_submission(index, 1)));
     banks[0].send_standbys(&mut cluster, 0..2);
     cluster.run_to(ROUND_DURATION - milliseconds(1));
@@ -109,7 +115,7 @@ fn at_most_16_standbys_collect_votes_and_the_longest_proof_counts_as_16() {
     for (proof_length, expected_count) in [(13_000, 16), (MAX_PROOF_LENGTH, 1)] {
         let mut cluster = Cluster::start_with(TestConsortium::new(1, 4, 20), milliseconds(40));
         let message_count =
-            cluster.count_messages(|message| matches!(message, RoundMessage::Attempt(..)));
+            cluster.count_messages(|message| matches!(message, RoundMessage::ShortAttempt(..)));
         let mut proof = VALID_PROOF.to_vec();
         proof.resize(proof_length, 0);
         cluster.run_to(ROUND_DURATION - milliseconds(100));
@@ -120,7 +126,7 @@ fn at_most_16_standbys_collect_votes_and_the_longest_proof_counts_as_16() {
         }
         cluster.run_to(ROUND_DURATION + milliseconds(79));
         assert_eq!(message_count.get(), 3 * expected_count);
-        assert_eq!(cluster.wait_for_report(1, seconds(3)).len(), 20);
+        assert_eq!(cluster.wait_for_report(1, seconds(4)).len(), 20);
     }
 }
 
@@ -159,4 +165,78 @@ fn standbys_that_no_quorum_answers_free_their_slots_after_the_request_timeout() 
         cluster.run_for(milliseconds(1_100));
     }
     assert_eq!(cluster.get_status(1).open_rounds[0].admitted_count, 1);
+}
+
+#[test]
+fn a_forwarded_standby_carries_its_proof_only_to_a_peer_that_lacks_it() {
+    let mut cluster = Cluster::start(7);
+    (5..7).for_each(|index| cluster.stop(index));
+    let proof_count =
+        cluster.count_messages(|message| matches!(message, RoundMessage::Attempt(..)));
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    bank.send_standbys(&mut cluster, 0..4);
+    assert!(matches!(bank.poll_validator(&mut cluster, 0, Goal::Receipt), Response::Saved(_)));
+    assert_eq!(proof_count.get(), 1);
+}
+
+#[test]
+fn a_short_attempt_gets_a_vote_only_from_its_gateway_and_with_the_senders_signature() {
+    let mut cluster = Cluster::start(4);
+    let vote_count = cluster.count_messages(|message| matches!(message, RoundMessage::Vote(_)));
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    bank.request_vote(&mut cluster, 0);
+    let DirectRequest::Attempt { attempt, .. } = bank.build_attempt(&cluster, 1, Goal::Vote) else {
+        unreachable!()
+    };
+    let keys = cluster.consortium.bank_keys.clone();
+    for (peer, signer, named_signer, expected) in
+        [(2, 0, 0, 0), (1, 1, 0, 0), (1, 1, 1, 0), (1, 0, 0, 1)]
+    {
+        let message = RoundMessage::ShortAttempt(
+            attempt.attempt.sign(&keys[signer]),
+            keys[named_signer].get_public_key(),
+        );
+        cluster.deliver(0, Event::Message(cluster.get_key(peer), Message::Round(1, message)));
+        assert_eq!(vote_count.take(), expected);
+    }
+}
+
+#[test]
+fn a_bank_that_reaches_one_validator_on_time_gets_direct_votes_after_the_deadline() {
+    for does_bank_crash in [false, true] {
+        let mut cluster = Cluster::start(4);
+        cluster.drop_messages(|from, _, message| match message {
+            Message::Round(_, RoundMessage::ShortAttempt(..) | RoundMessage::Inventory(_)) => true,
+            message => from == 3 && matches!(message, Message::Round(_, RoundMessage::Manifest(_))),
+        });
+        cluster.run_to(ROUND_DURATION - milliseconds(1));
+        let [bank, late_bank] = [0, 1].map(|index| Bank::new(cluster.sign_submission(index, 1)));
+        bank.send_standbys(&mut cluster, [3]);
+        cluster.run_for(seconds(1));
+        for retry_count in 0..2 {
+            let retry = Bank { retry_count, ..Bank::new(late_bank.transaction.clone()) };
+            assert!(matches!(
+                retry.request_vote(&mut cluster, 0),
+                Response::Refused(Refusal::Late { .. })
+            ));
+        }
+        let admission = bank.collect_votes(&mut cluster, 0..3);
+        let receipt =
+            collect_acks(&mut cluster, &admission, if does_bank_crash { 3..4 } else { 0..4 });
+        assert_eq!(receipt.is_none(), does_bank_crash);
+        assert_eq!(cluster.wait_for_report(1, milliseconds(100)), [bank.id]);
+    }
+}
+
+#[test]
+fn before_the_deadline_only_16_standbys_are_forwarded_per_request_timeout() {
+    let mut cluster = Cluster::start(4);
+    for index in 0..40 {
+        Bank::new(cluster.sign_submission(index, 1)).send_standbys(&mut cluster, [0]);
+    }
+    let admitted_counts = [1_400, 1_000, 1_000].map(|delay_ms| {
+        cluster.run_for(milliseconds(delay_ms));
+        cluster.get_status(1).open_rounds[0].admitted_count
+    });
+    assert_eq!(admitted_counts, [16, 32, 40]);
 }

@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
-    AttemptId, Progress, PublicKey, QuorumCollector, Signed, SignedAttempt, Transaction,
+    AttemptId, Goal, Progress, PublicKey, QuorumCollector, Signed, SignedAttempt, Transaction,
     TransactionId, Verified,
 };
 
 use super::AdmissionContext;
 use super::declines::Declines;
 use super::standby_queue::{Standby, StandbyQueue};
-use crate::checker::{CheckedAdmission, CheckedDecline};
-use crate::{Priority, Refusal, RequestId, Response, RoundMessage};
+use crate::checker::{AttemptRequest, CheckedAdmission, CheckedDecline};
+use crate::{Message, Priority, Refusal, RequestId, Response, RoundMessage};
 
 /// Dropping it is final: votes that arrive later find no collector, so a refused attempt never gets
 /// a certificate (rule A10).
@@ -27,6 +27,10 @@ pub(super) struct OwnAttempt {
     /// The requests that wait for the verdict, each with the id of its direct attempt.
     pub vote_requests: Vec<(RequestId, AttemptId)>,
     pub receipt_requests: Vec<RequestId>,
+    /// The goal of the request that delivered it.
+    goal: Goal,
+    /// The peers that have asked for the transaction.
+    served_peers: BTreeSet<PublicKey>,
     signed: SignedAttempt,
     transaction: Transaction,
     priority: Priority,
@@ -42,8 +46,23 @@ impl OwnAttempt {
         self.vote_requests.iter().map(|(id, _)| id).chain(&self.receipt_requests).copied()
     }
 
-    fn build_message(&self) -> RoundMessage {
-        RoundMessage::Attempt(self.signed, self.transaction.clone())
+    /// Sends it to `peers`. The sender of a standby has usually reached them too, so the transaction
+    /// is left out for those that can ask for it.
+    fn send_to_peers(&self, peers: &[PublicKey], round: &mut AdmissionContext) {
+        let short = RoundMessage::ShortAttempt(self.signed, self.transaction.get_header().sender);
+        let short = Message::Round(round.scope.get_round(), short);
+        let states = &round.context.peers;
+        // A suspected peer gets it when the suspicion ends (rule R1).
+        let unsuspected = peers.iter().filter(|key| !states.is_suspected(key));
+        let (short_recipients, others): (Vec<PublicKey>, Vec<_>) = unsuspected.partition(|key| {
+            self.goal == Goal::Vote && states.supports_wire_version(key, short.get_wire_version())
+        });
+        round.context.effects.send_message(short_recipients, short);
+        self.send_with_transaction(&others, round);
+    }
+
+    fn send_with_transaction(&self, peers: &[PublicKey], round: &mut AdmissionContext) {
+        round.send_message(peers, RoundMessage::Attempt(self.signed, self.transaction.clone()));
     }
 
     /// Refuses if no quorum is left without the validators that have declined or are suspected.
@@ -99,7 +118,7 @@ impl Gateway {
 
     pub fn insert_attempt(
         &mut self,
-        signed: SignedAttempt,
+        AttemptRequest { goal, signed, .. }: AttemptRequest,
         transaction: Verified<Transaction>,
         priority: Priority,
         round: &AdmissionContext,
@@ -117,6 +136,8 @@ impl Gateway {
             attempt_id: signed.attempt.compute_id(),
             vote_requests: Vec::new(),
             receipt_requests: Vec::new(),
+            goal,
+            served_peers: BTreeSet::new(),
             signed,
             transaction: transaction.into_inner(),
             priority,
@@ -176,8 +197,10 @@ impl Gateway {
 
     /// Notes that the certificate of its sender's direct attempt has ended `attempt`.
     pub fn record_direct_admission(&mut self, attempt: &OwnAttempt, round: &AdmissionContext) {
-        if let Some(time) = attempt.scheduled_at {
-            self.standbys.certificate_latency.add_sample(round.context.clock.get_time() - time);
+        if let Some(time) = attempt.scheduled_at
+            && attempt.priority == Priority::Receipt
+        {
+            self.standbys.record_certificate(time, round.context);
         }
     }
 
@@ -199,17 +222,27 @@ impl Gateway {
     ) -> Option<AttemptId> {
         let attempt = self.attempts.get_mut(&id)?;
         (!mem::replace(&mut attempt.is_forwarded, true)).then(|| {
-            round.send_to_unsuspected(attempt.build_message());
+            attempt.send_to_peers(&round.scope.peers, round);
             attempt.attempt_id
         })
     }
 
     /// Sends `peer` the forwarded attempts that it has not voted for.
-    pub fn resend_attempts(&self, peer: PublicKey, round: &mut AdmissionContext) {
-        for attempt in self.attempts.values() {
+    pub fn resend_attempts(&mut self, peer: PublicKey, round: &mut AdmissionContext) {
+        for attempt in self.attempts.values_mut() {
             if attempt.is_forwarded && !round.scope.has_signed(&attempt.votes, &peer) {
-                round.send_message(&[peer], attempt.build_message());
+                attempt.served_peers.remove(&peer);
+                attempt.send_to_peers(&[peer], round);
             }
+        }
+    }
+
+    /// Sends `peer` the attempt of `vote` with its transaction, once per short attempt (rule R7).
+    pub fn serve_attempt(&mut self, peer: PublicKey, vote: Vote, round: &mut AdmissionContext) {
+        if let Some(attempt) = self.find_forwarded_attempt(vote)
+            && attempt.served_peers.insert(peer)
+        {
+            attempt.send_with_transaction(&[peer], round);
         }
     }
 
@@ -261,7 +294,7 @@ impl Gateway {
     }
 
     /// Once a quorum has answered, the rest may be faulty. The attempt still collects votes, but
-    /// frees its slot. If its sender caused a decline, it no longer extends the round either.
+    /// ends its lease. If its sender caused a decline, it no longer extends the round either.
     fn count_answers(&mut self, id: TransactionId, round: &AdmissionContext) {
         let OwnAttempt { votes, declines, .. } = &*self.attempts[&id];
         let decliners = declines.keys.iter().filter(|key| !round.scope.has_signed(votes, key));

@@ -132,6 +132,10 @@ impl Admitter {
             AdmissionInput::Attempt(attempt_id, id, transaction) => {
                 self.voter.handle_attempt((peer, attempt_id), id, &transaction, arrival, round);
             }
+            AdmissionInput::ShortAttempt(attempt_id, id, signer) => {
+                self.voter.handle_short_attempt((peer, attempt_id), id, signer, round);
+            }
+            AdmissionInput::AttemptRequest(vote) => self.gateway.serve_attempt(peer, vote, round),
             AdmissionInput::Pending(ids) => {
                 let max_count = round.store.id_sets.get_max_id_count();
                 self.voter.record_first_sight(ids.as_slice(), (peer, max_count), arrival, round);
@@ -182,7 +186,7 @@ impl Admitter {
         // The peers hear of it before `Closed`: from this gateway, or else by rule S2.
         if attempt.attempt_id == vote.attempt_id || !attempt.receipt_requests.is_empty() {
             self.receipts.collect_acks(id, attempt.receipt_requests, round);
-        } else if !is_direct {
+        } else if !is_direct || round.sealer.may_peers_be_closed() {
             self.announced_ids.push(id);
         }
         for (request_id, _) in attempt.vote_requests {
@@ -268,7 +272,7 @@ impl Admitter {
     }
 
     /// Sends `peer` the attempts and admissions that it has not answered.
-    pub fn resend_requests(&self, peer: PublicKey, round: &mut AdmissionContext) {
+    pub fn resend_requests(&mut self, peer: PublicKey, round: &mut AdmissionContext) {
         if round.sealer.is_deadline_passed() {
             for ids in split_ids(&self.gateway.list_ids()) {
                 round.send_message(&[peer], RoundMessage::Pending(ids));
@@ -306,7 +310,7 @@ impl Admitter {
             let is_direct = admission.certificate.claim.attempt_id == direct_id;
             // Rule S2: a faulty gateway may have sent the admission to this validator only.
             if self.accepted.insert_attempt(attempt, sender)
-                && !is_direct
+                && (!is_direct || round.sealer.may_peers_be_closed())
                 && request.goal == Goal::Vote
             {
                 self.announced_ids.push(id);
@@ -400,10 +404,16 @@ impl Admitter {
     ) -> Result<(), Refusal> {
         // Rule A1: the time of arrival decides, not the time of processing.
         let (number, deadline_ms) = (round.scope.get_round(), round.scope.get_deadline_ms());
-        if round.sealer.is_closed_at(arrival.monotonic) {
-            return Err(Refusal::Late { round: number, deadline_ms });
+        match Refusal::check_arrival(arrival, number, round.scope.rules.get_configuration().timing)
+        {
+            // That peer could obtain this validator's vote anyway, at the cost of forwarding.
+            Ok(()) | Err(Refusal::Late { .. })
+                if request.goal == Goal::Vote && self.voter.is_held_by_peer(&id, round) => {}
+            _ if round.sealer.is_closed_at(arrival.monotonic) => {
+                return Err(Refusal::Late { round: number, deadline_ms });
+            }
+            result => result?,
         }
-        Refusal::check_arrival(arrival, number, round.scope.rules.get_configuration().timing)?;
         if round.sealer.is_sealed() {
             return Err(Refusal::Sealed { round: number });
         }
@@ -419,7 +429,7 @@ impl Admitter {
             return Err(Refusal::BenchmarkUnavailable);
         }
         verdict.map_or(Ok(()), check_verdict)?;
-        self.gateway.insert_attempt(request.signed, transaction, priority, round)?;
+        self.gateway.insert_attempt(request, transaction, priority, round)?;
         if verdict.is_some() {
             self.gateway.schedule_standby(id, round);
         }

@@ -1,7 +1,8 @@
 //! Decides when each standby is forwarded (rule A3).
 //!
 //! Every validator may hold a standby of every transaction. So that they cannot multiply an
-//! overload, only a few collect votes at once, and each validator takes them in another order.
+//! overload, each validator forwards only a few per `request_timeout`, in its own order. It goes as
+//! fast as the votes return only after the deadline, once the banks have stopped sending certificates.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,13 +29,16 @@ pub(super) struct Standby {
 struct Lease {
     slot_count: usize,
     started_at: Duration,
+    /// Whether the standby has stopped waiting for correct validators.
+    has_ended: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct StandbyQueue {
     /// The time from a verdict until the bank's own certificate arrives. It lengthens every delay,
     /// because forwarding cannot shorten the queue that such a certificate waits in.
-    pub certificate_latency: LatencyEstimate,
+    certificate_latency: LatencyEstimate,
+    last_certificate_at: Duration,
     /// The standbys whose delay runs, by its end without that latency.
     delayed: BTreeSet<(Duration, Standby)>,
     due: BTreeSet<Standby>,
@@ -49,9 +53,15 @@ impl StandbyQueue {
         self.delayed.insert((due_at, standby));
     }
 
-    /// Frees the slots of the transaction `id`.
+    /// Notes that a bank's own certificate has ended a standby that was pushed at `pushed_at`.
+    pub fn record_certificate(&mut self, pushed_at: Duration, context: &Context) {
+        self.last_certificate_at = context.clock.get_time();
+        self.certificate_latency.add_sample(self.last_certificate_at - pushed_at);
+    }
+
+    /// Allows the slots of the transaction `id` to be freed early.
     pub fn end_lease(&mut self, id: &TransactionId) {
-        self.leases.remove(id);
+        self.leases.entry(*id).and_modify(|lease| lease.has_ended = true);
     }
 
     /// Returns the next standby to forward now, skipping those for which `is_held` is false. From
@@ -76,7 +86,12 @@ impl StandbyQueue {
         }
         // A sender can have its proof demoted at the peers, and must not block the slots with it.
         let timeout = context.get_request_timeout().get_duration();
-        self.leases.retain(|_, lease| !context.clock.has_reached(lease.started_at + timeout));
+        let Context { clock, parameters, .. } = context;
+        let is_urgent = is_deadline_passed
+            && clock.has_reached(self.last_certificate_at + parameters.retry_interval);
+        self.leases.retain(|_, lease| {
+            !(is_urgent && lease.has_ended || clock.has_reached(lease.started_at + timeout))
+        });
 
         let Standby { transaction_id, proof_length, .. } = *self.due.first()?;
         let max_count = context.parameters.max_forwarded_standbys.max(1);
@@ -84,8 +99,10 @@ impl StandbyQueue {
         let used_count: usize = self.leases.values().map(|lease| lease.slot_count).sum();
         (used_count + slot_count <= max_count).then(|| {
             self.due.pop_first();
-            self.leases
-                .insert(transaction_id, Lease { slot_count, started_at: context.clock.get_time() });
+            self.leases.insert(
+                transaction_id,
+                Lease { slot_count, started_at: context.clock.get_time(), has_ended: false },
+            );
             transaction_id
         })
     }

@@ -49,8 +49,8 @@ struct Sender {
 pub(super) struct Voter {
     transactions: BTreeMap<TransactionId, ExaminedTransaction>,
     senders: BTreeMap<SenderKey, Sender>,
-    /// The transactions that were first seen on time without being examined.
-    on_time_ids: BTreeSet<TransactionId>,
+    /// The transactions that were named on time, and whether a peer did so.
+    on_time_ids: BTreeMap<TransactionId, bool>,
     /// How many of those each sender or peer has added.
     on_time_counts: BTreeMap<PublicKey, usize>,
     /// For each gateway, the transactions of its attempts that are neither admitted nor invalid.
@@ -99,8 +99,44 @@ impl Voter {
             return;
         }
         let count = self.on_time_counts.entry(source).or_default();
-        for id in ids.iter().filter(|id| !self.transactions.contains_key(id)) {
-            *count += usize::from(*count < max_count && self.on_time_ids.insert(*id));
+        let is_peer = round.scope.peers.contains(&source);
+        for id in ids {
+            if *count < max_count || self.on_time_ids.contains_key(id) {
+                *self.on_time_ids.entry(*id).or_insert_with(|| {
+                    *count += 1;
+                    false
+                }) |= is_peer;
+            }
+        }
+    }
+
+    /// Returns whether a peer claims to have accepted the transaction `id` on time (rule A1).
+    pub fn is_held_by_peer(&self, id: &TransactionId, round: &AdmissionContext) -> bool {
+        let mut attempts = self.transactions.get(id).into_iter().flat_map(|entry| &entry.attempts);
+        self.on_time_ids.get(id) == Some(&true)
+            || attempts.any(|(gateway, _)| *gateway != round.context.own_key)
+    }
+
+    /// Handles an attempt that `signer` signed, and that came without its transaction.
+    pub fn handle_short_attempt(
+        &mut self,
+        (gateway, attempt_id): (PublicKey, AttemptId),
+        id: TransactionId,
+        signer: PublicKey,
+        round: &mut AdmissionContext,
+    ) {
+        match self.transactions.get(&id).map(|examined| examined.sender) {
+            _ if !round.scope.can_sign(round.context) => {}
+            _ if round.sealer.is_sealed() => {
+                round.send_message(
+                    &[gateway],
+                    RoundMessage::Decline(id, attempt_id, DeclineReason::Late),
+                );
+            }
+            None => round.send_message(&[gateway], RoundMessage::AttemptRequest(id, attempt_id)),
+            // Rule A5 [M]: only the transaction's sender can authorize an attempt.
+            Some((sender, _)) if sender != signer => {}
+            Some(_) => self.add_attempt(id, (gateway, attempt_id), round),
         }
     }
 
@@ -119,7 +155,7 @@ impl Voter {
         // Rule A4 [M]: the first sight of the transaction counts, not that of this attempt.
         let is_on_time = is_within_skew(arrival, round)
             || self.transactions.contains_key(&id)
-            || self.on_time_ids.contains(&id)
+            || self.on_time_ids.contains_key(&id)
             || round.store.stored_transactions.contains(&id);
         let result = if is_on_time && !round.sealer.is_sealed() {
             self.examine_transaction(id, transaction, round)
