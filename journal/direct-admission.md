@@ -26,12 +26,12 @@ vote. The standby route asks one gateway for a receipt and f for a vote. A clien
 | Modelled | Built | Why |
 | --- | --- | --- |
 | A poll repeats the signed attempt, and the bank compares boot ids | A poll is only the token; an unknown token gets `unknown` | No signature check per poll, and a restart cannot turn into a refusal. |
-| 16 standbys collect votes until they end | A slot is freed once a quorum has answered, or after `request_timeout` | A bank at its limit on one validator, with f silent ones, leaves a standby with q − 1 votes for good. Sixteen of those blocked every other. |
+| 16 standbys collect votes until they end | A slot is freed after `request_timeout` at the latest | A bank at its limit on one validator, with f silent ones, leaves a standby with q − 1 votes for good. Sixteen of those blocked every other. |
 | A4 counts the first sight of a transaction | Also its id in `Pending`, and a stored transaction | A standby that waits 2 s for its verdict or slot was late at every validator that the bank did not reach. |
 | An attempt times out | It ends by a certificate, a lost quorum or sealing | The timer was a source of the false `no_quorum`. |
 | Sealing waits while the own queue shrinks | Also for `seal_delay` after any progress | See the wrong guesses. |
 | The announcement is an inventory | Its own control message, in chunks | An inventory travels on another connection, so `Closed` overtook it. |
-| The core knows each peer's wire version | The link drops what its version lacks | No promise needs the two new messages, and no reconnect can race with the core. |
+| The core sends new messages only to new peers | The link drops what its version lacks | No promise needs `Pending` or `Announcement`, and no reconnect can race with the core. |
 
 Deleted: the selection of q + 1 verifiers, the overdue-heartbeat hint and its four heartbeat slots, `verify_before_forwarding`, the last-second
 forwarding margin, and the attempt timeout.
@@ -55,6 +55,20 @@ With 500 standbys at each of four validators, all from crashed banks, 755 attemp
 A fixed delay still feeds an overload: once the slowest of exactly q validators lags by `standby_delay`, the others forward to it. With 400
 banks and a 2 s backlog on one of five live validators, 243 attempts were forwarded. The delay now includes the smoothed time from a
 verdict to the bank's certificate, and none is. Banks can inflate that time to 2 s, which delays only standbys, and only before the deadline.
+
+That was not enough. On 31 separate machines, `spike-12000` had a p99 of 9.6 s and lost 3, and the peer links took 0.4 to 0.6 of a core.
+The slow step there was the bank's handshake with the 21st validator. Peers still answered within a round trip, so the 16 slots turned
+over at full speed, up to 3,700 forwards a second in all by calculation, each with 20 copies of a proof. The wrong guess was that the
+slowest validator paces the slots. Three changes followed:
+
+| Change | Gain by itself, in the core's scenarios or by calculation |
+| --- | --- |
+| A slot is held for the whole `request_timeout`, except after the deadline once certificates have stopped | About 200 forwards a second instead of 3,700. With a 2 s backlog across the deadline, 400 live banks cause at most 80. |
+| A standby goes without its transaction, unless the peer asks | About 200 bytes instead of 13 KB. A peer that lacks the transaction costs one more round trip. The core now needs each peer's wire version, which the peer sends. |
+| A request after T gets its direct vote if a peer has named the transaction | A slow 21st handshake needs no forward. Such a voter may have sent `Closed`, so standbys that end after the deadline are all announced. |
+
+The changed timing also showed that a bank with eight transactions could extend the round: each validator left a different one undemoted, and
+counted its admission as progress.
 
 ## Signatures before the core
 

@@ -21,7 +21,8 @@ pub struct Parameters {
     /// A standby is forwarded between one and two times this long after its bank's certificate was
     /// expected.
     pub standby_delay: Duration,
-    /// The most standbys that collect votes at once. The longest proof counts as all of them.
+    /// The most standbys that are forwarded per `request_timeout`, or that collect votes at once
+    /// when the round drains. The longest proof counts as all of them.
     pub max_forwarded_standbys: usize,
     /// How long a validator that holds a quorum of `Closed` waits for unsuspected peers.
     pub seal_delay: Duration,

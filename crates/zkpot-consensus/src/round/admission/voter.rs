@@ -43,6 +43,7 @@ struct Sender {
     /// Its examined transactions, whose headers prove to a gateway that it is at its limit.
     headers: Vec<(TransactionId, SignedHeader)>,
     has_sent_invalid_proof: bool,
+    has_demoted_proof: bool,
 }
 
 #[derive(Debug, Default)]
@@ -194,6 +195,7 @@ impl Voter {
         if !context.has_proof_capacity(transaction.proof.len(), priority) {
             return Err(DeclineReason::Overloaded);
         }
+        sender.has_demoted_proof |= is_demoted;
         sender.headers.push((id, transaction.signed_header.clone()));
         let verdict = round.store.stored_transactions.contains(&id).then_some(Verdict::Valid);
         if verdict.is_none() {
@@ -274,7 +276,11 @@ impl Voter {
     pub fn handle_admitted(&mut self, id: TransactionId, round: &mut AdmissionContext) {
         self.backlog_ids.remove(&id);
         self.resolve_attempts(&id);
-        self.record_progress(&id, round);
+        // Rule S6: the peers may have demoted this transaction instead of the sender's other one.
+        let sender = self.transactions.get(&id).and_then(|entry| self.senders.get(&entry.sender));
+        if sender.is_some_and(|sender| !sender.has_demoted_proof) {
+            self.record_progress(&id, round);
+        }
         if round.context.verifications.is_pending(&id) {
             round.context.effects.emit_effect(Effect::DeferVerification(id));
         }
