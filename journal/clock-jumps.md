@@ -32,11 +32,13 @@ workload that showed the fault saved 96 of 96 submissions.
   corrected they still refused the next round as `late`. The count is now derived from the arrival times and the current clock.
 - The first W2 compared the clock with the deadline after each round's own. The simulator broke it in 2 of 30,000 seeds: after a
   start during a jump of one to two rounds, the first open round stayed open and the second closed before it began.
+- The second W2 limited only the own clock. In another seed a process that started during a jump took the early `Closed` of q − 1 wrong
+  clocks for timely, and two rounds closed. A new process now closes one round per round duration, by either route.
 
 ## Costs
 
 - A corrected clock takes 5 s to take effect, and so does the clock of a resumed virtual machine.
-- If a quorum restarts after an outage of more than a round, finalization resumes 5 s later.
+- If a restart restores the quorum after an outage of more than a round, finalization resumes 5 s later.
 - A clock that is more than 2 s slow, on a validator that the quorum needs, delays the round by its error. That cannot be told apart
   from the others being fast.
 - A validator whose clock stayed ahead has signed `Closed` for both open rounds. Its peers do not wait for it in those two.

@@ -22,13 +22,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{LedgerState, PublicKey, Round, RoundContext, TransactionId};
+use zkpot_ledger::{LedgerState, PublicKey, RoundContext, TransactionId};
 
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
 pub(crate) use self::id_sets::MAX_ADMISSIONS_PER_REQUEST;
 use self::scope::RoundScope;
-use self::sealing::Sealer;
+use self::sealing::{ClosingLimit, Sealer};
 use self::store::RoundStore;
 pub(crate) use self::window::OpenRounds;
 use crate::checker::{Request, RoundInput, StoreInput};
@@ -208,10 +208,10 @@ impl OpenRound {
     }
 
     /// Takes the steps that do not depend on the previous round's record.
-    fn advance_to_manifest(&mut self, final_round: Round, context: &mut Context) {
+    fn advance_to_manifest(&mut self, limit: ClosingLimit, context: &mut Context) {
         self.store.update_progress();
         if self.scope.can_sign(context) {
-            self.sealer.update_deadline(final_round, &self.scope, context);
+            self.sealer.update_deadline(limit, &self.scope, context);
             self.advance_admitter(context);
             if self.sealer.is_closing() {
                 let status = self.admitter.take_drain_status(&self.sealer, &self.scope, context);

@@ -34,6 +34,14 @@ pub(super) struct DrainStatus {
     pub announced_ids: Vec<TransactionId>,
 }
 
+/// What the clock of a process may close while that may have started during a jump (rule W2).
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClosingLimit {
+    pub final_round: Round,
+    /// The deadline of a later round has passed only by a certificate.
+    pub last_round: Round,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Sealer {
     /// Since when this validator has treated the deadline as passed.
@@ -176,12 +184,13 @@ impl Sealer {
     /// Rule S1. It is evaluated afresh each time, so that a corrected clock reopens the round.
     pub fn update_deadline(
         &mut self,
-        final_round: Round,
+        ClosingLimit { final_round, last_round }: ClosingLimit,
         scope: &RoundScope,
         context: &mut Context,
     ) {
         let Context { clock, parameters, .. } = context;
         let (now, deadline_ms) = (clock.get_time(), scope.get_deadline_ms());
+        let may_close = scope.get_round() <= last_round || clock.is_settled();
         if !self.is_sealed() {
             // A `Closed` from before the skew shows only that one of the two clocks is wrong.
             let earliest_ms = deadline_ms.saturating_sub(convert_to_ms(parameters.max_clock_skew));
@@ -189,13 +198,15 @@ impl Sealer {
             let mut timely_times = self.closed_times.iter().copied().filter(is_timely);
             let certified_at = self.certificate.as_ref().map(|(_, time)| *time);
             let closed_at = timely_times.nth(scope.get_committee().get_fault_limit());
+            let closed_at =
+                closed_at.filter(|_| may_close && clock.has_reached_wall_time(earliest_ms));
             self.closed_by_peers_at = closed_at.into_iter().chain(certified_at).min();
         }
-        // Rule W2: a process that may have started during a jump closes only the first open round.
         let next_deadline_ms =
             scope.rules.get_configuration().timing.get_deadline_ms(final_round + 2);
         let has_passed = self.is_closed_at(now)
-            || clock.has_reached_wall_time(deadline_ms)
+            || may_close
+                && clock.has_reached_wall_time(deadline_ms)
                 && (clock.get_wall_ms() < next_deadline_ms || clock.is_settled());
         self.deadline_passed_at = has_passed.then(|| self.deadline_passed_at.unwrap_or(now));
     }

@@ -2,24 +2,32 @@
 //! sign nothing for round s before it holds record s - 2 (rule S5).
 
 use std::mem;
+use std::time::Duration;
 
 use zkpot_ledger::{ChainId, FinalRecord, LedgerState, PublicKey, Round, TransactionId};
 
 use super::OpenRound;
+use super::sealing::ClosingLimit;
 use crate::backfill::Backfill;
+use crate::clock::convert_to_ms;
 use crate::context::Context;
 use crate::{JournalEntry, RoundSummary};
 
-pub(crate) struct OpenRounds([OpenRound; 2]);
+pub(crate) struct OpenRounds {
+    rounds: [OpenRound; 2],
+    /// The first open round when recovery ended, and the time of that.
+    recovery_end: Option<(Round, Duration)>,
+}
 
 impl OpenRounds {
     pub fn new(ledger: &LedgerState, context: &Context) -> Self {
-        Self([1, 2].map(|offset| open_round(ledger, offset, context)))
+        let rounds = [1, 2].map(|offset| open_round(ledger, offset, context));
+        Self { rounds, recovery_end: None }
     }
 
     /// Returns the round that becomes final next.
     pub fn get_next(&self) -> &OpenRound {
-        &self.0[0]
+        &self.rounds[0]
     }
 
     pub fn get(&self, round: Round) -> Option<&OpenRound> {
@@ -31,11 +39,11 @@ impl OpenRounds {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &OpenRound> {
-        self.0.iter()
+        self.rounds.iter()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
-        self.0.iter_mut()
+        self.rounds.iter_mut()
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -43,7 +51,7 @@ impl OpenRounds {
     }
 
     pub fn build_summaries(&self, requester: &PublicKey) -> [RoundSummary; 2] {
-        self.0.each_ref().map(|round| round.build_summary(requester))
+        self.rounds.each_ref().map(|round| round.build_summary(requester))
     }
 
     /// Loads what this validator wrote before it stopped.
@@ -74,8 +82,9 @@ impl OpenRounds {
         backfill: &mut Backfill,
         context: &mut Context,
     ) {
-        self.iter_mut().for_each(|round| round.advance_to_manifest(ledger.get_round(), context));
-        let OpenRound { scope, store, sealer, decider, .. } = &mut self.0[0];
+        let limit = self.compute_closing_limit(ledger, context);
+        self.iter_mut().for_each(|round| round.advance_to_manifest(limit, context));
+        let OpenRound { scope, store, sealer, decider, .. } = &mut self.rounds[0];
         decider.advance_agreement(ledger, sealer, store, scope, context);
         for round in self.iter_mut() {
             round.store.request_missing_data(backfill, &round.scope, context);
@@ -87,14 +96,24 @@ impl OpenRounds {
         &mut self,
         ledger: &LedgerState,
     ) -> Option<(FinalRecord, LedgerState)> {
-        let OpenRound { store, decider, .. } = &mut self.0[0];
+        let OpenRound { store, decider, .. } = &mut self.rounds[0];
         decider.take_decided_record(ledger, store)
     }
 
     /// Opens the second round after `ledger`'s, and returns the one that has become final.
     pub fn open_next_round(&mut self, ledger: &LedgerState, context: &Context) -> OpenRound {
-        self.0.swap(0, 1);
-        mem::replace(&mut self.0[1], open_round(ledger, 2, context))
+        self.rounds.swap(0, 1);
+        mem::replace(&mut self.rounds[1], open_round(ledger, 2, context))
+    }
+
+    /// Allows the round that was first open when recovery ended, and one more per round duration.
+    fn compute_closing_limit(&mut self, ledger: &LedgerState, context: &Context) -> ClosingLimit {
+        let (final_round, now) = (ledger.get_round(), context.clock.get_time());
+        self.recovery_end.take_if(|_| context.is_recovering);
+        let (first_round, ended_at) = *self.recovery_end.get_or_insert((final_round + 1, now));
+        let round_count =
+            convert_to_ms(now - ended_at) / ledger.get_configuration().timing.round_duration_ms;
+        ClosingLimit { final_round, last_round: first_round + round_count }
     }
 }
 

@@ -82,3 +82,18 @@ fn a_clock_that_is_slow_within_the_skew_delays_no_round() {
     set_offsets(&mut cluster, 1..2, -1_900);
     assert_final_on_schedule(&mut cluster, 1);
 }
+
+#[test]
+fn a_start_during_a_short_jump_closes_at_most_one_round_early() {
+    for (restarted_indexes, offset_ms) in [(0..4, 117_000), (2..3, HOUR_MS)] {
+        let mut cluster = Cluster::start(4);
+        set_offsets(&mut cluster, 0..restarted_indexes.start, HOUR_MS);
+        cluster.run_to(seconds(10));
+        set_offsets(&mut cluster, restarted_indexes.clone(), offset_ms - 10_000);
+        restarted_indexes.clone().for_each(|index| cluster.restart(index));
+        cluster.run_for(seconds(4));
+        set_offsets(&mut cluster, restarted_indexes, 0);
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.get_status(3).final_round, 1);
+    }
+}
