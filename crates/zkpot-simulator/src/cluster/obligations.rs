@@ -98,30 +98,34 @@ impl Cluster {
         let holders = HostSet::of(logs.map(|log| log.host));
         let Some(log) = self.monitor.get_round(header.round) else { return 0 };
         let has_old_link = !(self.list_healthy_hosts() & old_wire_hosts).is_empty();
-        // The peers of a minority wait for it only while its admissions keep arriving. They know of
-        // a gateway's attempt from the start, and of a standby only by rule A12.
-        let extension = match (holders.is_empty(), log.is_sealed_after_pause) {
-            _ if log.is_quorum(holders) => Duration::MAX,
-            (false, _) if has_old_link => parameters.max_clock_skew,
-            (false, true) => parameters.seal_delay,
-            (true, true) => parameters.min_drain_timeout,
-            (_, false) => Duration::MAX,
+        // Validators learn that a peer's backlog shrinks only from its admissions. They know of a
+        // gateway's attempt from the start, and of a minority's standby only by rule A12.
+        let pause = Duration::from_millis(log.pause_before_seal_ms);
+        let extension = if log.is_quorum(holders) {
+            (pause >= parameters.min_drain_timeout).then_some(parameters.min_drain_timeout)
+        } else if holders.is_empty() {
+            (pause >= parameters.seal_delay).then_some(parameters.min_drain_timeout)
+        } else if has_old_link {
+            Some(parameters.max_clock_skew)
+        } else {
+            (pause >= parameters.seal_delay).then_some(parameters.seal_delay)
         };
-        let limit_ms =
-            deadline_ms + extension.as_millis().min(u128::from(round_duration_ms / 2)) as u64;
+        let extension_ms = extension.map_or(u64::MAX, |duration| duration.as_millis() as u64);
+        let limit_ms = deadline_ms + extension_ms.min(round_duration_ms / 2);
         let may_be_demoted = self.monitor.count_transactions(header) > 1;
         let drain_end_ms = deadline_ms + parameters.min_drain_timeout.as_millis() as u64;
         if may_be_demoted { limit_ms.min(drain_end_ms) } else { limit_ms }
     }
 
-    /// Notes whether the admissions had paused when `host` sealed `round`.
+    /// Notes for how long the admissions had paused when `host` sealed `round`.
     pub(super) fn record_pause(&mut self, host: HostIndex, round: Round) {
         // An admission is durable up to two writes after it arrived.
         let pause_ms =
             self.get_time_ms() - self.hosts[host].admitted_at_ms + 2 * self.setup.max_disk_delay_ms;
-        self.monitor.get_round_mut(round).is_sealed_after_pause |=
-            self.list_healthy_hosts().contains(host)
-                && Duration::from_millis(pause_ms) >= self.setup.parameters.seal_delay;
+        if self.list_healthy_hosts().contains(host) {
+            let log = self.monitor.get_round_mut(round);
+            log.pause_before_seal_ms = log.pause_before_seal_ms.max(pause_ms);
+        }
     }
 
     /// Returns until when any healthy verifier has been busy.

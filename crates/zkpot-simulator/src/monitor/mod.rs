@@ -32,8 +32,8 @@ pub(crate) struct RoundLog {
     /// The host of each [`ValidatorIndex`].
     pub hosts: Vec<HostIndex>,
     pub members: HostSet,
-    /// Whether a healthy host sealed it after `seal_delay` without a first transaction's admission.
-    pub is_sealed_after_pause: bool,
+    /// The longest time from a healthy host's last admission to its seal.
+    pub pause_before_seal_ms: u64,
     /// Empty until the previous round is final.
     proposer_order: Vec<ValidatorIndex>,
     record: Option<Arc<FinalRecord>>,
@@ -50,7 +50,7 @@ impl RoundLog {
             context,
             hosts,
             members,
-            is_sealed_after_pause: false,
+            pause_before_seal_ms: 0,
             proposer_order,
             record,
             signatures,
