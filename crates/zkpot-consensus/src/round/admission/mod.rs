@@ -23,7 +23,7 @@ use zkpot_ledger::{
 use self::accepted::{AcceptedAttempts, MAX_ATTEMPTS_PER_SENDER};
 use self::gateway::Gateway;
 use self::receipts::Receipts;
-use self::voter::{Examination, Voter};
+use self::voter::{Examination, Source, Voter};
 use super::scope::{RoundScope, split_ids};
 use super::sealing::{DrainStatus, Sealer};
 use super::store::RoundStore;
@@ -138,7 +138,8 @@ impl Admitter {
             AdmissionInput::AttemptRequest(vote) => self.gateway.serve_attempt(peer, vote, round),
             AdmissionInput::Pending(ids) => {
                 let max_count = round.store.id_sets.get_max_id_count();
-                self.voter.record_first_sight(ids.as_slice(), (peer, max_count), arrival, round);
+                let source = Source { key: peer, is_peer: true, max_count };
+                self.voter.record_first_sight(ids.as_slice(), source, arrival, round);
             }
             AdmissionInput::Vote(vote) => {
                 if let Some(admission) = self.gateway.handle_vote(vote, round) {
@@ -320,12 +321,9 @@ impl Admitter {
             if !self.gateway.contains(&id) {
                 // Rule A4 [M]: even a request that is refused makes other attempts on time.
                 self.start_attempt(id, request, transaction, arrival, round).inspect_err(|_| {
-                    self.voter.record_first_sight(
-                        &[id],
-                        (sender, MAX_ATTEMPTS_PER_SENDER),
-                        arrival,
-                        round,
-                    );
+                    let source =
+                        Source { key: sender, is_peer: false, max_count: MAX_ATTEMPTS_PER_SENDER };
+                    self.voter.record_first_sight(&[id], source, arrival, round);
                 })?;
             }
             self.accepted.insert_attempt(attempt, sender);

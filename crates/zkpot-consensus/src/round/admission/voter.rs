@@ -22,6 +22,14 @@ const UNDEMOTED_TRANSACTION_COUNT: usize = 2;
 /// A sender has a separate limit for each kind of transaction.
 type SenderKey = (PublicKey, BodyKind);
 
+/// A sender or a peer that names transactions. One key can be both.
+pub(super) struct Source {
+    pub key: PublicKey,
+    pub is_peer: bool,
+    /// The most ids that it may add in one round.
+    pub max_count: usize,
+}
+
 /// What is known about an examined transaction.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Examination {
@@ -87,20 +95,18 @@ impl Voter {
         attempt_counts.sum::<usize>() + self.on_time_ids.len()
     }
 
-    /// Notes that `source` named the transactions `ids` at `arrival` (rule A4). It may add
-    /// `max_count` ids in one round.
+    /// Notes that a source named the transactions `ids` at `arrival` (rule A4).
     pub fn record_first_sight(
         &mut self,
         ids: &[TransactionId],
-        (source, max_count): (PublicKey, usize),
+        Source { key, is_peer, max_count }: Source,
         arrival: Timestamp,
         round: &AdmissionContext,
     ) {
         if !is_within_skew(arrival, round) {
             return;
         }
-        let count = self.on_time_counts.entry(source).or_default();
-        let is_peer = round.scope.peers.contains(&source);
+        let count = self.on_time_counts.entry(key).or_default();
         for id in ids {
             if *count < max_count || self.on_time_ids.contains_key(id) {
                 *self.on_time_ids.entry(*id).or_insert_with(|| {
