@@ -6,12 +6,13 @@ use rand::RngExt;
 use zkpot_consensus::{Admission, RoundMessage};
 use zkpot_ledger::claims::{Ack, Vote};
 use zkpot_ledger::{
-    AttemptId, DirectRequest, Goal, Header, SignedAttempt, Token, Transaction, TransactionId,
+    Attempt, AttemptId, DirectRequest, Goal, Header, PublicKey, SignedAttempt, Signer, Token,
+    Transaction, TransactionId,
 };
 
 use super::pool::SignaturePool;
 use super::{Attack, Behavior, Forgery};
-use crate::{Counter, HostIndex, HostSet};
+use crate::{Counter, HostIndex, HostSet, get_validator_signer};
 
 #[derive(Default)]
 pub(super) struct AdmissionKnowledge {
@@ -37,6 +38,10 @@ impl Attack<'_> {
             self.attacker.correct,
             RoundMessage::Attempt(attempt, transaction.clone()),
         );
+        if self.attacker.random.random() {
+            let ids = [header.compute_id()].into_iter().collect();
+            self.send_selectively(gateway, RoundMessage::Pending(ids));
+        }
         if self.attacker.random.random_bool(0.3) {
             let vote = Vote { transaction_id: header.compute_id(), attempt_id };
             let certificate = self.coalition.forge_certificate(vote, self.attacker.random.random());
@@ -54,6 +59,12 @@ impl Attack<'_> {
                     self.decline_attempt(sender, attempt.attempt);
                 }
                 self.misuse_attempt(sender, *attempt, transaction);
+            }
+            RoundMessage::ShortAttempt(attempt, bank_key) if is_correct => {
+                if self.attacker.behaviors.contains(Behavior::SendGarbage) {
+                    self.decline_attempt(sender, attempt.attempt);
+                }
+                self.misuse_short_attempt(sender, *attempt, *bank_key);
             }
             RoundMessage::Vote(vote) => {
                 if let Some(header) = self.admission.headers.get(&vote.claim.attempt_id).cloned()
@@ -117,6 +128,30 @@ impl Attack<'_> {
             self.attacker
                 .forgeries
                 .push((delay_ms, Forgery::Resubmission(attempt, transaction.clone())));
+        }
+    }
+
+    /// Asks for the transaction, poses as the gateway, and signs an attempt in place of the bank.
+    fn misuse_short_attempt(
+        &mut self,
+        gateway: HostIndex,
+        signed: SignedAttempt,
+        bank_key: PublicKey,
+    ) {
+        if !self.attacker.draw_behavior(Behavior::Replay, 0.5) {
+            return;
+        }
+        let (member, attempt) = (self.draw_member(), signed.attempt);
+        let request = RoundMessage::AttemptRequest(attempt.transaction_id, attempt.compute_id());
+        self.send_now(member, HostSet::of([gateway]), request);
+        let signer = get_validator_signer(member);
+        let own = Attempt { gateway: signer.get_public_key(), ..attempt }.sign(&signer);
+        let forgeries = [(signed, bank_key), (own, bank_key), (own, signer.get_public_key())];
+        let (signed, key) = forgeries[self.attacker.random.random_range(0..forgeries.len())];
+        // An operator's key may be its validator's, and then the attempt is no forgery.
+        if bank_key != signer.get_public_key() {
+            self.send_selectively(member, RoundMessage::ShortAttempt(signed, key));
+            self.coverage.increment(Counter::ForgedShortAttemptSent);
         }
     }
 

@@ -133,14 +133,13 @@ impl Cluster {
         }
     }
 
-    fn has_on_time_request(&self, host: HostIndex, id: TransactionId) -> bool {
-        let direct =
-            self.direct_requests.iter().map(|l| (l.host, l.transaction_id, l.is_before_deadline));
-        let others = self
-            .requests
-            .iter()
-            .map(|l| (l.gateway, l.attempt.attempt.transaction_id, l.is_before_deadline));
-        direct.chain(others).any(|request| request == (host, id, true))
+    /// Returns whether any validator got the transaction `id` on time, or can claim so (rule A1).
+    fn may_be_on_time(&self, id: TransactionId) -> bool {
+        let direct = self.direct_requests.iter().map(|l| (l.transaction_id, l.is_before_deadline));
+        let others =
+            self.requests.iter().map(|l| (l.attempt.attempt.transaction_id, l.is_before_deadline));
+        direct.chain(others).any(|request| request == (id, true))
+            || !self.setup.byzantine.is_empty()
     }
 
     fn check_direct_response(
@@ -164,10 +163,11 @@ impl Cluster {
         {
             return reject("it refused as late an attempt that it had accepted");
         }
-        if matches!(response, Response::Progress(Progress::Vote { .. }))
-            && !self.has_on_time_request(host, id)
+        if matches!(response, Response::Progress(Progress::Vote { .. })) && !self.may_be_on_time(id)
         {
-            return reject("it gave a direct vote without a request from before the deadline");
+            return reject(
+                "it gave a direct vote although no validator got a request before the deadline",
+            );
         }
         if log.is_receipt_owed && matches!(response, Response::Refused(_)) {
             self.check_denial(host, transaction.get_header(), log.arrived_at_ms, response)?;

@@ -130,6 +130,11 @@ impl Cluster {
                 return Err(Violation::InvalidEffect { host: sender, cause });
             }
             self.monitor.observe_message(sender, &message)?;
+            if let Message::Round(round, RoundMessage::Closed(_)) = *message
+                && self.is_past_drain_timeout(sender, round)
+            {
+                self.record_pause(sender, round);
+            }
             if recipients.iter().any(|recipient| self.hosts[recipient].is_byzantine) {
                 self.adversary.observe_message(validator, &message, &mut self.monitor);
             }

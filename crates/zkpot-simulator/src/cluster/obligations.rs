@@ -117,7 +117,15 @@ impl Cluster {
         if may_be_demoted { limit_ms.min(drain_end_ms) } else { limit_ms }
     }
 
-    /// Notes for how long the admissions had paused when `host` sealed `round`.
+    pub(super) fn is_past_drain_timeout(&self, host: HostIndex, round: Round) -> bool {
+        let timeout_ms = self.setup.parameters.min_drain_timeout.as_millis() as u64;
+        let wall_ms = self.hosts[host].read_wall_clock(self.get_time_ms());
+        self.monitor
+            .get_round(round)
+            .is_some_and(|log| wall_ms >= log.context.get_deadline_ms() + timeout_ms)
+    }
+
+    /// Notes for how long the admissions had paused when `host` stopped waiting in `round`.
     pub(super) fn record_pause(&mut self, host: HostIndex, round: Round) {
         // An admission is durable up to two writes after it arrived.
         let pause_ms =

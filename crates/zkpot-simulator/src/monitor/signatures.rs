@@ -68,6 +68,10 @@ impl Monitor {
         message: &RoundMessage,
     ) -> Result<(), Violation> {
         use {BallotCertificate as Quorum, RoundMessage as M, SignedBallot as Single};
+        let mut count_message = |counter| {
+            self.coverage.increment(counter);
+            Ok(())
+        };
         match message {
             M::Vote(signed) => self.observe_signed(host, signed, Self::observe_vote),
             M::Admission(admission) => {
@@ -81,9 +85,12 @@ impl Monitor {
                 .iter()
                 .try_for_each(|signed| self.observe_signed(host, signed, Self::observe_manifest)),
             M::Proposal(_, Proposal::Notarized(_)) => {
-                self.coverage.increment(Counter::NotarizedRecordProposed);
-                Ok(())
+                count_message(Counter::NotarizedRecordProposed)
             }
+            M::ShortAttempt(..) => count_message(Counter::ShortAttemptSent),
+            M::AttemptRequest(..) => count_message(Counter::WholeAttemptRequested),
+            M::Pending(_) => count_message(Counter::PendingIdsSent),
+            M::Announcement(_) => count_message(Counter::AnnouncementSent),
             M::Ballot(Single::Notarize(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Nullify(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Finalize(s)) => self.observe_signed(host, s, Self::observe_ballot),

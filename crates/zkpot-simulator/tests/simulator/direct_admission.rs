@@ -141,15 +141,14 @@ fn a_forwarder_that_certifies_and_restarts_does_not_make_the_bank_report_refused
 fn a_peer_cannot_revive_a_standby_at_its_restarted_gateway() -> TestResult {
     let (byzantine, behaviors) = (select_host(3), Behavior::Replay.into());
     let mut replay_count = 0;
-    for seed in 0..32 {
+    for seed in 0..128 {
         let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(4) })?;
-        let trigger = CrashTrigger::AfterSend(MessageKind::Attempt.into());
-        cluster.apply_action(Action::Crash(
-            select_host(0),
-            Crash::from_downtime(0).with_trigger(trigger),
-        ))?;
+        cluster.cut_links(HostSet::of(1..3), select_host(0), MessageKind::Vote)?;
         let (reachable, fault) = (select_host(0), BankFault::CrashAfterSending);
         cluster.start_bank(Submission { reachable, fault, ..build_submission(0) })?;
+        cluster.run_for(1_200)?;
+        cluster.apply_action(Action::Crash(select_host(0), Crash::from_downtime(0)))?;
+        cluster.apply_action(Action::RepairLinks)?;
         assert_eq!(cluster.count_entries(1)?, 0);
         replay_count += cluster.get_coverage()[Counter::RequestReplayed];
     }
