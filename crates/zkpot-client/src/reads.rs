@@ -131,8 +131,12 @@ impl Client {
 
     /// Waits, without a timeout, until `round` is final, and returns its header.
     pub async fn wait_for_round(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
-        self.get_chain().get_committee(round)?;
         loop {
+            let committee = self.get_chain().get_committee(round)?;
+            committee
+                .get_configuration()
+                .check_rules_supported()
+                .map_err(zkpot_ledger::ChainError::from)?;
             let endpoints = self.order_endpoints();
             let mut polls: FuturesUnordered<_> = endpoints
                 .iter()

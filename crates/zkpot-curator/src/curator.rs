@@ -9,6 +9,7 @@ use zkpot_ledger::{
     ACTIVATION_DELAY, AnnouncedHoldout, Announcement, BenchmarkDigest, Body, HeaderError,
     HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release, Round, Signer, Transaction,
 };
+use zkpot_model::Benchmark;
 
 use crate::intake::attach_path;
 use crate::store::{Holdout, Store};
@@ -56,6 +57,11 @@ impl Curator {
             reported_errors: BTreeSet::new(),
             unreported_events: Vec::new(),
         })
+    }
+
+    /// Keeps the rows of `benchmark`, which banks know, out of all later holdouts.
+    pub fn exclude_rows(&self, benchmark: &Benchmark) -> Result<(), CuratorError> {
+        Ok(self.store.insert_rows(benchmark)?)
     }
 
     /// Runs until `last_round` has closed. A failed step is reported and repeated, so only a failure

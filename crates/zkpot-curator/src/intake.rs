@@ -176,7 +176,7 @@ fn select_new_rows(
     let (row_count, repeated_count) = (rows.get_row_count(), rows.get_row_count() - labels.len());
     if repeated_count * 100 > row_count * MAX_REPEATED_PERCENT {
         return Err(format!(
-            "{repeated_count} of its {row_count} rows were in earlier holdouts, over the limit of \
+            "{repeated_count} of its {row_count} rows were in earlier benchmarks, over the limit of \
              {MAX_REPEATED_PERCENT}%"
         ));
     }

@@ -77,12 +77,14 @@ impl Store {
         benchmark.iter_rows().map(|row| Ok(table.get(hash_row(row))?.is_some())).collect()
     }
 
+    /// Makes the rows of `benchmark` count as repeated.
+    pub fn insert_rows(&self, benchmark: &Benchmark) -> Result<(), Error> {
+        self.commit_update(|transaction| write_row_hashes(transaction, benchmark))
+    }
+
     pub fn insert_holdout(&self, holdout: &Holdout, benchmark: &Benchmark) -> Result<(), Error> {
         self.commit_update(|transaction| {
-            let mut row_hashes = transaction.open_table(ROW_HASHES)?;
-            for row in benchmark.iter_rows() {
-                row_hashes.insert(hash_row(row), ())?;
-            }
+            write_row_hashes(transaction, benchmark)?;
             let encoding = borsh::to_vec(benchmark)?;
             transaction.open_table(BENCHMARKS)?.insert(&*holdout.file_name, &*encoding)?;
             write_holdout(transaction, holdout)
@@ -117,6 +119,14 @@ impl Store {
         update(&transaction)?;
         Ok(transaction.commit()?)
     }
+}
+
+fn write_row_hashes(transaction: &WriteTransaction, benchmark: &Benchmark) -> Result<(), Error> {
+    let mut row_hashes = transaction.open_table(ROW_HASHES)?;
+    for row in benchmark.iter_rows() {
+        row_hashes.insert(hash_row(row), ())?;
+    }
+    Ok(())
 }
 
 fn write_holdout(transaction: &WriteTransaction, holdout: &Holdout) -> Result<(), Error> {

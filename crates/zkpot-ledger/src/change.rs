@@ -176,6 +176,10 @@ impl Change {
             edit.check_available(parent)?;
             apply_edit(&mut settings, edit)?;
         }
+        if parent.has_curators() && settings.curators.is_empty() {
+            // Otherwise a benchmark that rolling holdouts replaced, and banks know, would return.
+            settings.schedule.retain(|entry| entry.first_round >= activation_round);
+        }
         settings.check_benchmark_schemas(parent)?;
         Ok(Configuration::validate(settings, Some(parent))?)
     }

@@ -292,7 +292,9 @@ impl LedgerState {
     /// Keeps the cut-off rounds up to `self.round` whose benchmarks are still to be used.
     fn retain_cutoffs(&mut self) {
         let remaining = self.get_newest_configuration().get_benchmarks_from(self.round + 1);
-        let scheduled = remaining.iter().filter_map(|entry| entry.get_cutoff_round());
+        let current = self.configuration.get_benchmark(self.round + 1);
+        let scheduled =
+            remaining.iter().chain(&current).filter_map(|entry| entry.get_cutoff_round());
         let rolling = self.get_holdout_queue().0.iter().map(|holdout| holdout.cutoff_round);
         let cutoff_rounds: BTreeSet<_> = scheduled.chain(rolling).collect();
         self.cutoff_registrations.insert(self.round, Arc::clone(&self.registrations));

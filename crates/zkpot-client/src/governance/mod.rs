@@ -18,7 +18,7 @@ use zkpot_model::Benchmark;
 
 use self::members::check_new_members;
 use self::readiness::check_change_length;
-pub use self::readiness::{check_rules_support, check_unused_holdouts};
+pub use self::readiness::{check_unused_holdouts, review_change};
 use crate::config::get_directory;
 use crate::get_time_ms;
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use zkpot_ledger::{
-    Approval, Body, Change, Configuration, ConfigurationChain, Edit, Header, MAX_HEADER_LENGTH,
-    ScheduledBenchmark, Signature, SignedChange, Validator, get_fault_limit,
+    ACTIVATION_DELAY, Approval, Body, Change, Configuration, ConfigurationChain, Edit, Header,
+    MAX_HEADER_LENGTH, ScheduledBenchmark, Signature, SignedChange, Validator, get_fault_limit,
 };
 
-use super::GovernanceError;
+use super::{GovernanceError, check_new_members};
 use crate::Client;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +29,23 @@ pub(super) fn check_change_length(
         return Err(GovernanceError::ChangeTooLarge { length });
     }
     Ok(())
+}
+
+/// Checks `change` for what the ledger's rules admit, but operators should not approve. If it does
+/// not apply to the newest configuration, that is left for the validators to report.
+pub async fn review_change(
+    client: &Client,
+    change: &Change,
+    exceptions: &[String],
+) -> Result<(), GovernanceError> {
+    let chain = client.get_chain();
+    let parent = chain.get_newest();
+    let round = client.get_open_round().max(parent.activation_round);
+    if let Ok(child) = change.apply_to(parent, round + ACTIVATION_DELAY) {
+        check_new_members(&child, Some(parent))?;
+        check_unused_holdouts(&chain, change)?;
+    }
+    check_rules_support(client, change, exceptions).await
 }
 
 /// Checks that `change` schedules no benchmark of a past round as a holdout. The ledger's rules
@@ -56,7 +73,7 @@ pub fn check_unused_holdouts(
 
 /// If `change` raises the rules version, checks that each validator before and after it reports a
 /// release with that version, except those named in `exceptions`.
-pub async fn check_rules_support(
+async fn check_rules_support(
     client: &Client,
     change: &Change,
     exceptions: &[String],

@@ -16,6 +16,8 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
+use crate::mock::{MockCluster, sign_change};
+
 const PUBLIC_ENTRY: &str = "first_round = 1\nevaluation = 'public'\nfile = 'public.zkb'";
 const HOLDOUT_ENTRY: &str = "first_round = 5\nevaluation = 'holdout'\nfile = 'holdout.zkb'\ncutoff_round = 3\ncurator = 'KEY0'";
 const GENESIS: &str = "
@@ -198,4 +200,15 @@ fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
     };
     schedule_benchmark("9").unwrap();
     assert!(matches!(schedule_benchmark("8"), Err(GovernanceError::WrongSchema { .. })));
+}
+
+#[tokio::test]
+async fn a_client_stops_waiting_for_a_round_whose_rules_it_lacks() {
+    let cluster = MockCluster::start(4).await;
+    let operators = &cluster.get_consortium().validator_keys;
+    let edits = vec![Edit::SetRulesVersion(3)];
+    let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
+    cluster.lock_ledger().append_round(&[change]);
+    let message = cluster.create_client().wait_for_round(3).await.unwrap_err().to_string();
+    assert!(message.contains("install a newer release"), "{message}");
 }

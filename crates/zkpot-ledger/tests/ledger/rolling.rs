@@ -137,7 +137,7 @@ fn operators_end_a_rolling_holdout_by_scheduling_a_benchmark_or_removing_all_cur
     for (edits, expected) in [
         (vec![Edit::ScheduleBenchmark(entry)], 3),
         (removals[..1].to_vec(), 10),
-        (removals.to_vec(), PUBLIC),
+        (removals.to_vec(), 0),
     ] {
         let mut ledger = create_ledger();
         ledger.settle_round(&[ledger.sign_announcement(0, 10)]);
@@ -146,6 +146,19 @@ fn operators_end_a_rolling_holdout_by_scheduling_a_benchmark_or_removing_all_cur
         ledger.settle_round(&[ledger.sign_edits(edits)]);
         assert_eq!(ledger.list_benchmarks(), [10, expected, expected]);
     }
+}
+
+#[test]
+fn a_scheduled_holdout_keeps_its_cutoff_until_the_removal_of_all_curators_takes_effect() {
+    let mut ledger = TestLedger::with_settings(4, 2, |settings| {
+        settings.curators = create_ledger().consortium.settings.curators[..1].to_vec();
+        settings.schedule = vec![describe_holdout(5, 1, 3)];
+    });
+    ledger.settle_round(&[ledger.sign_registration(1, None)]);
+    ledger
+        .settle_round(&[ledger.sign_edits(vec![Edit::RemoveCurator { name: "curator-0".into() }])]);
+    assert!(ledger.admits_model(1));
+    assert_eq!(ledger.list_benchmarks(), [5, 0]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use zkpot_bank::{OutcomeName, SendReport};
-use zkpot_client::governance::{check_rules_support, check_unused_holdouts, create_change};
+use zkpot_client::governance::{create_change, review_change};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
@@ -90,8 +90,7 @@ impl Arguments {
                 let parent = chain.get_newest();
                 let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
                 let change = create_change(&edits, parent, activation_round)?;
-                check_unused_holdouts(&chain, &change)?;
-                check_rules_support(session.get_client(), &change, &exceptions.names).await?;
+                review_change(session.get_client(), &change, &exceptions.names).await?;
                 let signed_change = SignedChange { change, approvals: Vec::new() };
                 let readiness = Readiness::new(&signed_change, &session);
                 let draft = Draft { signed_change, dropped_keys: BTreeSet::new() };
@@ -103,7 +102,7 @@ impl Arguments {
                 draft.retain_operator_approvals(&session);
                 let mut readiness = Readiness::new(&draft.signed_change, &session);
                 let (client, change) = (session.get_client(), &draft.signed_change.change);
-                if let Err(error) = check_rules_support(client, change, &exceptions.names).await {
+                if let Err(error) = review_change(client, change, &exceptions.names).await {
                     readiness.refusal = Some(error.to_string());
                 }
                 Ok((draft, None, Some(readiness)))
@@ -199,7 +198,7 @@ async fn submit_change(
     draft.retain_operator_approvals(&session);
     let Draft { signed_change, dropped_keys } = draft;
     dropped_keys.iter().for_each(|key| eprintln!("{}", describe_dropped_key(key)));
-    check_rules_support(session.get_client(), &signed_change.change, &exceptions.names).await?;
+    review_change(session.get_client(), &signed_change.change, &exceptions.names).await?;
     let sent = send.to_options().send_body(&session, Body::Change(signed_change.into())).await?;
     if !wait || sent.outcome != OutcomeName::Saved {
         return print_outcome(&sent, output);

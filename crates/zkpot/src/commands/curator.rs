@@ -20,7 +20,8 @@ pub struct Arguments {
     /// The directory into which labelled CSV or Parquet files are moved. Each becomes one holdout.
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
-    /// A benchmark with the consortium's feature schema. Repeat it for a schema change.
+    /// A benchmark with the consortium's feature schema. No holdout gets its rows. Repeat it for a
+    /// schema change, and for each other benchmark that banks know.
     #[arg(long, value_name = "BENCHMARK", required = true)]
     schema_from: Vec<PathBuf>,
     /// Exit once this round has closed [default: never].
@@ -32,13 +33,15 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let read_schema = |path: &PathBuf| Ok(Benchmark::read_file(path)?.get_schema().clone());
+        let benchmarks = self.schema_from.iter().map(|path| Benchmark::read_file(path));
+        let benchmarks = benchmarks.collect::<Result<Vec<_>, _>>()?;
         let intake = Intake {
             input_directory: self.directory,
-            schemas: self.schema_from.iter().map(read_schema).collect::<anyhow::Result<_>>()?,
+            schemas: benchmarks.iter().map(|benchmark| benchmark.get_schema().clone()).collect(),
             table_options: self.table_arguments.to_options(MAX_ROW_COUNT),
         };
         let curator = Curator::open(self.config.open_session()?, intake)?;
+        benchmarks.into_iter().try_for_each(|benchmark| curator.exclude_rows(&benchmark))?;
         let last_round = self.last_round.unwrap_or(Round::MAX);
         block_on(curator.run_rounds(last_round, |event| output.print_report(&event)))?;
         Ok(ExitCode::SUCCESS)

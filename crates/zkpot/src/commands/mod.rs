@@ -44,7 +44,7 @@ pub enum Command {
     Agent(agent::Arguments),
     /// Turn each labelled file of a directory into a rolling holdout, unattended.
     Curator(curator::Arguments),
-    /// Check a submission's signature and proof, offline.
+    /// Check a submission's signature and proof; offline unless the consortium has curators.
     Verify(verify::Arguments),
     /// Explain a receipt.
     #[command(subcommand)]

@@ -1,4 +1,4 @@
-//! `zkpot verify`: checks a submission file without a network.
+//! `zkpot verify`: checks a submission file. Only a rolling holdout needs the network.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -17,6 +17,7 @@ use zkpot_output::Output;
 use zkpot_proof::Verifier;
 
 use crate::arguments::ConfigArgument;
+use crate::runtime::block_on;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -36,14 +37,16 @@ impl Arguments {
         let submission = SubmissionReport::new(&session, &transaction)?;
         let round = transaction.get_header().round;
         let committee = session.get_client().get_chain().get_committee(round)?;
-        let expected = match committee.get_configuration() {
-            // Only a record names a rolling holdout, and this command is offline.
-            configuration if configuration.has_curators() => {
-                transaction.get_header().body.get_required_benchmark()
-            }
-            configuration => configuration.get_benchmark(round).map(|entry| entry.digest),
+        let configuration = committee.get_configuration();
+        // Only a record names a rolling holdout.
+        let scheduled = if configuration.has_curators() {
+            let benchmark =
+                block_on(async { Ok(session.get_client().fetch_round_benchmark(round).await?) });
+            benchmark?.map(|benchmark| benchmark.scheduled)
+        } else {
+            configuration.get_benchmark(round)
         };
-        let expected = expected.ok_or(HeaderError::NoBenchmark(round))?;
+        let expected = scheduled.ok_or(HeaderError::NoBenchmark(round))?.digest;
         let benchmark = match &self.benchmark {
             Some(path) => Benchmark::read_file(path)?,
             None => session.find_benchmark(expected)?.with_context(|| {

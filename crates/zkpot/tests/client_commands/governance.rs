@@ -4,7 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use zkpot_devnet::{KeySource, Launcher, Layout, PortLease, Supervisor};
-use zkpot_ledger::{ModelLimit, Validator, get_quorum_size};
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{Change, Edit, ModelLimit, SignedChange, Validator, get_quorum_size};
 
 use crate::cluster::{
     AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
@@ -265,4 +266,21 @@ fn activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception
     assert_eq!(submitted["receipt"]["header"]["body"]["submission"]["proof_version"], 2);
     cluster.read_record(&submitted["round"]);
     assert_eq!(cluster.run_command(format!("audit {AUDITOR}")).unwrap()["proof_count"], 2);
+}
+
+#[test]
+fn inspect_and_submit_repeat_the_checks_that_the_proposer_skipped() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let genesis = cluster.devnet.get_genesis();
+    let validator =
+        Validator { peer_address: "0.0.0.0:7000".into(), ..genesis.validators[0].clone() };
+    let edits = vec![Edit::ReplaceValidator(validator)].into();
+    let draft = SignedChange {
+        change: Change { parent_hash: genesis.get_hash(), edits },
+        approvals: vec![],
+    };
+    draft.write_file(&cluster.get_path("draft"), IfExists::Fail).unwrap();
+    let report = cluster.run_command(format!("change inspect draft {OPERATOR}")).unwrap();
+    let failure = cluster.get_failure(format!("change submit draft {OPERATOR}"));
+    assert!(failure.contains("not a wildcard") && report["refusal"] == failure, "{report}");
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Round, get_fault_limit};
 use zkpot_train::SyntheticPopulation;
 
@@ -69,12 +70,16 @@ fn wait_for_record(cluster: &Cluster, is_match: impl Fn(&Value) -> bool) -> Valu
 fn a_curator_supplies_each_round_and_a_model_fitted_to_released_rows_is_refused() {
     let cluster = start_cluster(4, 3000, 3);
     write_files(&cluster, "same-rows", 0..1);
+    let public_rows = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark_rows(0, 1000);
+    public_rows.write_csv(File::create(cluster.get_path("incoming/public.csv")).unwrap()).unwrap();
     cluster.run_command(format!("model register model-0 {}", select_bank(0))).unwrap();
     let _agent = cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)));
     let curator = spawn_curator(&cluster, "");
     wait_until("the files are announced", || list_events(&curator, "announced").len() == 3);
-    let message = list_events(&curator, "refused")[0]["message"].to_string();
-    assert!(message.contains("1000 of its 1000 rows were in earlier holdouts"), "{message}");
+    wait_until("both known files are refused", || list_events(&curator, "refused").len() == 2);
+    for event in list_events(&curator, "refused") {
+        assert!(event.to_string().contains("1000 of its 1000 rows were in earlier"), "{event}");
+    }
     let failure = spawn_curator(&cluster, "").wait_for_result().unwrap_err().to_string();
     assert!(failure.contains("another curator process"), "{failure}");
 
@@ -153,7 +158,9 @@ fn two_hundred_rounds_have_new_holdouts_while_the_curator_and_ten_validators_are
     const VALIDATOR_COUNT: usize = 31;
     let mut cluster = start_cluster(VALIDATOR_COUNT, 4000, 230);
     fs::copy(cluster.get_path("model-0"), cluster.get_path("model-2")).unwrap();
-    let _agents = [0, 1, 2].map(|index| {
+    let rows = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark(999, 50_000, [1; 32]);
+    rows.unwrap().write_file(&cluster.get_path("unseen"), IfExists::Fail).unwrap();
+    let agents = [0, 1, 2].map(|index| {
         cluster
             .run_command(format!("model register model-{index} {}", select_bank(index)))
             .unwrap();
@@ -180,8 +187,11 @@ fn two_hundred_rounds_have_new_holdouts_while_the_curator_and_ten_validators_are
                     "benchmark create {path} --schema-from public --output fitted-rows"
                 ))
                 .unwrap();
-            let evaluation = cluster.run_command("model evaluate fitted --benchmark fitted-rows");
-            fitted_accuracies.push(evaluation.unwrap()["accuracy"].as_f64().unwrap());
+            fitted_accuracies.push(["fitted-rows", "unseen"].map(|benchmark| {
+                let evaluation =
+                    cluster.run_command(format!("model evaluate fitted --benchmark {benchmark}"));
+                evaluation.unwrap()["accuracy"].as_f64().unwrap()
+            }));
             fs::rename(cluster.get_path("fitted"), cluster.get_path("model-2")).unwrap();
         }
         if curator.take_if(|_| rng.random_bool(0.1)).is_some() {
@@ -210,22 +220,34 @@ fn two_hundred_rounds_have_new_holdouts_while_the_curator_and_ten_validators_are
     };
     let [accuracies, rewards] =
         ["accuracy", "reward"].map(|field| [0, 1, 2].map(|id| sum_field(id, field) / 200.0));
-    let fitted_accuracy = fitted_accuracies.iter().sum::<f64>() / fitted_accuracies.len() as f64;
+    let [fitted_accuracy, unseen_accuracy] = [0, 1].map(|index| {
+        fitted_accuracies.iter().map(|pair| pair[index]).sum::<f64>()
+            / fitted_accuracies.len() as f64
+    });
     println!(
         "{} holdouts; {kill_counts:?} kills of the curator and of ten validators",
         digests.len()
     );
     println!("mean accuracies {accuracies:?} and rewards {rewards:?}");
     println!(
-        "bank 2 fitted {} files, with a mean accuracy of {fitted_accuracy}",
+        "bank 2 fitted {} files, scoring {fitted_accuracy} on them and {unseen_accuracy} on others",
         fitted_digests.len()
     );
     let incomplete =
         records.iter().filter(|record| !(is_ranked(record, 0) && is_ranked(record, 1)));
     let incomplete_rounds = Vec::from_iter(incomplete.map(|record| &record["round"]));
+    let events = agents[..2].iter().flat_map(Process::read_lines);
+    events
+        .filter(|event| incomplete_rounds.contains(&&event["round"]))
+        .for_each(|event| println!("{event}"));
+    for record in records.iter().filter(|record| incomplete_rounds.contains(&&record["round"])) {
+        println!("round {} ranks {:?}", record["round"], [0, 1, 2].map(|id| is_ranked(record, id)));
+    }
     assert!(incomplete_rounds.is_empty(), "{incomplete_rounds:?}");
+    assert!(digests.len() >= 180);
+    // The ledger scores bank 2 as rows that it never saw do, within sampling error.
     assert!(
-        digests.len() >= 180 && accuracies[2] < accuracies[0] && accuracies[0] < fitted_accuracy
+        (accuracies[2] - unseen_accuracy).abs() < 0.003 && fitted_accuracy > unseen_accuracy + 0.02
     );
     cluster.run_command(format!("audit {AUDITOR}")).unwrap();
 }
