@@ -9,7 +9,8 @@ use crate::schedule::ACTIVATION_DELAY;
 use crate::{
     BankId, BenchmarkDigest, Body, ChainId, ChangeError, Commitment, Committee, Configuration,
     Digest, Header, HoldoutQueue, MAX_HEADER_LENGTH, PublicKey, RecordHash, Round, RoundBenchmark,
-    ScheduledBenchmark, SignedHeader, Submission, Transaction, UnsupportedRules, Verified,
+    ScheduledBenchmark, SignatureScheme, SignedHeader, Submission, Transaction, UnsupportedRules,
+    Verified,
 };
 
 /// Why a round does not admit a transaction, whatever its proof.
@@ -123,8 +124,17 @@ impl RoundContext {
         &self,
         transaction: Transaction,
     ) -> Result<Verified<Transaction>, HeaderError> {
+        self.verify_transaction_with(transaction, self.committee.get_scheme())
+    }
+
+    /// Like [`verify_transaction`](Self::verify_transaction), but `scheme` checks the signatures.
+    pub fn verify_transaction_with(
+        &self,
+        transaction: Transaction,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<Verified<Transaction>, HeaderError> {
         check_length("proof", transaction.proof.len(), MAX_PROOF_LENGTH)?;
-        self.check_signed_header(&transaction.signed_header)?;
+        self.check_signed_header(&transaction.signed_header, scheme)?;
         if !transaction.get_header().matches_proof(&transaction.proof) {
             return Err(HeaderError::ProofHashMismatch);
         }
@@ -136,13 +146,17 @@ impl RoundContext {
         &self,
         signed_header: SignedHeader,
     ) -> Result<Verified<SignedHeader>, HeaderError> {
-        self.check_signed_header(&signed_header)?;
+        self.check_signed_header(&signed_header, self.committee.get_scheme())?;
         Ok(Verified(signed_header))
     }
 
-    fn check_signed_header(&self, signed_header: &SignedHeader) -> Result<(), HeaderError> {
+    fn check_signed_header(
+        &self,
+        signed_header: &SignedHeader,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<(), HeaderError> {
         let SignedHeader { header, signature } = signed_header;
-        let (configuration, scheme) = (self.get_configuration(), self.committee.get_scheme());
+        let configuration = self.get_configuration();
         configuration.check_rules_supported()?;
         let (expected, actual) = (configuration.chain_id, header.chain_id);
         if actual != expected {

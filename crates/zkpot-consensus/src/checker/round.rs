@@ -6,8 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
-    Admission, Certificate, CertificateError, Claim, DirectRequest, HeaderError, PublicKey,
-    RoundContext, Signed, SignedAttempt, SignedDigest, Transaction, TransactionId, Verified,
+    Admission, Certificate, CertificateError, Claim, Digest, DirectRequest, HeaderError, PublicKey,
+    RoundContext, Signed, SignedAttempt, SignedDigest, SignedHeader, Transaction, TransactionId,
+    Verified,
 };
 
 use super::cache::CachingScheme;
@@ -53,7 +54,9 @@ impl RoundChecker {
                 request: DirectRequest::Attempt { attempt, transaction, .. }, ..
             }
             | Event::Message(_, Message::Round(_, RoundMessage::Attempt(attempt, transaction))) => {
-                vec![attempt.extract_signature(transaction.get_header().sender)]
+                let SignedHeader { ref header, signature } = transaction.signed_header;
+                let (digest, key) = (Digest(header.compute_id().0), header.sender);
+                vec![SignedDigest { digest, key, signature }, attempt.extract_signature(key)]
             }
             Event::Message(_, Message::Round(_, RoundMessage::ShortAttempt(attempt, sender))) => {
                 vec![attempt.extract_signature(*sender)]
@@ -160,7 +163,7 @@ impl RoundChecker {
         attempt: SignedAttempt,
         transaction: Transaction,
     ) -> Result<Verified<Transaction>, HeaderError> {
-        let transaction = self.rules.verify_transaction(transaction)?;
+        let transaction = self.rules.verify_transaction_with(transaction, &*self.scheme)?;
         let header = transaction.get_header();
         attempt.verify(header.compute_id(), &header.sender, &*self.scheme)?;
         Ok(transaction)
