@@ -88,7 +88,8 @@ Command: `cargo test --release -p zkpot-consensus --test scenarios cost:: -- --i
 | 12,800 | 64 | 239, 203, 229 | 81, 67, 78 |
 
 Moving the checks takes about 85% of this work off the consensus thread. Batching by itself saves 45 to 50% of the checks. The cost does not grow
-with the round. The header's signature is still verified alone. Fetched records and recovery answers are still checked on the consensus
+with the round. Adding the header's signature to the batch later lowered the checker's time from 3.8 to between 3.0 and 3.3 times the replica's at
+batches of 64, and changed nothing at 1 (three alternating runs; the absolute times were too noisy to compare). Fetched records and recovery answers are still checked on the consensus
 thread, because their committee is known only after earlier records are applied.
 
 ## Refusals that stay final

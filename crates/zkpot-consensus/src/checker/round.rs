@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
     Admission, Certificate, CertificateError, Claim, Digest, DirectRequest, HeaderError, PublicKey,
-    RoundContext, Signed, SignedAttempt, SignedDigest, SignedHeader, Transaction, TransactionId,
-    Verified,
+    RoundContext, SignatureScheme, Signed, SignedAttempt, SignedDigest, SignedHeader, Transaction,
+    TransactionId, Verified,
 };
 
 use super::cache::CachingScheme;
@@ -54,9 +54,7 @@ impl RoundChecker {
                 request: DirectRequest::Attempt { attempt, transaction, .. }, ..
             }
             | Event::Message(_, Message::Round(_, RoundMessage::Attempt(attempt, transaction))) => {
-                let SignedHeader { ref header, signature } = transaction.signed_header;
-                let (digest, key) = (Digest(header.compute_id().0), header.sender);
-                vec![SignedDigest { digest, key, signature }, attempt.extract_signature(key)]
+                list_sender_signatures(attempt, transaction).into()
             }
             Event::Message(_, Message::Round(_, RoundMessage::ShortAttempt(attempt, sender))) => {
                 vec![attempt.extract_signature(*sender)]
@@ -163,6 +161,10 @@ impl RoundChecker {
         attempt: SignedAttempt,
         transaction: Transaction,
     ) -> Result<Verified<Transaction>, HeaderError> {
+        // These come first, so that an event that has failed a batch always counts as invalid.
+        if !self.scheme.are_all_valid(&list_sender_signatures(&attempt, &transaction)) {
+            return Err(HeaderError::InvalidSignature);
+        }
         let transaction = self.rules.verify_transaction_with(transaction, &*self.scheme)?;
         let header = transaction.get_header();
         attempt.verify(header.compute_id(), &header.sender, &*self.scheme)?;
@@ -274,4 +276,10 @@ impl RoundChecker {
             _ => None,
         }
     }
+}
+
+fn list_sender_signatures(attempt: &SignedAttempt, transaction: &Transaction) -> [SignedDigest; 2] {
+    let SignedHeader { ref header, signature } = transaction.signed_header;
+    let (digest, key) = (Digest(header.compute_id().0), header.sender);
+    [SignedDigest { digest, key, signature }, attempt.extract_signature(key)]
 }

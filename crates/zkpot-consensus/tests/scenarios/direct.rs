@@ -241,3 +241,13 @@ fn a_waiting_vote_request_is_answered_as_soon_as_the_transaction_is_admitted() {
     let expected = Response::Progress(Progress::Admitted(admission.certificate));
     assert_eq!((cluster.wait_for_response(request_ids[0]), cluster.now), (expected, start));
 }
+
+#[test]
+fn an_invalid_signature_is_reported_even_if_the_header_has_another_error() {
+    let mut cluster = Cluster::start(4);
+    let mut transaction = cluster.sign_submission(0, 1);
+    transaction.signed_header.header.chain_id.0[0] ^= 1;
+    let request = Bank::new(transaction).build_attempt(&cluster, 0, Goal::Vote);
+    let (_, [(_, event)]) = cluster.check_requests(0, [request]);
+    assert!(event.is_invalid());
+}
