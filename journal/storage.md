@@ -61,3 +61,13 @@ with no error. A round's locations are now one value, and only keys that must ex
 (with the verifier's tables already built), a header read over HTTP 0.6 and 0.7 ms, and an empty validator caught up in 37 and 39 s.
 The process with all four validators peaked at 152 MiB in the second run. In the first it reached 1.1 GB, because the test's own
 writer updated the indexes only once, at the end.
+
+## Damage that 0.1 did not survive (C4)
+
+Flipping bits near the start of each used page reproduced the abort: redb panics in a commit, and again in a destructor while it
+unwinds, where `catch_unwind` cannot help. A check of the whole file at each start grows with the ledger, and a marker file around each
+commit would turn a kill into a full replay. So a panic hook, which runs before the abort, overwrites the index's magic number, and the next
+start rebuilds it. The test covers the hook with an ordinary panic; the aborting bits were not run again.
+
+An emptied data directory went unnoticed because an unlinked file stays writable: the validator signed for writes that no start would
+find. Each commit now compares the log's length, with an unlinked file counting as empty, before the write and after the sync.

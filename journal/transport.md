@@ -46,3 +46,15 @@ catch-up have separate pools, the last at nice 5, and the kernel preempts. Threa
 
 One of 31 idle validators used 1.8% of a core and 31 MiB (20 s sample, on a machine with a load average of 69). About 70% of that was
 in the network threads, for 120 heartbeats a second in each direction.
+
+## Release 0.2
+
+| Problem | Options | Choice |
+| --- | --- | --- |
+| The look-up and all addresses shared 3 s, so one unreachable address or a 5 s name server blocked a peer for good (A13). | Staggered attempts, as in RFC 8305; all at once | All at once, up to eight, and no timeout of our own on the look-up. A stagger would add 250 ms to every submission that meets a dead first address, and a surplus connection is closed before any cryptography. |
+| `TCP_USER_TIMEOUT` also covers a zero window, so a peer that stopped reading was dropped after 5 s instead of 15 (B6). | 15 s everywhere; 5 s on the control connection only; 5 s on the inbound connections | Inbound. They send no data, so their keepalives measure the path alone, and their failure resets the link. With 15 s, TCP's backoff would outlast a partition of 7 s by 5 s. The control connection's window can fill too. |
+| 0.1 refuses any other preamble. | A second dial with the old version; ALPN | ALPN, which 0.1 ignores on both sides. Two validators of each release finalized rounds with either kind stopped, for clients of both releases. |
+
+A Borsh decoder refuses trailing bytes, so the status's new fields exist only in JSON.
+
+The verifier threads are now one [worker pool](worker-pool.md), and handshakes have [their own queue](connection-floods.md).

@@ -32,6 +32,8 @@ macro_rules! define_metrics {
 define_metrics! {
     /// 1 while the validator admits transactions.
     ready: Gauge = Gauge::default(),
+    /// 1 while the open round has a benchmark and the validator holds it.
+    has_benchmark: Gauge = Gauge::default(),
     /// The round that is open by the validator's clock.
     open_round: Gauge = Gauge::default(),
     /// The last round whose record is stored.

@@ -227,6 +227,9 @@ fn saves_every_submission_during_a_flood_of_connections() {
         let results = bank_runtime.block_on(run_at_rate(BANK_RATE, submissions));
         let mut latencies: Vec<_> =
             results.into_iter().map(|(result, time)| result.map(|()| time).unwrap()).collect();
+        let maxima: Vec<_> =
+            latencies.chunks(BANK_RATE as usize / 2).flat_map(|chunk| chunk.iter().max()).collect();
+        println!("  slowest receipt of each half second: {maxima:.0?}");
         latencies.sort();
         let [p50, p99, max] =
             [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);

@@ -150,6 +150,11 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     let (status, metrics) = (api.view.get_status(), &api.metrics);
     let gateway = api.build_gateway_status(&status);
     set_gauge(&metrics.ready, gateway.availability == Availability::Ready);
+    let benchmark = api.view.get_ledger_view().find_benchmark(gateway.open_round.max(1));
+    set_gauge(
+        &metrics.has_benchmark,
+        benchmark.is_some_and(|digest| api.benchmarks.contains_benchmark(digest)),
+    );
     set_gauge(&metrics.open_round, gateway.open_round);
     set_gauge(&metrics.final_round, status.final_round);
     set_gauge(&metrics.reported_round, status.reported_round);

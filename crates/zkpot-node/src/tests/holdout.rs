@@ -170,3 +170,13 @@ fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
     let benchmark = cluster.finalize_round(3).record.header.find_benchmark(5).flatten();
     assert_eq!(benchmark.unwrap().scheduled.digest, digest);
 }
+
+#[test]
+fn shows_in_the_metrics_that_the_open_round_has_no_benchmark() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.consortium.settings.schedule[0].first_round = 2;
+    cluster.start_nodes([0]);
+    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_has_benchmark 0\n"));
+    cluster.pass_deadline(1);
+    wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_has_benchmark 1\n"));
+}
