@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::TcpStream;
@@ -19,7 +21,7 @@ use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
 use super::Api;
-use super::handshake_queue::{HandshakeQueue, Placement};
+use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::quota::Quota;
 use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_requests};
 use crate::lease::{Holder, Lease};
@@ -43,19 +45,14 @@ const CLOSED_FLAG: PollFlags = PollFlags::HUP;
 /// An accepted connection that no runtime polls yet, and its source.
 type Incoming = (std::net::TcpStream, IpAddr);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
-    Foreground,
-    Background,
-}
-
 struct Acceptor {
     api: Arc<Api>,
     router: Router,
     tls_acceptor: Option<TlsAcceptor>,
     foreground_runtime: Handle,
     queue: Mutex<HandshakeQueue<Incoming>>,
-    connection_queued: Notify,
+    /// Indexed by [`Priority`].
+    connection_queued: [Notify; 2],
     max_connection_count: usize,
 }
 
@@ -63,8 +60,10 @@ struct Acceptor {
 /// a connection that is refused costs no thread that serves requests any time.
 pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiListener) {
     let ApiListener { socket, stop_reader, stop_writer: _closed_on_drop } = listener;
-    let acceptor = Arc::new(Acceptor::new(Arc::clone(&api), router));
-    api.background_runtime.spawn(Arc::clone(&acceptor).serve_queue());
+    let acceptor = Arc::new(Acceptor::new(api, router));
+    for priority in [Priority::Foreground, Priority::Background] {
+        acceptor.get_runtime(priority).spawn(Arc::clone(&acceptor).serve_queue(priority));
+    }
     let accept_all = move || {
         while let Some((stream, address)) = accept_until_stopped(&socket, &stop_reader) {
             acceptor.place_connection((stream, Holder::compute_source(address.ip())));
@@ -90,7 +89,7 @@ impl Acceptor {
             tls_acceptor,
             foreground_runtime: Handle::current(),
             queue: Mutex::new(HandshakeQueue::new(queue_capacity)),
-            connection_queued: Notify::new(),
+            connection_queued: Default::default(),
             max_connection_count: descriptor_count - queue_capacity,
         }
     }
@@ -101,31 +100,47 @@ impl Acceptor {
             None => Placement::Foreground(incoming),
         };
         match placement {
-            Placement::Foreground(incoming) => self.start_task(incoming, Priority::Foreground),
+            Placement::Foreground(incoming) => self.start_task(incoming),
             Placement::Queued { evicted } => {
                 self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
-                self.connection_queued.notify_one();
+                self.wake_queue_task();
             }
         }
     }
 
-    /// Starts one queued connection each time that the background thread has run its other tasks.
-    async fn serve_queue(self: Arc<Self>) {
-        // An address that evicts its own connections would otherwise repeat their handshakes forever.
-        let replacement_quota = Quota::default();
+    fn wake_queue_task(&self) {
+        let priority = self.queue.lock().get_next_priority();
+        priority.inspect(|&priority| self.connection_queued[priority as usize].notify_one());
+    }
+
+    /// Runs the handshakes of waiting connections in one task, and so on at most one core. It starts
+    /// another only when none of them can advance.
+    async fn serve_queue(self: Arc<Self>, priority: Priority) {
+        let (mut handshakes, replacement_quota) = (FuturesUnordered::new(), Quota::default());
         loop {
-            let Some((stream, source)) = self.queue.lock().pop_connection() else {
-                self.connection_queued.notified().await;
-                continue;
+            let incoming = tokio::select! {
+                biased;
+                Some(()) = handshakes.next() => continue,
+                incoming = self.wait_for_connection(priority) => incoming,
             };
-            let is_replacement = self.api.background_connections.is_share_exhausted(source);
+            // An address that evicts its own connections would repeat their handshakes forever.
+            let is_replacement = priority == Priority::Background
+                && self.api.background_connections.is_share_exhausted(incoming.1);
             if is_replacement && !replacement_quota.charge_connection() {
                 self.api.metrics.refused_connections.inc();
             } else {
-                self.api.metrics.background_handshakes.inc();
-                self.start_task((stream, source), Priority::Background);
+                handshakes.push(self.create_handshake(incoming, priority));
             }
             tokio::task::yield_now().await;
+        }
+    }
+
+    async fn wait_for_connection(&self, priority: Priority) -> Incoming {
+        loop {
+            if let Some(incoming) = self.queue.lock().pop_connection(priority) {
+                return incoming;
+            }
+            self.connection_queued[priority as usize].notified().await;
         }
     }
 
@@ -146,17 +161,24 @@ impl Acceptor {
         api.connections.acquire_lease(holder, 1)
     }
 
-    fn start_task(self: &Arc<Self>, (stream, source): Incoming, priority: Priority) {
+    fn start_task(self: &Arc<Self>, incoming: Incoming) {
+        self.foreground_runtime.spawn(self.create_handshake(incoming, Priority::Foreground));
+    }
+
+    fn create_handshake(
+        self: &Arc<Self>,
+        (stream, source): Incoming,
+        priority: Priority,
+    ) -> impl Future<Output = ()> + use<> {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
-        let lease = self.acquire_lease(&holder, priority);
-        let queue_time = Instant::now();
-        self.get_runtime(priority).spawn(async move {
-            if priority == Priority::Foreground {
-                acceptor
-                    .api
-                    .metrics
-                    .handshake_wait_seconds
-                    .observe(queue_time.elapsed().as_secs_f64());
+        let (lease, queue_time) = (self.acquire_lease(&holder, priority), Instant::now());
+        async move {
+            let metrics = &acceptor.api.metrics;
+            match priority {
+                Priority::Foreground => {
+                    metrics.handshake_wait_seconds.observe(queue_time.elapsed().as_secs_f64())
+                }
+                Priority::Background => _ = metrics.background_handshakes.inc(),
             }
             let evicted = holder.evicted.clone();
             let client = Client {
@@ -169,7 +191,7 @@ impl Acceptor {
             if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
                 tracing::debug!(%source, %error, "a client's handshake failed");
             }
-        });
+        }
     }
 
     /// Authenticates the client, and starts to serve it: a member within its quota in the foreground.
@@ -195,7 +217,8 @@ impl Acceptor {
         if self.charge_member(&mut client) {
             priority = Priority::Foreground;
             let promoted = self.queue.lock().record_authentication(client.holder.source);
-            promoted.into_iter().for_each(|other| self.start_task(other, priority));
+            promoted.into_iter().for_each(|other| self.start_task(other));
+            self.wake_queue_task();
         }
         if priority != handshake_priority {
             lease = self.acquire_lease(&client.holder, priority);

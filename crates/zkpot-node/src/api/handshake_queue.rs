@@ -2,7 +2,8 @@
 //!
 //! Such a handshake costs its source address one credit. A member that authenticates within its
 //! quota earns its address two, so any number of banks can share one. Every other connection waits
-//! for the background thread, which serves the addresses in turn. See `journal/connection-floods.md`.
+//! for its address's turn on one core: at normal priority while a shared overdraft lasts, and then
+//! in the background. See `journal/connection-floods.md`.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -17,6 +18,13 @@ const MAX_CREDIT_COUNT: usize = 4_096;
 const MAX_OVERDRAFT: usize = 512;
 /// A balance is forgotten after between one and two times this many other addresses have connected.
 const GENERATION_LENGTH: usize = 1 << 16;
+
+/// The runtime that serves a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Priority {
+    Foreground,
+    Background,
+}
 
 /// `T` is a connection.
 pub(super) struct HandshakeQueue<T> {
@@ -60,18 +68,23 @@ impl<T> HandshakeQueue<T> {
             *balance -= 1;
             return Placement::Foreground(connection);
         }
-        if self.remaining_overdraft > 0 {
-            self.remaining_overdraft -= 1;
-            return Placement::Foreground(connection);
-        }
         self.waiting_connections.push_item(source, connection);
         let is_full = self.waiting_connections.len() > self.capacity;
         let evicted = is_full.then(|| self.waiting_connections.pop_from_longest()).flatten();
         Placement::Queued { evicted }
     }
 
-    /// Returns the next connection for the background thread.
-    pub fn pop_connection(&mut self) -> Option<T> {
+    /// Returns the priority of the next waiting connection's handshake, if one waits.
+    pub fn get_next_priority(&self) -> Option<Priority> {
+        let priority =
+            if self.remaining_overdraft > 0 { Priority::Foreground } else { Priority::Background };
+        (self.waiting_connections.len() > 0).then_some(priority)
+    }
+
+    /// Returns the next waiting connection if its handshake has `priority`.
+    pub fn pop_connection(&mut self, priority: Priority) -> Option<T> {
+        self.get_next_priority().filter(|next| *next == priority)?;
+        self.remaining_overdraft = self.remaining_overdraft.saturating_sub(1);
         self.waiting_connections.pop_in_turn()
     }
 
@@ -123,32 +136,42 @@ mod tests {
     #[test]
     fn a_flood_gets_one_foreground_handshake_per_address_and_evicts_only_itself() {
         let mut queue = HandshakeQueue::new(512);
-        assert_eq!(push_connections(&mut queue, [999; MAX_OVERDRAFT + 2]), MAX_OVERDRAFT + 1);
+        assert_eq!(push_connections(&mut queue, [999; 2]), 1);
         assert_eq!(push_connections(&mut queue, (0..256).cycle().take(20_000)), 256);
         assert_eq!(push_connections(&mut queue, [1_000]), 1);
-        let waiting: Vec<_> = std::iter::from_fn(|| queue.pop_connection()).collect();
+        let waiting: Vec<_> =
+            std::iter::from_fn(|| queue.pop_connection(Priority::Foreground)).collect();
         assert_eq!((waiting.len(), waiting[256]), (512, 999));
     }
 
     #[test]
     fn authentications_promote_waiting_connections_and_then_pay_for_new_ones() {
         let mut queue = HandshakeQueue::new(512);
-        assert_eq!(push_connections(&mut queue, [1; MAX_OVERDRAFT + 4]), MAX_OVERDRAFT + 1);
+        assert_eq!(push_connections(&mut queue, [1; 4]), 1);
         let counts = [(); 3].map(|()| queue.record_authentication(get_address(1)).len());
         assert_eq!(counts, [2, 1, 0]);
-        assert_eq!(push_connections(&mut queue, [1; 9]), 3 + counts.len());
+        assert_eq!(push_connections(&mut queue, [1; 9]), 3);
+    }
+
+    #[test]
+    fn serves_waiting_connections_in_the_background_once_the_overdraft_is_spent() {
+        let mut queue = HandshakeQueue::new(1_000);
+        push_connections(&mut queue, [1; 1_000]);
+        assert_eq!(queue.pop_connection(Priority::Background), None);
+        let connections = std::iter::from_fn(|| queue.pop_connection(Priority::Foreground));
+        assert_eq!(connections.count(), MAX_OVERDRAFT);
+        assert_eq!(queue.pop_connection(Priority::Background), Some(1));
+        queue.record_authentication(get_address(2));
+        assert_eq!(queue.get_next_priority(), Some(Priority::Foreground));
     }
 
     #[test]
     fn a_flood_of_new_addresses_has_a_bounded_cost_and_leaves_a_members_credits() {
         let mut queue = HandshakeQueue::new(512);
-        assert_eq!(
-            push_connections(&mut queue, 0..3 * GENERATION_LENGTH),
-            MAX_CREDIT_COUNT + MAX_OVERDRAFT
-        );
+        assert_eq!(push_connections(&mut queue, 0..3 * GENERATION_LENGTH), MAX_CREDIT_COUNT);
         assert!(queue.balances.len() + queue.previous_balances.len() <= 2 * GENERATION_LENGTH);
         queue.record_authentication(get_address(usize::MAX));
-        assert_eq!(push_connections(&mut queue, 0..GENERATION_LENGTH), 3);
+        assert_eq!(push_connections(&mut queue, 0..GENERATION_LENGTH), 2);
         assert_eq!(push_connections(&mut queue, [usize::MAX; 3]), 2);
     }
 }
