@@ -30,6 +30,11 @@ pub enum BankError {
         .0.first_round
     )]
     SchemaChange(ScheduledSchema),
+    #[error(
+        "at cut-off round {0} the ledger held another registration for this bank, made from another \
+         state directory or by someone else who had the key; registering again"
+    )]
+    ReplacedRegistration(Round),
     #[error("no benchmark is scheduled for round {0}")]
     NoBenchmark(Round),
     #[error(

@@ -113,6 +113,24 @@ impl Bank {
         Ok(None)
     }
 
+    /// Returns the last round in which a registration from this state directory was saved.
+    pub(crate) fn find_last_registration_round(&self) -> Result<Option<Round>, BankError> {
+        let (send_log, kind) = (self.session.get_send_log(), TransactionKind::Registration);
+        for round in send_log.list_rounds(kind)?.into_iter().rev() {
+            let transactions = send_log.list_transactions(kind, round)?;
+            if transactions.iter().any(|t| send_log.get_receipt_path(t.get_header()).exists()) {
+                return Ok(Some(round));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether a registration in `round` can count for a holdout benchmark.
+    pub(crate) fn has_holdout_ahead(&self, round: Round) -> bool {
+        self.find_next_holdout(round).is_some()
+            || self.get_client().get_chain().get_newest().has_curators()
+    }
+
     /// Returns the first holdout benchmark whose cut-off is in `round` or later.
     pub fn find_next_holdout(&self, round: Round) -> Option<ScheduledBenchmark> {
         let chain = self.session.get_client().get_chain();

@@ -122,16 +122,19 @@ impl SendReport {
         Self { submission_file: path.to_owned(), ..report }
     }
 
+    /// Returns the validators' error code, unless it is saved or none of them was reached.
+    pub fn get_error_code(&self) -> Option<ErrorCode> {
+        if let Some(FailureCode::Refusal(code)) = self.error_code { Some(code) } else { None }
+    }
+
     /// Returns whether it was refused because the round closed before validators accepted it. For a
     /// transaction that started on time, the code is then `overloaded`.
     pub(crate) fn has_missed_deadline(&self, session: &Session) -> bool {
         let timing = session.get_client().get_configuration(self.round).timing;
         let remaining_ms = timing.get_deadline_ms(self.round).saturating_sub(get_time_ms());
-        match self.error_code {
-            Some(FailureCode::Refusal(ErrorCode::Late)) => true,
-            Some(FailureCode::Refusal(ErrorCode::Overloaded)) => {
-                Duration::from_millis(remaining_ms) < ON_TIME_MARGIN
-            }
+        match self.get_error_code() {
+            Some(ErrorCode::Late) => true,
+            Some(ErrorCode::Overloaded) => Duration::from_millis(remaining_ms) < ON_TIME_MARGIN,
             _ => false,
         }
     }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use zkpot_ledger::Round;
 
-use crate::{Explanation, SendReport};
+use crate::{BankError, Explanation, SendReport};
 
 /// One of the agent's recurring tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
@@ -47,6 +47,12 @@ pub enum Event {
         /// The cause.
         message: String,
     },
+}
+
+impl Event {
+    pub(super) fn from_error(round: Round, step: Step, error: &BankError) -> Self {
+        Self::Error { round, step, message: error.to_string() }
+    }
 }
 
 impl fmt::Display for Event {

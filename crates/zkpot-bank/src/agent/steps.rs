@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
+use zkpot_api::ErrorCode;
 use zkpot_client::{SubmitOptions, TransactionKind};
 use zkpot_ledger::{Round, ScheduledBenchmark, TransactionId};
 use zkpot_model::PrivateModel;
@@ -52,19 +53,13 @@ impl StepContext {
         let model_schema = self.model_file.get_private_model().schema_digest;
         let notice = next_schema
             .filter(|next| is_complete && next.schema_digest.0 != model_schema)
-            .map(|next| Event::Error {
-                round,
-                step: Step::ReadModel,
-                message: BankError::SchemaChange(next).to_string(),
-            });
+            .map(|next| Event::from_error(round, Step::ReadModel, &BankError::SchemaChange(next)));
         Ok(StepReport { is_complete, events: Vec::from_iter(notice) })
     }
 
     pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
         let Self { bank, model_file, .. } = self;
-        if bank.find_next_holdout(round).is_none()
-            && !bank.get_client().get_chain().get_newest().has_curators()
-        {
+        if !bank.has_holdout_ahead(round) {
             return Ok(StepReport::COMPLETE);
         }
         let commitment = bank.compute_commitment(round, model_file.get_private_model())?;
@@ -88,7 +83,12 @@ impl StepContext {
             return Ok(StepReport::default());
         }
         let benchmark = match bank.fetch_round_benchmark(round).await {
-            Err(BankError::NoBenchmark(_)) => return Ok(StepReport::COMPLETE),
+            // With curators, a round without a benchmark means that the last holdout has expired.
+            Err(BankError::NoBenchmark(_))
+                if !bank.get_client().get_configuration(round).has_curators() =>
+            {
+                return Ok(StepReport::COMPLETE);
+            }
             result => result?,
         };
         let model = self.select_model(round, &benchmark.scheduled).await?;
@@ -99,7 +99,35 @@ impl StepContext {
             return Ok(StepReport::COMPLETE);
         }
         let report = options.send_transaction(&bank.session, &transaction).await?;
-        Ok(StepReport::from_send_report(report, Event::Submission))
+        let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
+        let mut step_report = StepReport::from_send_report(report, Event::Submission);
+        if is_unregistered && let Some(cutoff_round) = benchmark.scheduled.get_cutoff_round() {
+            let events = self.restore_registration(round, cutoff_round).await;
+            let report_error = |error| vec![Event::from_error(round, Step::Register, &error)];
+            step_report.events.extend(events.unwrap_or_else(report_error));
+        }
+        Ok(step_report)
+    }
+
+    /// Registers again, if the ledger lacked this state directory's newest registration at
+    /// `cutoff_round`. The new one is later than that, so one holdout causes at most one.
+    async fn restore_registration(
+        &self,
+        round: Round,
+        cutoff_round: Round,
+    ) -> Result<Vec<Event>, BankError> {
+        let last_round = self.bank.find_last_registration_round()?;
+        if last_round.is_none_or(|last| last > cutoff_round) || !self.bank.has_holdout_ahead(round)
+        {
+            return Ok(Vec::new());
+        }
+        let cause = Event::from_error(
+            round,
+            Step::Register,
+            &BankError::ReplacedRegistration(cutoff_round),
+        );
+        let report = self.bank.send_registration(&self.model_file, &SendOptions::default()).await?;
+        Ok(vec![cause, Event::Registration(report)])
     }
 
     pub async fn check_inclusion(self, round: Round) -> Result<StepReport, BankError> {

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::Value;
+use zkpot_train::SyntheticPopulation;
 
 use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
 use crate::holdout::CURATOR;
@@ -73,4 +74,29 @@ fn a_refused_submission_is_not_reported_as_absent() {
     let result = agent.wait_for_result().unwrap();
     assert_eq!(agent.read_lines()[0]["error_code"], "unregistered_commitment");
     assert_eq!((&result["event"], &result["status"]), (&"result".into(), &"refused".into()));
+}
+
+#[test]
+fn registers_again_after_another_process_has_replaced_its_registration() {
+    let workspace = Workspace::with_generated_data();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        let later = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark(2, 1000, [8; 32]);
+        consortium.schedule_holdout(&holdout, 5, 3);
+        consortium.schedule_holdout(&later.unwrap(), 100, 98);
+    });
+    let bank = select_bank(0);
+    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-0/bank.key'");
+    let first = cluster.run_command(format!("model register model-0 {bank}")).unwrap();
+    cluster.run_command("model register model-1 --config other.toml").unwrap();
+    cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
+    let mut agent = cluster.spawn_command(format!("agent {bank} --model model-0 --last-round 6"));
+    agent.wait_for_result().unwrap();
+
+    let get_commitment = |report: &Value| {
+        let body = &report["receipt"]["header"]["body"];
+        body["registration"]["commitment"].as_str().map(str::to_owned)
+    };
+    let commitments: Vec<_> = agent.read_lines().iter().filter_map(get_commitment).collect();
+    assert_eq!(commitments, [get_commitment(&first).unwrap()]);
 }
