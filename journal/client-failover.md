@@ -1,5 +1,7 @@
 # Client failover
 
+Release 0.2 replaced this design; see [direct-client.md](direct-client.md). Its code and the commands below are at `9688a88`.
+
 ## Problem
 
 The headline figure is the p99 wait for a receipt while 10 of 31 validators fail. The workloads fail the 10 most popular gateways,
