@@ -5,14 +5,15 @@ use std::array;
 use std::sync::LazyLock;
 
 use ark_ff::PrimeField;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use libfuzzer_sys::arbitrary::{Arbitrary, Unstructured};
 use libfuzzer_sys::fuzz_target;
 use zkpot_simd::differential::{
     Comparison, MAX_COORDINATE_LIMB, compare_column_extensions, compare_coordinate_arithmetic,
-    compare_decoding, compare_outer_products, compare_public_sum, compare_row_projections,
-    compare_secret_sum, list_boundary_encodings,
+    compare_decoding, compare_edwards_sum, compare_outer_products, compare_public_sum,
+    compare_row_projections, compare_secret_sum, list_boundary_encodings,
 };
 use zkpot_simd::{Backend, Field, SecretScalars, SignedBit};
 
@@ -74,7 +75,7 @@ impl<'a> Input<'a> {
 }
 
 fn compare_kernel(backend: Backend, input: &mut Input) -> Comparison {
-    match input.read_value::<u8>() % 7 {
+    match input.read_value::<u8>() % 8 {
         0 => {
             let read_pair =
                 |input: &mut Input| [[(); 5]; 2].map(|limbs| limbs.map(|()| input.read_limb()));
@@ -126,6 +127,18 @@ fn compare_kernel(backend: Backend, input: &mut Input) -> Comparison {
                 &factors,
                 &[(); 16].map(|()| input.read_field()),
             )
+        }
+        6 => {
+            let mut terms = input.read_list(100, |input| {
+                (
+                    CompressedEdwardsY(input.read_encoding().0),
+                    Scalar::from_bytes_mod_order(input.read_value()),
+                )
+            });
+            // Only the last encoding may be invalid, or almost every list would be.
+            let candidate = terms[terms.len() - 1].0;
+            terms.retain(|term| term.0 == candidate || term.0.decompress().is_some());
+            compare_edwards_sum(backend, &terms)
         }
         _ => {
             let tables = input.read_list(4, |input| {

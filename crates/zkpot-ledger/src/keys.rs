@@ -10,7 +10,7 @@ use zkpot_files::{Access, FileFormat};
 
 use crate::Digest;
 use crate::byte_array::define_byte_array;
-use crate::signature_batch::check_batch_equation;
+use crate::signature_batch::BatchEquation;
 
 define_byte_array! {
     /// An Ed25519 public key.
@@ -44,6 +44,12 @@ pub trait SignatureScheme: fmt::Debug + Send + Sync {
     fn are_all_valid(&self, signatures: &[SignedDigest]) -> bool {
         signatures.iter().all(|entry| self.is_valid(&entry.digest, &entry.key, &entry.signature))
     }
+
+    /// Equals [`are_all_valid`](Self::are_all_valid), for the votes of admission certificates. A
+    /// validator overrides it with faster arithmetic.
+    fn are_votes_valid(&self, votes: &[SignedDigest]) -> bool {
+        self.are_all_valid(votes)
+    }
 }
 
 /// One signature, with all that is needed to verify it.
@@ -69,7 +75,7 @@ impl SignatureScheme for Ed25519 {
     }
 
     fn are_all_valid(&self, signatures: &[SignedDigest]) -> bool {
-        check_batch_equation(signatures) == Some(true)
+        BatchEquation::new(signatures).is_some_and(|equation| equation.is_satisfied())
     }
 }
 

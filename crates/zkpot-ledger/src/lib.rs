@@ -77,6 +77,7 @@ pub use schedule::{
 };
 pub use schema::{ScheduledSchema, WrongSchema};
 pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
+pub use signature_batch::BatchEquation;
 pub use state::{LedgerState, RecordError};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};
 pub use verified::Verified;

@@ -27,6 +27,7 @@ mod metrics;
 mod node;
 mod requests;
 mod signal;
+mod signatures;
 mod storage;
 mod supervisor;
 #[cfg(test)]

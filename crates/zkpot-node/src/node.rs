@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Handle, Runtime};
 use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BootId, Configuration, Ed25519, SecretKey, Signer};
+use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
 
 use crate::allocator::configure_allocator;
 use crate::api::{self, ApiSettings};
@@ -19,6 +19,7 @@ use crate::inbox::{Clock, Inbox, Input};
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
+use crate::signatures::ValidatorScheme;
 use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
@@ -161,7 +162,7 @@ impl Node {
         let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
         let tls_identity = zkpot_tls::Identity::from_seed(secret_key.expose_seed());
         let signer = Arc::new(secret_key);
-        let identity = zkpot_consensus::Identity { signer, scheme: &Ed25519, boot_id };
+        let identity = zkpot_consensus::Identity { signer, scheme: &ValidatorScheme, boot_id };
         let now = inbox.get_clock().get_timestamp();
         let (parameters, metrics) = (Parameters::default(), Arc::clone(&self.metrics));
         let replica = Replica::new(identity, parameters.clone(), durable_state, now);

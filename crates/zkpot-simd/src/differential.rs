@@ -3,15 +3,18 @@
 //! The self-test, the tests and the fuzzer differ only in the inputs that they choose.
 
 use ark_ff::{AdditiveGroup, Field as _};
+use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::{EdwardsPoint, RistrettoPoint, Scalar};
 
+use crate::curve::split_scalar;
 pub use crate::curve::{MAX_COORDINATE_LIMB, compare_coordinate_arithmetic};
 pub use crate::self_test::list_boundary_encodings;
 use crate::{
-    Backend, ColumnProjection, Field, GroupElement, IntegerColumns, OUTER_PRODUCT_WIDTH, PointList,
-    SECRET_SCALAR_COUNT, ScalarLimbs, SecretScalars, SignedBit, sum_outer_products,
+    Backend, ColumnProjection, EdwardsTerm, Field, GroupElement, IntegerColumns,
+    OUTER_PRODUCT_WIDTH, PointList, SECRET_SCALAR_COUNT, SecretScalars, SignedBit,
+    is_edwards_sum_of_small_order, sum_outer_products,
 };
 
 /// A kernel whose result differs from the reference library's.
@@ -40,15 +43,25 @@ pub fn compare_public_sum(
     part_length: usize,
 ) -> Comparison {
     let (points, scalars): (Vec<_>, Vec<_>) = terms.iter().copied().unzip();
-    let convert_to_limbs = |scalar: &Scalar| -> ScalarLimbs {
-        std::array::from_fn(|i| u64::from_le_bytes(scalar.as_bytes().as_chunks().0[i]))
-    };
-    let limbs: Vec<_> = scalars.iter().map(convert_to_limbs).collect();
+    let limbs: Vec<_> = scalars.iter().map(split_scalar).collect();
     let lists = points.chunks(part_length).map(|points| convert_points(backend, points));
     let lists = lists.collect::<Result<Vec<_>, _>>()?;
     let parts: Vec<_> = lists.iter().zip(limbs.chunks(part_length)).collect();
     let expected = RistrettoPoint::vartime_multiscalar_mul(&scalars, &points);
     compare_element(PointList::sum_products(backend, &parts), expected, "public sums")
+}
+
+/// Compares [`is_edwards_sum_of_small_order`] on `terms`, and with one more term that leaves a point of
+/// order 8 of those that decompress.
+pub fn compare_edwards_sum(backend: Backend, terms: &[EdwardsTerm]) -> Comparison {
+    let decoded =
+        terms.iter().filter_map(|(encoding, weight)| Some((encoding.decompress()?, weight)));
+    let (points, weights): (Vec<_>, Vec<Scalar>) = decoded.unzip();
+    let sum = EdwardsPoint::vartime_multiscalar_mul(weights, &points);
+    let balanced = [terms, &[((EIGHT_TORSION[1] - sum).compress(), Scalar::ONE)]].concat();
+    let actual = [terms, &balanced].map(|terms| is_edwards_sum_of_small_order(backend, terms));
+    let is_valid = points.len() == terms.len();
+    require_match(actual == [is_valid && sum.is_small_order(), is_valid], "Edwards sums")
 }
 
 /// Compares [`SecretScalars::multiply_lists`].

@@ -5,6 +5,7 @@ use std::array;
 
 use ark_curve25519::Fq;
 use ark_ff::{BigInt, BigInteger, Field as _, PrimeField};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::rngs::StdRng;
@@ -12,8 +13,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::differential::{
     Comparison, MAX_COORDINATE_LIMB, compare_column_extensions, compare_coordinate_arithmetic,
-    compare_decoding, compare_outer_products, compare_public_sum, compare_row_projections,
-    compare_secret_sum,
+    compare_decoding, compare_edwards_sum, compare_outer_products, compare_public_sum,
+    compare_row_projections, compare_secret_sum,
 };
 use crate::{Backend, Field, SecretScalars, SignedBit};
 
@@ -31,6 +32,10 @@ impl Backend {
         let points = array::from_fn(|_| RistrettoPoint::from_uniform_bytes(&rng.random()));
         let terms = points.map(|point| (point, Scalar::from_bytes_mod_order_wide(&rng.random())));
         compare_public_sum(self, &terms, 43)?;
+        // About half of these encodings are valid. With the weight 0, only the decoder rejects the rest.
+        for weight in [Scalar::ZERO, terms[0].1].repeat(6) {
+            compare_edwards_sum(self, &[(CompressedEdwardsY(rng.random()), weight)])?;
+        }
         let secret = SecretScalars { backend: self, seeds: &rng.random() };
         compare_row_projections(secret, &[rng.random(), rng.random()])?;
         let mut sample_bit = || SignedBit { position: rng.random(), is_negative: rng.random() };

@@ -4,14 +4,15 @@
 use std::array;
 
 use ark_ff::{BigInt, PrimeField};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zkpot_simd::differential::{
     Comparison, MAX_COORDINATE_LIMB, compare_column_extensions, compare_coordinate_arithmetic,
-    compare_decoding, compare_outer_products, compare_public_sum, compare_row_projections,
-    compare_secret_sum, list_boundary_encodings,
+    compare_decoding, compare_edwards_sum, compare_outer_products, compare_public_sum,
+    compare_row_projections, compare_secret_sum, list_boundary_encodings,
 };
 use zkpot_simd::{Backend, Field, SECRET_SCALAR_COUNT, SecretScalars, SignedBit};
 
@@ -77,6 +78,26 @@ fn decoding_matches_at_every_index() {
         let mut encodings = valid.clone();
         encodings[index % valid.len()] = candidate;
         assert_backends_match(|backend| compare_decoding(backend, &encodings));
+    }
+}
+
+/// With the weight 0, only the decoder can reject a candidate.
+#[test]
+fn edwards_sums_match_with_any_encoding_at_every_index() {
+    let mut rng = ChaCha8Rng::seed_from_u64(9);
+    let mut sample_term =
+        || (CompressedEdwardsY(rng.random()), Scalar::from_bytes_mod_order(rng.random()));
+    let random_terms: Vec<_> = (0..200).map(|_| sample_term()).collect();
+    let valid = random_terms.iter().copied().filter(|term| term.0.decompress().is_some());
+    let valid: Vec<_> = valid.take(43).collect();
+    let boundaries =
+        list_boundary_encodings().into_iter().map(|encoding| CompressedEdwardsY(encoding.0));
+    for (index, candidate) in boundaries.chain(random_terms.iter().map(|term| term.0)).enumerate() {
+        for weight in [Scalar::ZERO, sample_term().1] {
+            let mut terms = valid.clone();
+            terms[index % valid.len()] = (candidate, weight);
+            assert_backends_match(|backend| compare_edwards_sum(backend, &terms));
+        }
     }
 }
 

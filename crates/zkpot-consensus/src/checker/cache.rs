@@ -24,7 +24,20 @@ impl CachingScheme {
     }
 
     /// Verifies the `signatures` that are not cached as one batch, and returns whether it is valid.
-    pub fn cache_if_valid(&self, mut signatures: Vec<SignedDigest>) -> bool {
+    pub fn cache_if_valid(&self, signatures: Vec<SignedDigest>) -> bool {
+        self.verify_and_cache(signatures, |entries| self.scheme.are_all_valid(entries))
+    }
+
+    /// Likewise for the `votes` of admission certificates.
+    pub fn cache_votes_if_valid(&self, votes: Vec<SignedDigest>) -> bool {
+        self.verify_and_cache(votes, |entries| self.scheme.are_votes_valid(entries))
+    }
+
+    fn verify_and_cache(
+        &self,
+        mut signatures: Vec<SignedDigest>,
+        are_all_valid: impl FnOnce(&[SignedDigest]) -> bool,
+    ) -> bool {
         let generations = self.generations.lock();
         signatures.retain(|entry| !generations.iter().any(|set| set.contains(entry)));
         drop(generations);
@@ -33,7 +46,7 @@ impl CachingScheme {
         let is_valid = match &signatures[..] {
             [] => return true,
             [entry] => self.scheme.is_valid(&entry.digest, &entry.key, &entry.signature),
-            entries => self.scheme.are_all_valid(entries),
+            entries => are_all_valid(entries),
         };
         if is_valid {
             self.insert_signatures(&signatures);

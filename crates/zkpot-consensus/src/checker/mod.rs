@@ -63,9 +63,15 @@ impl Checker {
     pub fn check_batch(&self, events: Vec<Event>) -> Vec<CheckedEvent> {
         let rounds = self.rounds.lock().clone();
         let find_round = |event: &Event| rounds.get(&event.get_round()?).map(Arc::as_ref);
-        let signatures =
-            events.iter().filter_map(|event| Some(find_round(event)?.list_signatures(event)));
-        self.scheme.cache_if_valid(signatures.flatten().collect());
+        let list_signatures = |is_vote: bool| {
+            let events = events.iter().filter(|event| has_admission_votes(event) == is_vote);
+            events
+                .filter_map(|event| Some(find_round(event)?.list_signatures(event)))
+                .flatten()
+                .collect()
+        };
+        self.scheme.cache_votes_if_valid(list_signatures(true));
+        self.scheme.cache_if_valid(list_signatures(false));
         let last_round = rounds.last_key_value().map(|(round, _)| *round);
         let check = |event: Event| match find_round(&event) {
             None if event.get_round() > last_round => Input::Premature(event),
@@ -143,4 +149,14 @@ impl Checker {
             event => Input::Other(event),
         }
     }
+}
+
+/// Returns whether the signatures in `event` are the votes of admission certificates.
+fn has_admission_votes(event: &Event) -> bool {
+    use crate::RoundMessage::{Admission, Admissions};
+    matches!(
+        event,
+        Event::Direct { request: DirectRequest::Admission(_), .. }
+            | Event::Message(_, Message::Round(_, Admission(_) | Admissions(_)))
+    )
 }

@@ -2,6 +2,8 @@
 //!
 //! Whoever knows the seed knows every secret key.
 
+pub mod signatures;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -1,0 +1,46 @@
+//! The validator's signature scheme.
+
+use zkpot_ledger::{
+    BatchEquation, Digest, Ed25519, PublicKey, Signature, SignatureScheme, SignedDigest,
+};
+use zkpot_simd::{Backend, is_edwards_sum_of_small_order};
+
+/// Below this many votes, the fixed cost of the vector kernels exceeds their gain.
+const MIN_VECTOR_BATCH_SIZE: usize = 16;
+
+/// [`Ed25519`], except that the vector kernels check batches of admission votes, which are most of a
+/// validator's signatures. curve25519-dalek checks all others, and the votes of a batch that fails.
+#[derive(Debug)]
+pub(crate) struct ValidatorScheme;
+
+impl SignatureScheme for ValidatorScheme {
+    fn is_valid(&self, digest: &Digest, key: &PublicKey, signature: &Signature) -> bool {
+        Ed25519.is_valid(digest, key, signature)
+    }
+
+    fn are_all_valid(&self, signatures: &[SignedDigest]) -> bool {
+        Ed25519.are_all_valid(signatures)
+    }
+
+    fn are_votes_valid(&self, votes: &[SignedDigest]) -> bool {
+        let backend = Backend::select();
+        if votes.len() < MIN_VECTOR_BATCH_SIZE || !backend.has_vectors() {
+            return Ed25519.are_all_valid(votes);
+        }
+        BatchEquation::new(votes).is_some_and(|BatchEquation { nonce_terms, key_terms }| {
+            is_edwards_sum_of_small_order(backend, &[nonce_terms, key_terms].concat())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::signatures::assert_follows_zip_215;
+
+    use super::*;
+
+    #[test]
+    fn vote_batches_follow_zip_215() {
+        assert_follows_zip_215(|votes| ValidatorScheme.are_votes_valid(votes));
+    }
+}
