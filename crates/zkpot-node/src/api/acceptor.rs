@@ -140,6 +140,8 @@ impl Acceptor {
             if let Some(incoming) = self.queue.lock().pop_connection(priority) {
                 return incoming;
             }
+            // The remaining connections may have the other priority now.
+            self.wake_queue_task();
             self.connection_queued[priority as usize].notified().await;
         }
     }
