@@ -53,7 +53,7 @@ pub enum Behavior {
     Replay,
     /// They send `Closed` long before the deadline.
     CloseEarly,
-    /// Their replicas send heartbeats and nothing else.
+    /// Their replicas recover and send heartbeats, so they are unsuspected, but send nothing else.
     Idle,
     /// They announce false rounds, and serve altered records and proofs.
     LieInCatchUp,

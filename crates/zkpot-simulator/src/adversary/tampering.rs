@@ -21,8 +21,11 @@ impl Adversary {
     ) -> Option<Rc<Message>> {
         let (kind, attacker) = (MessageKind::from_message(message), &mut self.attacker);
         let (withheld_kinds, victims) = self.withheld;
+        // A replica that cannot recover is suspected, and then nobody waits for it.
+        let avoids_suspicion =
+            matches!(**message, Message::Heartbeat(_) | Message::RecoveryRequest(_));
         if withheld_kinds.contains(kind) && victims.contains(recipient)
-            || attacker.behaviors.contains(Behavior::Idle) && kind != MessageKind::Heartbeat
+            || attacker.behaviors.contains(Behavior::Idle) && !avoids_suspicion
             || kind == MessageKind::Recovery && attacker.draw_behavior(Behavior::LieInRecovery, 0.7)
             || kind == MessageKind::Proposal
                 && !attacker.behaviors.is_disjoint(Behavior::FORGE_PROPOSALS)

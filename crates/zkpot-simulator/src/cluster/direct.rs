@@ -31,11 +31,9 @@ pub(super) struct DirectLog {
     is_receipt_owed: bool,
     /// Whether at most f validators could have closed the round by then.
     was_round_open: bool,
-    /// Whether the host itself had.
-    pub had_host_closed: bool,
     /// When it left the host's queue.
-    pub passed_at_ms: Option<u64>,
-    /// Whether it has left that queue, and the replica has taken responsibility for it.
+    passed_at_ms: Option<u64>,
+    /// Whether it has left that queue, and the host's `Closed` must wait for it.
     pub is_accepted: bool,
     is_answered_on_arrival: bool,
     pub is_answered: bool,
@@ -75,7 +73,6 @@ impl Cluster {
                 (self.monitor.list_closed_hosts(round) | self.setup.byzantine).len()
                     <= committee.get_fault_limit()
             }),
-            had_host_closed: self.monitor.list_closed_hosts(round).contains(host),
             is_accepted: false,
             is_answered_on_arrival: false,
             is_answered: false,
@@ -94,6 +91,15 @@ impl Cluster {
                 self.deliver(host, self.hosts[host].boot_count, input)
             }
         }
+    }
+
+    /// Notes that request `index` has left its host's queue.
+    pub(super) fn record_passed_request(&mut self, index: usize) {
+        let log = &mut self.direct_requests[index];
+        // A host that has closed still votes on a peer's claim, but promises nothing (rule A1).
+        let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
+        log.is_accepted = log.was_round_open || !has_closed;
+        log.passed_at_ms = Some(self.queue.get_time_ms());
     }
 
     pub(super) fn handle_direct_response(

@@ -1,6 +1,6 @@
 //! What a healthy quorum owes a round: every transaction that it accepted, and a prompt seal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{DirectRequest, Header, Record, Round};
 
@@ -52,7 +52,13 @@ impl Cluster {
         {
             return Ok(());
         }
-        let max_ms = self.get_clock_error_ms() + self.compute_max_sealing_ms();
+        // More standbys than a validator forwards at once wait while certificates arrive (rule A3).
+        let logs = self.direct_requests.iter().filter(|log| log.request.get_round() == round);
+        let ids: BTreeSet<_> = logs.map(|log| log.transaction_id).collect();
+        let wait_count = ids.len().saturating_sub(1) / setup.parameters.max_forwarded_standbys;
+        let wait_ms = setup.parameters.request_timeout.as_millis() as u64;
+        let max_ms =
+            self.get_clock_error_ms() + self.compute_max_sealing_ms() + wait_count as u64 * wait_ms;
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
         self.monitor.coverage.increment(Counter::SealingTimeChecked);
         if actual_ms > max_ms {
@@ -70,9 +76,7 @@ impl Cluster {
         };
         let parameters = &self.setup.parameters;
         let skew_ms = parameters.max_clock_skew.as_millis() as u64;
-        let accepted = list_hosts(&|log| {
-            log.arrival_wall_ms < deadline_ms && log.is_accepted && !log.had_host_closed
-        });
+        let accepted = list_hosts(&|log| log.arrival_wall_ms < deadline_ms && log.is_accepted);
         let seen = list_hosts(&|log| log.arrival_wall_ms < deadline_ms + skew_ms);
         let sent_at_ms = logs.first()?.arrived_at_ms;
         if accepted.is_empty() || self.is_over_limit(header) {

@@ -265,8 +265,7 @@ impl Cluster {
         process.report_request_backlog();
         process.replica.handle_checked_event(arrival, event);
         if let Some(request_index) = find_direct_index(request_id) {
-            let log = &mut self.direct_requests[request_index];
-            (log.passed_at_ms, log.is_accepted) = (Some(self.queue.get_time_ms()), true);
+            self.record_passed_request(request_index);
         }
         self.monitor.coverage.increment(Counter::Input);
     }

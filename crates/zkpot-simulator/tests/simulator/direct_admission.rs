@@ -193,7 +193,7 @@ fn a_byzantine_forwarder_cannot_keep_the_only_on_time_standby_from_the_record() 
 fn standbys_that_lack_one_vote_do_not_hold_back_another_banks() -> TestResult {
     let (byzantine, behaviors) = (select_host(3), Behavior::Idle | Behavior::CloseEarly);
     let mut cluster = start_healthy_cluster(Setup { byzantine, behaviors, ..Setup::new(4) })?;
-    cluster.run_until(ROUND_MS - 1_500)?;
+    cluster.run_until(ROUND_MS - 4_000)?;
     let fault = BankFault::CrashAfterSending;
     for bank in 1..8 {
         for score in 0..16 {

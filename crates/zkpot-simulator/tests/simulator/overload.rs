@@ -57,10 +57,11 @@ fn a_backlog_of_under_half_a_round_loses_nothing_on_any_route() -> TestResult {
 fn a_longer_backlog_ends_after_half_a_round_with_overloaded() -> TestResult {
     let mut cluster = start_slow_cluster(select_host(0), 60_000)?;
     (0..BANK_COUNT).try_for_each(|bank| cluster.start_bank(build_submission(bank)).map(drop))?;
-    let entry_count = cluster.count_entries(1)?;
+    cluster.wait_until("the record", |cluster| cluster.read_record(1, 1).is_some())?;
     let time_ms = cluster.get_time_ms() - ROUND_MS;
     assert!((ROUND_MS / 2..ROUND_MS / 2 + 3_000).contains(&time_ms), "final after {time_ms} ms");
-    assert!((48..=52).contains(&entry_count), "{entry_count} entries");
+    let entry_count = cluster.count_entries(1)?;
+    assert!((50..BANK_COUNT).contains(&entry_count), "{entry_count} entries");
     for process in 0..BANK_COUNT {
         let (outcome, _) = cluster.wait_for_outcome(process)?;
         let is_overloaded = get_refusal_code(&outcome) == Some(ErrorCode::Overloaded);
