@@ -99,8 +99,8 @@ pub enum Effect {
     /// Answer with [`Event::ProofVerified`]: the transaction is valid if the host holds the
     /// benchmark durably, and otherwise that is unavailable.
     CheckBenchmark(TransactionId, BenchmarkDigest),
-    /// This transaction is admitted, so no receipt waits for its verdict any more. The host may
-    /// verify other proofs first (rule A13).
+    /// This transaction is admitted or its round is final, so no receipt waits for its verdict any
+    /// more. The host may verify other proofs first (rule A13).
     DeferVerification(TransactionId),
     /// Verify the stored proofs that this record rewards on a second, independent verifier, and
     /// report [`Event::RewardsConfirmed`] or [`Event::ProofDisputed`] (rule P4).

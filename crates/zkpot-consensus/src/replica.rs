@@ -336,9 +336,10 @@ impl Replica {
         self.requests.handle_record(ids, context.clock.get_time());
         let missing_ids = list_missing_ids(&record.record, |id| stored_transactions.contains(&id));
         self.backfill.handle_record(round, missing_ids);
-        context.verifications.retain_jobs(|job_round: Round, id| {
+        let is_needed = |job_round: Round, id: &TransactionId| {
             job_round > round || self.backfill.is_missing(job_round, id)
-        });
+        };
+        context.verifications.retain_jobs(is_needed, &mut context.effects);
         let record = Arc::new(record);
         self.reporter.require_confirmation(&record);
         context.effects.queue_write(Write::Record { record, state, discarded_transactions });

@@ -141,8 +141,18 @@ impl Verifications {
     }
 
     /// Forgets the jobs for which `is_needed` is false. Their verdicts will be ignored.
-    pub fn retain_jobs(&mut self, is_needed: impl Fn(Round, &TransactionId) -> bool) {
-        self.jobs.retain(|id, job| is_needed(job.transaction.get_header().round, id));
+    pub fn retain_jobs(
+        &mut self,
+        is_needed: impl Fn(Round, &TransactionId) -> bool,
+        effects: &mut EffectQueue,
+    ) {
+        for (id, job) in
+            self.jobs.extract_if(.., |id, job| !is_needed(job.transaction.get_header().round, id))
+        {
+            if job.state != JobState::AwaitingBenchmark {
+                effects.emit_effect(Effect::DeferVerification(id));
+            }
+        }
         self.running_backfill_ids.retain(|id| self.jobs.contains_key(id));
         self.proof_bytes = self.jobs.values().map(|job| job.transaction.proof.len()).sum();
     }

@@ -87,3 +87,26 @@ fn demoted_proofs_neither_extend_the_round_nor_delay_a_first_submission() -> Tes
     assert!(cluster.read_record(0, 1).is_some());
     Ok(())
 }
+
+#[test]
+fn the_refused_proofs_of_a_final_round_do_not_delay_the_next_rounds_receipts() -> TestResult {
+    let mut cluster = start_slow_cluster(HostSet::ALL, 60_000)?;
+    (0..BANK_COUNT).try_for_each(|bank| cluster.start_bank(build_submission(bank)).map(drop))?;
+    cluster.run_until(ROUND_MS * 3 / 2 + 5_000)?;
+    let latency_ms = cluster.save_submission(0, 0)?;
+    assert!(latency_ms < 3 * 600, "the receipt took {latency_ms} ms");
+    Ok(())
+}
+
+#[test]
+fn peers_wait_for_the_demoted_attempt_of_a_gateway_whose_clock_is_behind() -> TestResult {
+    let mut cluster =
+        start_healthy_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(4) })?;
+    for score in 0..2 {
+        cluster.send_transaction(0, 1, TransactionKind::Submission(score), 0)?;
+    }
+    cluster.apply_action(Action::SetClocks(select_host(0), -100))?;
+    cluster.run_until(ROUND_MS - 500)?;
+    cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 3_000))?;
+    cluster.save_submission(0, 0).map(drop)
+}

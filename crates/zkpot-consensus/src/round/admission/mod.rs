@@ -28,6 +28,7 @@ use super::scope::{RoundScope, split_ids};
 use super::sealing::{DrainStatus, Sealer};
 use super::store::RoundStore;
 use crate::checker::{AdmissionInput, AttemptRequest, CheckedAdmission, Request};
+use crate::clock::convert_to_ms;
 use crate::context::Context;
 use crate::{
     DeclineReason, Effect, IdSet, JournalEntry, Refusal, RequestId, Response, RoundMessage,
@@ -76,6 +77,7 @@ pub(super) struct Admitter {
     announced_ids: Vec<TransactionId>,
     /// Whether the host still had on-time requests when `Pending` was last sent, if it was.
     pending_sent_with_backlog: Option<bool>,
+    was_deadline_near: bool,
     next_check_at: Duration,
 }
 
@@ -229,7 +231,10 @@ impl Admitter {
         {
             let ids = self.gateway.list_ids();
             split_ids(&ids).for_each(|ids| round.send_to_unsuspected(RoundMessage::Pending(ids)));
-            for id in ids {
+        }
+        let is_near = is_deadline_near(round);
+        if !mem::replace(&mut self.was_deadline_near, is_near) && is_near {
+            for id in self.gateway.list_ids() {
                 if self.gateway.has_receipt_request(&id) {
                     self.forward_attempt(id, round);
                 }
@@ -382,7 +387,7 @@ impl Admitter {
                 (_, None, Goal::Receipt) => {
                     self.gateway.add_receipt_request(id, request_id);
                     // Rule A3: normally all validators, the gateway included, verify the proof at once.
-                    if !self.voter.is_verified_first(&id) || round.sealer.is_deadline_passed() {
+                    if !self.voter.is_verified_first(&id) || is_deadline_near(round) {
                         self.forward_attempt(id, round);
                     }
                     return;
@@ -478,6 +483,15 @@ fn check_verdict(verdict: Verdict) -> Result<(), Refusal> {
         Verdict::BenchmarkUnavailable => Err(Refusal::BenchmarkUnavailable),
         Verdict::Failed => Err(Refusal::VerifierFailed),
     }
+}
+
+/// Returns whether a peer may be about to close the round. It waits only for the attempts that it
+/// has seen by then (rule S2).
+fn is_deadline_near(round: &mut AdmissionContext) -> bool {
+    let Context { clock, parameters, .. } = round.context;
+    let skew_ms = convert_to_ms(parameters.max_clock_skew);
+    round.sealer.is_deadline_passed()
+        || clock.has_reached_wall_time(round.scope.get_deadline_ms().saturating_sub(skew_ms))
 }
 
 /// Returns whether the host has yet to pass a request that arrived in time for this round.
