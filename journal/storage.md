@@ -67,7 +67,7 @@ writer updated the indexes only once, at the end.
 Flipping bits near the start of each used page reproduced the abort: redb panics in a commit, and again in a destructor while it
 unwinds, where `catch_unwind` cannot help. A check of the whole file at each start grows with the ledger, and a marker file around each
 commit would turn a kill into a full replay. So a panic hook, which runs before the abort, overwrites the index's magic number, and the next
-start rebuilds it. The test covers the hook with an ordinary panic; the aborting bits were not run again.
+start rebuilds it. Three flipped bits that abort were each followed by a successful start. The test uses an ordinary panic.
 
 An emptied data directory went unnoticed because an unlinked file stays writable: the validator signed for writes that no start would
 find. Each commit now compares the log's length, with an unlinked file counting as empty, before the write and after the sync.

@@ -60,6 +60,9 @@ One validator, a new TLS connection for each of 3,000 submissions, 128 rows:
 We did not try another allocator, because it would also change the prover's memory use. Nor did we stamp requests with the kernel's receive
 time: the handshake's queue comes first, and `Closed` could precede a request that is still unread.
 
+With the tables built before `/ready` (B4), the first `128,128,128` model after a start, on validators with one core each, left the other banks'
+receipts at 49 to 64 ms, against 33 to 37 ms in the next round. That was one run, a minute after the start.
+
 ## A lost request
 
 hyper drops a request whose client closes, if the end of the stream arrives with the last bytes of the body. That would lose a bank that

@@ -35,7 +35,8 @@ pub(crate) struct ClientRequest {
     pub quota: Arc<Quota>,
     /// Whether its connection has exceeded the quota.
     pub is_demoted: bool,
-    pub _queue_slot: OwnedSemaphorePermit,
+    /// Its client's slot in the queue, and its bytes there.
+    pub _permits: [OwnedSemaphorePermit; 2],
 }
 
 impl RequestBacklog {

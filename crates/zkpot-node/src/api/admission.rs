@@ -20,10 +20,18 @@ use super::request::{read_body, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
 use super::{ATTEMPT_BUDGET, Api, ApiState};
+use crate::lease::Lease;
 use crate::requests::{Arrival, ClientRequest};
 
 /// How long a resend for a final round waits for that round to be reported.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The arrival of a request's body, and its share of the memory budget.
+struct Reception {
+    arrival: Arrival,
+    length: u32,
+    lease: Lease,
+}
 
 /// Admits a transaction, and answers once it is saved or refused.
 #[utoipa::path(
@@ -72,13 +80,13 @@ pub(super) async fn post_direct(
 
 async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<AdmissionProof> {
     api.check_member(client, ErrorCode::UnknownBank)?;
-    let (AttemptRequest { attempt, transaction }, arrival) =
+    let (AttemptRequest { attempt, transaction }, reception) =
         read_request(api, client, body, AttemptRequest::MAX_ENCODED_LENGTH).await?;
     // A refusal before the body is read would close the connection, and a new one costs more.
     client.quota.charge_attempt()?;
     let header = transaction.get_header().clone();
-    let event = Event::Submit { request_id: arrival.request_id, attempt, transaction };
-    match query_replica(api, client, arrival, event).await {
+    let event = Event::Submit { request_id: reception.arrival.request_id, attempt, transaction };
+    match query_replica(api, client, reception, event).await {
         Response::Saved(certificate) => {
             Ok(AdmissionProof::Receipt(Box::new(Receipt { header, certificate })))
         }
@@ -97,15 +105,17 @@ async fn receive_direct(api: &Arc<Api>, client: &Client, body: Body) -> ApiResul
         ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
         _ => error,
     })?;
-    let (request, arrival): (DirectRequest, _) =
+    let (request, reception): (DirectRequest, _) =
         read_request(api, client, body, DirectRequest::MAX_ENCODED_LENGTH).await?;
     let Some(decorator) = &api.response_decorator else {
-        return answer_direct(api, client, request, arrival).await;
+        return answer_direct(api, client, request, reception).await;
     };
     // A request that the decorator withholds has not arrived, so it does not delay sealing.
+    let Reception { arrival, length, lease } = reception;
     drop(arrival);
-    let response = ready(request.clone()).then(|request| {
-        answer_direct(api, client, request, api.requests.stamp_arrival(api.inbox.get_clock()))
+    let response = ready(request.clone()).then(move |request| {
+        let arrival = api.requests.stamp_arrival(api.inbox.get_clock());
+        answer_direct(api, client, request, Reception { arrival, length, lease })
     });
     Ok(decorator.decorate_response(request, response.map_err(|failure| failure.0).boxed()).await?)
 }
@@ -114,14 +124,14 @@ async fn answer_direct(
     api: &Arc<Api>,
     client: &Client,
     request: DirectRequest,
-    arrival: Arrival,
+    reception: Reception,
 ) -> ApiResult<DirectResponse> {
     if matches!(request, DirectRequest::Attempt { .. }) {
         client.quota.charge_attempt()?;
     }
     let id = request.get_transaction_id();
-    let event = Event::Direct { request_id: arrival.request_id, request };
-    match query_replica(api, client, arrival, event).await {
+    let event = Event::Direct { request_id: reception.arrival.request_id, request };
+    match query_replica(api, client, reception, event).await {
         Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
         Response::Saved(certificate) => Ok(DirectResponse::Saved(certificate)),
         Response::Refused(refusal) => Err(ApiError::from(refusal).into()),
@@ -138,21 +148,26 @@ async fn read_request<T: BorshDeserialize>(
     client: &Client,
     body: Body,
     max_length: usize,
-) -> ApiResult<(T, Arrival)> {
+) -> ApiResult<(T, Reception)> {
     api.attempt_bytes.set_capacity(ATTEMPT_BUDGET * (1 + api.view.count_banks() / 2_048));
-    let (bytes, _lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
+    let (bytes, lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
     let arrival = api.requests.stamp_arrival(api.inbox.get_clock());
     let request = borsh::from_slice(&bytes)
         .map_err(|error| refuse_malformed(format!("the body cannot be decoded: {error}")))?;
-    Ok((request, arrival))
+    Ok((request, Reception { arrival, length: bytes.len() as u32, lease }))
 }
 
-async fn query_replica(api: &Api, client: &Client, arrival: Arrival, event: Event) -> Response {
+async fn query_replica(api: &Api, client: &Client, reception: Reception, event: Event) -> Response {
+    let Reception { arrival, length, lease } = reception;
     let arrival_time = arrival.time.monotonic;
     let (quota, is_demoted) = (Arc::clone(&client.quota), client.demoted.is_cancelled());
-    let (_queue_slot, (responder, response)) =
-        (quota.acquire_queue_slot().await, oneshot::channel());
-    let request = ClientRequest { arrival, responder, quota, is_demoted, _queue_slot };
+    let queue_slot = quota.acquire_queue_slot().await;
+    let queue_bytes = Arc::clone(&api.queued_request_bytes[usize::from(is_demoted)]);
+    let queue_bytes = queue_bytes.acquire_many_owned(length).await.expect("it is never closed");
+    // Until here, an eviction of the connection frees the request.
+    drop(lease);
+    let (_permits, (responder, response)) = ([queue_slot, queue_bytes], oneshot::channel());
+    let request = ClientRequest { arrival, responder, quota, is_demoted, _permits };
     api.workers.check_request(event, request);
     let response = response.await.unwrap_or(Response::Unknown);
     let histogram = match response {

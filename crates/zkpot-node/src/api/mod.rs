@@ -83,6 +83,8 @@ struct Api {
     /// Those whose handshake ran in the background, and proved no member within its quota.
     background_connections: LeasePool,
     attempt_bytes: LeasePool,
+    /// The bytes of the ordinary and of the demoted requests between the API and the replica.
+    queued_request_bytes: [Arc<Semaphore>; 2],
     upload_budgets: UploadBudgets,
     response_bytes: LeasePool,
     read_slots: Arc<Semaphore>,
@@ -110,6 +112,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
         background_connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
         attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
+        queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(ATTEMPT_BUDGET))),
         upload_budgets: UploadBudgets::default(),
         response_bytes: LeasePool::new(RESPONSE_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),

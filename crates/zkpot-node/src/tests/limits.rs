@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use zkpot_api::{AttemptRequest, ErrorCode};
@@ -9,7 +10,7 @@ use zkpot_client::RoundSelector;
 
 use super::cluster::{TestCluster, read_response};
 use super::{TIMEOUT, wait_until};
-use crate::ApiAccess;
+use crate::{ApiAccess, Environment, Node, WallClock};
 
 const MAX_LENGTH: usize = AttemptRequest::MAX_ENCODED_LENGTH;
 
@@ -162,4 +163,33 @@ fn admits_the_attempt_of_a_client_that_closes_right_after_sending() {
         stream.write_all(&body).unwrap();
     }
     wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_admitted_transactions 4\n"));
+}
+
+/// Blocks the consensus thread, at its next reading of the clock, while the test holds the lock.
+struct BlockingClock(Arc<dyn WallClock>, parking_lot::Mutex<()>);
+
+impl WallClock for BlockingClock {
+    fn get_time(&self) -> std::time::SystemTime {
+        let _guard = (std::thread::current().name() == Some("consensus")).then(|| self.1.lock());
+        self.0.get_time()
+    }
+}
+
+#[test]
+fn bounds_the_memory_of_complete_requests_that_wait_for_the_replica() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    let clock = Arc::new(BlockingClock(cluster.prepare_start().clock, Default::default()));
+    let environment = Environment { clock: clock.clone(), ..Environment::default() };
+    cluster.nodes[0] = Some(Node::start(&cluster.configs[0], environment).unwrap());
+    cluster.start_nodes([0]);
+    let mut attempt = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
+    attempt.transaction.proof = vec![0; 1 << 20].into();
+    let body = borsh::to_vec(&attempt).unwrap();
+    let request = [build_head(body.len()), body].concat();
+
+    let _blocked = clock.1.lock();
+    let mut streams: Vec<_> = (0..200).map(|_| cluster.send_raw(&[])).collect();
+    // A write fails if its connection is evicted meanwhile.
+    streams.iter_mut().for_each(|stream| drop(stream.write_all(&request)));
+    wait_until(|| streams.iter().filter(|stream| is_open(stream)).count() <= 2 * 64);
 }
