@@ -151,3 +151,15 @@ fn selects_x25519_for_a_client_that_offers_every_group() {
     let config = builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth();
     assert!(run_handshake(config, create_server_config(&server, ClientPolicy::Optional)).is_ok());
 }
+
+#[test]
+fn our_client_can_send_after_one_round_trip() {
+    let identity = create_identity(1);
+    let client_config = Arc::new(create_client_config(None, identity.get_public_key()));
+    let server_config = Arc::new(create_server_config(&identity, ClientPolicy::Optional));
+    let mut client = ClientConnection::new(client_config, get_server_name()).unwrap().into();
+    let mut server = ServerConnection::new(server_config).unwrap().into();
+    transfer_records(&mut client, &mut server).unwrap();
+    transfer_records(&mut server, &mut client).unwrap();
+    assert!(!client.is_handshaking());
+}
