@@ -42,7 +42,11 @@ The first plan took the highest certified round as the anchor. Going through the
   export ends where it likes, so an auditor who knows that its keys are retired now needs a trusted hash.
 
 Switching to the branch that more validators confirm would repair a misled client by itself. It was rejected: a network attacker
-with retired keys could then move an up-to-date client back. The remedy stays a checkpoint.
+with retired keys could then move an up-to-date client back. An independent review then showed that
+the postponed change was stored, so the client stayed misled after the faulty validator had gone. A change is now stored only once
+f + 1 validators announce it, or its own validators have signed a receipt. The review also found that `not_final` from one validator
+confirmed a receipt by retired keys. One of its cases remains: a client with only the genesis accepts a receipt by retired keys if
+the faulty validator answers first. Excluding that would add a quorum read to every submission; a checkpoint excludes it for free.
 
 A resend for an old round could also be answered with a receipt by retired keys, and be reported as `saved`. It is now compared
 with the linked record.

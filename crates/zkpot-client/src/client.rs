@@ -6,8 +6,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use zkpot_api::GatewayStatus;
 use zkpot_ledger::{
-    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHistory, Ed25519,
-    FinalHeader, PublicKey, Round, SecretKey, Validator, Verified,
+    CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHash,
+    ConfigurationHistory, Ed25519, FinalHeader, PublicKey, Round, SecretKey, Validator, Verified,
+    get_fault_limit,
 };
 use zkpot_tls::Identity;
 
@@ -40,6 +41,8 @@ struct State {
     final_round: Round,
     /// Indexed by validator key and API URL.
     endpoints: HashMap<(PublicKey, String), Arc<Endpoint>>,
+    /// The newest configuration in each validator's last status.
+    announced_hashes: HashMap<PublicKey, ConfigurationHash>,
 }
 
 impl Client {
@@ -48,7 +51,12 @@ impl Client {
     pub fn new(trusted: Arc<Configuration>, key: Option<&SecretKey>) -> Self {
         let links = Arc::new(Links::new(&trusted));
         let chain = Arc::new(ConfigurationChain::new(trusted, &Ed25519));
-        let state = State { chain, final_round: 0, endpoints: HashMap::new() };
+        let state = State {
+            chain,
+            final_round: 0,
+            endpoints: HashMap::new(),
+            announced_hashes: HashMap::new(),
+        };
         let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
         Self {
             identity,
@@ -110,6 +118,17 @@ impl Client {
         configuration.validators.iter().map(|validator| self.get_endpoint(validator)).collect()
     }
 
+    /// Returns whether more than f validators have announced the newest configuration of `chain`.
+    /// Approvals name no round, so retired keys can show an approved change in another round.
+    pub(crate) fn is_chain_confirmed(&self, chain: &ConfigurationChain) -> bool {
+        let (configuration, hash) =
+            (self.get_configuration(self.get_open_round()), chain.get_newest().get_hash());
+        let (validators, state) = (&configuration.validators, self.lock_state());
+        let has_announced =
+            |v: &&Validator| state.announced_hashes.get(&v.public_key) == Some(&hash);
+        validators.iter().filter(has_announced).count() > get_fault_limit(validators.len())
+    }
+
     pub(crate) fn is_known_final(&self, round: Round) -> bool {
         round <= self.lock_state().final_round
     }
@@ -130,6 +149,7 @@ impl Client {
             let cause = format!("the server has key {actual}, expected {expected}");
             return Err(RequestError::InvalidAnswer(cause));
         }
+        self.lock_state().announced_hashes.insert(actual, status.newest_configuration_hash);
         // A validator that withholds the transitions can still act as a gateway.
         let _ = self.follow_configurations(endpoint, status.newest_configuration_hash).await;
         Ok(status)

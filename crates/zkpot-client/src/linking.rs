@@ -70,6 +70,22 @@ impl Client {
         self.links.lock_hashes().get_newest()
     }
 
+    /// Returns whether at most f validators supplied the newest verified record.
+    pub fn is_newest_record_provisional(&self) -> bool {
+        let hashes = self.links.lock_hashes();
+        hashes.get_newest() != hashes.get_confirmed()
+    }
+
+    /// Returns whether keys that have been retired since `round` can sign a certificate for it.
+    pub fn has_retired_quorum(&self, round: Round) -> bool {
+        // The last rounds of a configuration become final while its successor's are open.
+        let settled_round = self.get_open_round().saturating_sub(ACTIVATION_DELAY).max(round);
+        can_retired_keys_sign(
+            &self.get_configuration(round),
+            &self.get_configuration(settled_round),
+        )
+    }
+
     /// Returns the header of the latest final round, or `None` before round 1 is final.
     pub async fn fetch_latest_header(
         &self,
@@ -128,10 +144,7 @@ impl Client {
         answer_count: usize,
         validator_count: usize,
     ) -> Result<(), ReadError> {
-        // The last rounds of a configuration become final while its successor's are open.
-        let settled_round = self.get_open_round().saturating_sub(ACTIVATION_DELAY).max(round);
-        let [signing, current] = [round, settled_round].map(|round| self.get_configuration(round));
-        if can_retired_keys_sign(&signing, &current) {
+        if self.has_retired_quorum(round) {
             QuorumRead { value: (), answer_count, validator_count }.require_confirmation()?;
         }
         Ok(())

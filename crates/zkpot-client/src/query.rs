@@ -32,8 +32,8 @@ pub enum ReadError {
     )]
     Unconfirmed { answer_count: usize, validator_count: usize },
     #[error(
-        "validators contradict this client's configurations, so it may need a \
-         recent checkpoint; {validator}: {cause}"
+        "validators contradict this client's configurations; try again, or use a recent \
+         checkpoint; {validator}: {cause}"
     )]
     Contradicted { validator: String, cause: RequestError },
     #[error(

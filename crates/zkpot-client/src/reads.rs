@@ -202,7 +202,7 @@ impl Client {
         }
         match Box::pin(self.fetch_inclusion_proof(header.round, header.compute_id())).await {
             Ok(proof) => check_answer(proof.is_some(), "a receipt that the record contradicts"),
-            Err(ReadError::Absent { .. }) => Ok(()),
+            Err(ReadError::Absent { .. }) if !self.has_retired_quorum(header.round) => Ok(()),
             Err(error) => Err(RequestError::Unanswered(error.to_string())),
         }
     }

@@ -188,7 +188,7 @@ impl<'a> SendLog<'a> {
 
     fn store_receipt(&self, header: &Header, proof: &AdmissionProof) -> Result<(), FileError> {
         // The receipt may be signed under a configuration that was learned with it.
-        self.session.store_transitions()?;
+        self.session.store_transitions(Some(header.round))?;
         self.session.store_file(&self.get_receipt_path(header), &StoredReceipt(proof.clone()))?;
         self.remove_markers(header)
     }

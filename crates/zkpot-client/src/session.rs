@@ -89,7 +89,7 @@ impl Session {
         {
             return Ok(None);
         }
-        self.store_transitions()?;
+        self.store_transitions(None)?;
         Self::from_config(self.config.clone()).map(Some)
     }
 
@@ -149,15 +149,19 @@ impl Session {
             // This only stores the result. After a failure, each read of the ledger checks again.
             let _ = self.client.check_stored_approvals().await;
         }
-        self.store_transitions()?;
+        self.store_transitions(None)?;
         Ok(read?)
     }
 
-    /// Stores the configuration changes that any request has learned since the last call.
-    pub(crate) fn store_transitions(&self) -> Result<(), FileError> {
+    /// Stores the configuration changes that any request has learned since the last call, once
+    /// more than f validators or a verified receipt of `receipt_round` confirm the newest one.
+    pub(crate) fn store_transitions(&self, receipt_round: Option<Round>) -> Result<(), FileError> {
         let (mut stored_revision, chain) = (self.lock_stored_revision(), self.client.get_chain());
         let history = chain.get_history();
-        if *stored_revision != get_revision(history) {
+        let has_receipt = receipt_round >= Some(chain.get_newest().activation_round);
+        if *stored_revision != get_revision(history)
+            && (has_receipt || self.client.is_chain_confirmed(&chain))
+        {
             self.store_file(&self.get_transitions_path(), &StoredHistory(history.clone()))?;
             *stored_revision = get_revision(history);
         }

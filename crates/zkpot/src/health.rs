@@ -13,7 +13,8 @@ use zkpot_ledger::{Round, get_quorum_size};
 
 use crate::format::format_table;
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// It includes the name look-up, which takes 5 s if the first name server is down.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 /// A round counts as stalled if it is not final this long after its deadline.
 const STALL_THRESHOLD_MS: u64 = 3_000;
 
@@ -21,13 +22,22 @@ const STALL_THRESHOLD_MS: u64 = 3_000;
 pub async fn collect_report(client: &Client) -> Report {
     let time_ms = get_time_ms();
     let queries = join_all(client.get_endpoints().into_iter().map(query_validator));
-    let (validators, final_round) = join(queries, client.fetch_final_round()).await;
-    let final_round = final_round.ok().map(|read| read.value);
+    let (validators, latest) = join(queries, client.fetch_latest_header()).await;
+    let read_error = latest.as_ref().err().map(ToString::to_string);
+    let latest = latest.ok().map(|read| read.value.map(|latest| latest.into_inner().header));
+    let final_round =
+        latest.as_ref().map(|latest| latest.as_ref().map_or(0, |header| header.round));
     let timing = client.get_chain().get_newest().timing;
     let open_round = timing.get_round_at(time_ms);
     let stalled_round = final_round
         .map(|round| round + 1)
         .filter(|round| timing.get_deadline_ms(*round) + STALL_THRESHOLD_MS < time_ms);
+    // A new ledger has the same time for its first holdout as for each later one.
+    let configuration = client.get_configuration(open_round);
+    let ledger_age_seconds = time_ms.saturating_sub(timing.start_time_ms) / 1000;
+    let is_benchmark_expired = !configuration.curators.is_empty()
+        && ledger_age_seconds > configuration.get_max_benchmark_age_seconds().into()
+        && latest.flatten().is_some_and(|header| header.find_benchmark(open_round) == Some(None));
     let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
     let ready_count = validators.iter().filter(is_ready).count();
     let quorum_size = get_quorum_size(validators.len());
@@ -38,11 +48,14 @@ pub async fn collect_report(client: &Client) -> Report {
         is_healthy: ready_count >= quorum_size
             && final_round.is_some()
             && stalled_round.is_none()
+            && !is_benchmark_expired
             && !has_duplicate,
         open_round,
         deadline: format_time(timing.get_deadline_ms(open_round)),
         final_round,
+        read_error,
         stalled_round,
+        is_benchmark_expired,
         ready_count,
         quorum_size,
         validators,
@@ -56,7 +69,10 @@ pub struct Report {
     deadline: String,
     /// Verified, unlike the validators' own statements below.
     final_round: Option<Round>,
+    /// Why `final_round` is unknown.
+    read_error: Option<String>,
     stalled_round: Option<Round>,
+    is_benchmark_expired: bool,
     ready_count: usize,
     quorum_size: usize,
     validators: Vec<ValidatorRow>,
@@ -177,8 +193,9 @@ impl fmt::Display for Report {
         match self.stalled_round {
             _ if self.is_healthy => writeln!(formatter, "Healthy"),
             Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
-            None if self.final_round.is_none() => {
-                writeln!(formatter, "Unhealthy: no validator served the ledger to this client")
+            None if let Some(error) = &self.read_error => writeln!(formatter, "Unhealthy: {error}"),
+            None if self.is_benchmark_expired => {
+                writeln!(formatter, "Unhealthy: no holdout is in force; check `zkpot curator`")
             }
             None if self.ready_count >= self.quorum_size => {
                 writeln!(formatter, "Unhealthy: a validator runs twice; stop one of its processes")

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use zkpot_bank::{OutcomeName, SendReport};
-use zkpot_client::QuorumRead;
+use zkpot_client::{Client, QuorumRead};
 use zkpot_output::{Output, get_exit_code};
 
 /// Returns a progress bar over `count` items of `unit`, which shows only on a terminal.
@@ -32,4 +32,11 @@ pub fn accept_read<T>(read: QuorumRead<T>) -> T {
 pub fn print_outcome(report: &SendReport, output: Output) -> anyhow::Result<ExitCode> {
     output.print_report(report)?;
     Ok(get_exit_code(report.outcome == OutcomeName::Saved))
+}
+
+/// Says if the records that `client` has read rest on validators that may all be faulty.
+pub fn warn_if_provisional(client: &Client) {
+    if client.is_newest_record_provisional() {
+        eprintln!("warning: too few validators answered to confirm the latest record");
+    }
 }

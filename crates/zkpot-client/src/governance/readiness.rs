@@ -1,7 +1,6 @@
 //! What the `change` commands check before a change is sent.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use zkpot_ledger::{
@@ -11,8 +10,6 @@ use zkpot_ledger::{
 
 use super::{GovernanceError, check_new_members};
 use crate::Client;
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Checks that `change` fits into a transaction with the approval of every operator of `parent`.
 pub(super) fn check_change_length(
@@ -115,12 +112,11 @@ async fn find_obstacle(
     rules_version: u32,
 ) -> Option<String> {
     let endpoint = client.get_endpoint(validator);
-    match tokio::time::timeout(STATUS_TIMEOUT, endpoint.fetch_status()).await {
-        Ok(Ok(status)) => (status.newest_rules_version < rules_version).then(|| {
+    match endpoint.fetch_status().await {
+        Ok(status) => (status.newest_rules_version < rules_version).then(|| {
             let (release, newest) = (status.version, status.newest_rules_version);
             format!("runs release {release}, which supports versions up to {newest}")
         }),
-        Ok(Err(error)) => Some(format!("is unreachable ({error})")),
-        Err(_) => Some(format!("is unreachable (timeout of {STATUS_TIMEOUT:?})")),
+        Err(error) => Some(format!("is unreachable ({error})")),
     }
 }

@@ -16,10 +16,11 @@ use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     BenchmarkDigest, Body, Commitment, Committee, Configuration, ConfigurationHistory, Digest,
-    Ed25519, Edit, Receipt, Registration, RewardRule, Round, SecretKey, Signer, Transaction,
+    Ed25519, Edit, Evaluation, Receipt, Registration, RewardRule, Round, ScheduledBenchmark,
+    SecretKey, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
-use zkpot_proof::Prover;
+use zkpot_proof::{Prover, compute_commitment};
 use zkpot_train::SyntheticPopulation;
 
 use crate::mock::Behaviour::{Failing, Forging, Honest, Stale};
@@ -368,4 +369,108 @@ async fn a_configuration_history_of_format_1_opens_and_is_rewritten_once_it_is_a
         assert_eq!(chain.get_history().find_unapproved_round(), unapproved_round);
         session.synchronize().await.unwrap();
     }
+}
+
+/// Validator 0 shows the approved rotation in a distant round, signed by the retired keys.
+fn postpone_rotation(cluster: &MockCluster) {
+    let mut ledger = cluster.lock_ledger();
+    let (round, genesis) = (1_000_000, &cluster.genesis);
+    let mut header = ledger.records[ROTATION_ROUND as usize - 1].record.entries[0].header.clone();
+    let Body::Change(signed) = &header.body else { unreachable!() };
+    let child = signed.change.apply_to(genesis, round + 2).unwrap();
+    header.round = 1;
+    let (mut record, _) = ledger.states[0].build_record([&header]).unwrap();
+    record.header.round = round;
+    record.header.scheduled_configuration_hash = Some(child.get_hash());
+    let committee = Committee::new(round, Arc::clone(genesis), &Ed25519);
+    let record = ledger.consortium.finalize_record(&committee, record);
+    ledger.rotated_keys[0] = genesis.validators[0].public_key;
+    ledger.replaced_change = zkpot_api::prove_applied_change(&record);
+}
+
+#[tokio::test]
+async fn a_postponed_rotation_is_not_stored() {
+    let (cluster, directory) = (start_with_retired_keys().await, tempfile::tempdir().unwrap());
+    postpone_rotation(&cluster);
+    cluster.lock_ledger().is_first_validator_fastest = true;
+    let first = cluster.open_session(&directory).synchronize().await;
+    // The faulty validator is gone, and the six others are correct.
+    cluster.set_behaviours(&[Failing]);
+    let session = cluster.open_session(&directory);
+    let result = session.get_client().fetch_final_round().await.map(|read| read.value);
+    assert_eq!(result, Ok(FINAL_ROUND), "first synchronization: {first:?}");
+}
+
+#[tokio::test]
+async fn an_absent_record_does_not_confirm_a_receipt_by_keys_known_to_be_retired() {
+    let cluster = start_with_retired_keys().await;
+    let (client, consortium) = (cluster.create_client(), cluster.get_consortium());
+    client.synchronize().await.unwrap();
+    cluster.lock_ledger().is_first_validator_fastest = true;
+    cluster.set_behaviours(&[Stale(0), Failing, Failing, Failing, Failing, Failing, Failing]);
+    let transaction = consortium.sign_submission(2, 5, 100, Bytes::new());
+    let options = SubmitOptions::default();
+    let report = client.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();
+    assert!(!matches!(report.outcome, SubmitOutcome::Saved(_)));
+}
+
+/// A quorum rebuilds rounds 1 to 3 after the release, and keeps the honest bank's transactions.
+#[tokio::test]
+async fn an_audit_without_evidence_finds_a_registration_inserted_after_the_release() {
+    let population = SyntheticPopulation::new(1, 8).unwrap();
+    let holdout = Arc::new(population.generate_benchmark(1, 1000, [9; 32]).unwrap());
+    let cluster = MockCluster::start_with(4, |consortium| {
+        let curator = derive_key(1, "curator", 0).get_public_key();
+        consortium.settings.schema_digest = Digest(holdout.get_schema().get_digest());
+        consortium.settings.schedule = vec![ScheduledBenchmark {
+            first_round: 3,
+            digest: BenchmarkDigest(holdout.get_digest()),
+            evaluation: Evaluation::Holdout { cutoff_round: 1, curator },
+        }];
+    })
+    .await;
+    let (genesis, keys) = (&cluster.genesis, cluster.get_consortium().bank_keys);
+    let prover = Prover::new(Arc::clone(&holdout));
+    cluster.lock_ledger().benchmark = Some(holdout);
+    let (mut registrations, mut submissions) = (Vec::new(), Vec::new());
+    for (bank, expected_round) in [(0, None), (1, Some(3))] {
+        let model = population.train_bank_model(bank, &[4], 0).unwrap().into_private_model();
+        let (key, commitment) = (&keys[bank as usize], compute_commitment(&model, bank).into());
+        let body = Body::Registration(Registration { sequence_number: 1, commitment });
+        registrations.push(Transaction::sign(key, genesis.chain_id, 1, body, Bytes::new()));
+        let submission = prove_submission(&prover, key, genesis, 3, &model).unwrap();
+        {
+            let mut ledger = cluster.lock_ledger();
+            ledger.remove_rounds();
+            ledger.append_round(&registrations);
+            submissions
+                .push(submission.bind_to_cutoff(key, Some(ledger.states[1].get_record_hash())));
+            ledger.append_round(&[]);
+            ledger.append_round(&submissions);
+        }
+        let result = run_audit(&cluster, 1..=3, &Evidence::default()).await;
+        assert_eq!(result.err().map(|error| error.round), expected_round);
+    }
+}
+
+/// Release 0.1 exported no transaction of the rounds before the range.
+#[tokio::test]
+async fn an_export_without_an_earlier_registration_is_incomplete() {
+    let (cluster, directory) = (MockCluster::start(3).await, tempfile::tempdir().unwrap());
+    let registration =
+        sign_registration(&cluster.genesis, &cluster.get_consortium().bank_keys[0], 1);
+    cluster.lock_ledger().append_round(&[registration]);
+    cluster.lock_ledger().append_round(&[]);
+    let export = export_rounds(&cluster.create_client(), directory.path(), 2..=2, |_| {}).await;
+    let final_record = cluster.lock_ledger().records[0].clone();
+    let mut file = borsh::to_vec(&(*b"ZKPOTRND", 1u32, final_record, None::<()>)).unwrap();
+    file.extend(<sha2::Sha256 as sha2::Digest>::digest(&file));
+    std::fs::write(directory.path().join("round-1.zkr"), file).unwrap();
+    let (genesis, source) = (Arc::clone(&cluster.genesis), Source::Export(export.unwrap()));
+    let audit = Audit { genesis, source, rounds: 2..=2, evidence: Evidence::default() };
+    let error = audit.check_ledger(|_, _, _| {}).await.unwrap_err();
+    assert!(
+        error.is_incomplete() && error.to_string().contains("export the range again"),
+        "{error}"
+    );
 }

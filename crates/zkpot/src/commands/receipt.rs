@@ -14,6 +14,7 @@ use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::ConfigArgument;
 use crate::runtime::block_on;
+use crate::terminal::warn_if_provisional;
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -33,7 +34,7 @@ impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let Self::Explain { receipt, config, wait } = self;
         let StoredReceipt(proof) = StoredReceipt::read_file(&receipt)?;
-        let report = block_on(async {
+        let (report, has_retired_quorum) = block_on(async {
             let session = config.connect_session().await?;
             let client = session.get_client();
             let header =
@@ -41,11 +42,17 @@ impl Arguments {
             if wait {
                 client.wait_for_round(header.round).await?;
             }
-            Ok(explain_transaction(&session, header).await?)
+            let explanation = explain_transaction(&session, header).await?;
+            warn_if_provisional(client);
+            Ok((explanation, client.has_retired_quorum(header.round)))
         })?;
         let signature_count = count_signatures(&proof);
         let is_missing = report.status == Status::Absent;
-        output.print_report(&ReceiptReport { signature_count, explanation: report })?;
+        output.print_report(&ReceiptReport {
+            signature_count,
+            has_retired_quorum,
+            explanation: report,
+        })?;
         Ok(get_exit_code(!is_missing))
     }
 }
@@ -53,6 +60,7 @@ impl Arguments {
 #[derive(Serialize)]
 struct ReceiptReport {
     signature_count: usize,
+    has_retired_quorum: bool,
     #[serde(flatten)]
     explanation: Explanation,
 }
@@ -65,7 +73,12 @@ impl fmt::Display for ReceiptReport {
             self.signature_count
         )?;
         write!(formatter, "{}", self.explanation)?;
-        if self.explanation.status == Status::Absent {
+        if self.explanation.status == Status::Absent && self.has_retired_quorum {
+            writeln!(
+                formatter,
+                "A quorum broke its promise, or its keys signed after their retirement."
+            )?;
+        } else if self.explanation.status == Status::Absent {
             writeln!(
                 formatter,
                 "This receipt and that record prove that a quorum broke its promise."

@@ -12,7 +12,8 @@ use crate::cluster::{AUDITOR, Cluster, Workspace, find_entry, select_bank};
 use crate::governance::approve_change;
 use crate::holdout::CURATOR;
 
-const CONNECTION_DELAY: Duration = Duration::from_secs(1);
+/// The duration of a name look-up whose first name server is down.
+const CONNECTION_DELAY: Duration = Duration::from_secs(5);
 
 /// Forwards each connection to `address` after [`CONNECTION_DELAY`].
 async fn run_slow_proxy(listener: TcpListener, address: String) {
@@ -40,6 +41,21 @@ fn status_does_not_count_connecting_as_clock_skew() {
     cluster.write_text("proxy.toml", "genesis = 'proxy.zkc'\nkey = 'bank-0/bank.key'");
     let (Ok(status) | Err(status)) = cluster.run_command("status --config proxy.toml");
     assert_eq!(status["validators"][0]["clock_offset_ms"], 0, "{status}");
+}
+
+#[test]
+fn status_is_unhealthy_without_a_holdout_of_the_maximum_age() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.settings.schedule.clear();
+        consortium.settings.max_benchmark_age_seconds = Some(3);
+    });
+    assert!(cluster.read_record(2)["benchmark"].is_null());
+    let status = cluster.run_command(format!("status {AUDITOR}")).unwrap_err();
+    assert_eq!(
+        (&status["is_benchmark_expired"], &status["ready_count"]),
+        (&true.into(), &1.into())
+    );
 }
 
 /// The curator omits `--schema-from`, and the schedule has only the digest.

@@ -12,7 +12,7 @@ use zkpot_output::Output;
 
 use crate::arguments::ConfigArgument;
 use crate::record_report::RecordReport;
-use crate::terminal::accept_read;
+use crate::terminal::{accept_read, warn_if_provisional};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -42,6 +42,7 @@ impl Arguments {
             client.wait_for_round(round).await?;
         }
         let final_record = client.fetch_record(round).await?.into_inner();
+        warn_if_provisional(client);
         let record = RecordReport::new(&client.get_configuration(round), final_record);
         output.print_report(&Report { record, newest_record: client.get_newest_record() })
     }
