@@ -36,7 +36,7 @@ No seed showed a fork or a lost receipt.
 | Client: a retry 10 ms before T met f + 1 fast clocks, and an on-time submission ended `late` | 4 of 5,000 | only an early first attempt shows a slow clock |
 | Client: the standby route probed only f + 1 validators, and replaced them after the deadline | 7 of 20,000 | it probes all |
 | Client: after half a round of backlog it waited as long again for the record, and ended `unknown` | directed test | at most one poll interval |
-| Client: one liar's transient code replaced `late` | 15 of 60,000 | a late submission that the record settles is `late` |
+| Client: one liar's transient code, or its claim to its peers, replaced `late` | 15 of 60,000; 6 of 341,000 | after the deadline another reason needs f + 1 validators, and is never `overloaded` |
 
 Reading the design had shown more, which never reached the code: 16 standbys that cannot end block all others; a standby that is forwarded after
 T + 2 s is late at every validator that the bank did not reach (hence A12); and the announcement needs the connection of `Closed`.

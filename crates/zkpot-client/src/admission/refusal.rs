@@ -65,20 +65,25 @@ pub(super) fn select_refusal(
         _ => true,
     });
     let count_validators = |code| refusals.values().filter(|other| other.code == code).count();
-    let is_confirmed = |code| {
-        count_validators(code) >= min_validator_count
-            || (code == ErrorCode::Late && schedule.deadline.is_zero())
-    };
-    let credible = refusals.values().filter(|e| is_confirmed(e.code) || is_transient(e.code));
+    let is_late = schedule.deadline.is_zero();
+    let credible = refusals.values().filter(|error| match error.code {
+        ErrorCode::Late if is_late => true,
+        // Validators accept a late attempt on the claim of one peer, which may be faulty (rule A1).
+        ErrorCode::Overloaded if is_late => false,
+        code => count_validators(code) >= min_validator_count || (is_transient(code) && !is_late),
+    });
     if let Some(&refusal) = credible.max_by_key(|error| count_validators(error.code)) {
         return Some(refusal.clone());
+    }
+    collect_last_refusals(attempts, |_| true).first_key_value()?;
+    if is_late {
+        return Some(ApiError::new(ErrorCode::Late, "the submission started after the deadline"));
     }
     if let Some(refusal) = refusals.values().max_by_key(|error| count_validators(error.code)) {
         let count = count_validators(refusal.code);
         let message = format!("no quorum answered alike; {count} validators answered {refusal}");
         return Some(ApiError::new(ErrorCode::NoQuorum, message));
     }
-    collect_last_refusals(attempts, |_| true).first_key_value()?;
     let message = format!(
         "the submission started {} ms before the deadline, but the validators did not accept it \
          in that time",

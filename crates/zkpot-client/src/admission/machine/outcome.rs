@@ -7,7 +7,7 @@ use zkpot_ledger::InclusionProof;
 
 use super::SubmissionMachine;
 use crate::admission::recipient::{Phase, Recipient};
-use crate::admission::refusal::{is_invalid, is_transient, select_refusal};
+use crate::admission::refusal::{is_invalid, select_refusal};
 use crate::admission::schedule::get_poll_time;
 use crate::admission::{Action, Answer};
 use crate::{RequestError, SubmitOutcome};
@@ -29,13 +29,9 @@ impl RecordRead {
 impl SubmissionMachine {
     /// Handles the verified final record of the round: `entry` is `None` if it lacks the transaction.
     pub fn handle_record(&mut self, entry: Option<InclusionProof>, now: Duration) {
-        // One faulty validator's transient reason must not hide that the submission started late.
-        let is_late = self.schedule.deadline.is_zero();
-        let refusal =
-            self.select_refusal(now).filter(|error| !is_late || !is_transient(error.code));
         let outcome = match entry {
             Some(proof) => SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into())),
-            None => SubmitOutcome::Refused(refusal.unwrap_or_else(|| {
+            None => SubmitOutcome::Refused(self.select_refusal(now).unwrap_or_else(|| {
                 let is_on_time = self.schedule.is_on_time();
                 let code = if is_on_time { ErrorCode::NoQuorum } else { ErrorCode::Late };
                 ApiError::new(code, "the round is final without this transaction")
