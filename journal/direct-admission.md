@@ -45,6 +45,10 @@ The simulator found the first two within minutes of the first build.
 - **"Only a validator's own backlog should extend the round."** If the slow validator is the only holder, its peers have no backlog. They
   sealed at the drain timeout while an admission arrived every 280 ms. The price of the fix: a Byzantine validator can postpone sealing
   for up to half a round, if colluding banks give it a new undemoted transaction every 2 s. That is about 75 banks for a 10-minute round.
+- **"`Pending` should only stamp, because a false id would stall the round."** A review showed that the only holder's 3 s backlog then lost
+  an on-time standby with no fault at all. Sealing now waits for it. A Byzantine validator can thus always cause the drain timeout, as it
+  already could with any late bank's attempt.
+- **Counting a standby that is accepted after T as backlog** let two transactions of one bank buy half a round.
 - **Forwarding unverified standbys at the deadline** was considered instead of `Pending`. Within the slots it covers 16, and without
   them it is the overload that the slots prevent.
 
@@ -68,7 +72,8 @@ slowest validator paces the slots. Three changes followed:
 | A request after T gets its direct vote if a peer has named the transaction | A slow 21st handshake needs no forward. Such a voter may have sent `Closed`, so standbys that end after the deadline are all announced. |
 
 The changed timing also showed that a bank with eight transactions could extend the round: each validator left a different one undemoted, and
-counted its admission as progress.
+counted its admission as progress. The cost of the slower slots: banks that trickle their certificates after the deadline delay sealing by up to
+one `request_timeout` per 16 standbys.
 
 ## Signatures before the core
 

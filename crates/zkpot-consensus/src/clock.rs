@@ -97,11 +97,6 @@ impl Clock {
         self.now.wall_ms
     }
 
-    /// Returns what the wall clock, as it is set now, showed at the monotonic time `moment`.
-    pub fn get_wall_ms_at(&self, moment: Duration) -> u64 {
-        self.now.project_to(moment).wall_ms
-    }
-
     pub fn get_next_wakeup(&self) -> Duration {
         self.next_wakeup
     }

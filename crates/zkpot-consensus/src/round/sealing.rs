@@ -46,7 +46,7 @@ pub(super) struct ClosingLimit {
 pub(super) struct Sealer {
     /// Since when this validator has treated the deadline as passed.
     deadline_passed_at: Option<Duration>,
-    /// When it learned that f + 1 validators, so at least one correct one, have closed the round.
+    /// When it learned that a quorum has closed the round.
     closed_by_peers_at: Option<Duration>,
     /// When it last had a backlog that was shrinking.
     backlog_seen_at: Duration,
@@ -59,8 +59,6 @@ pub(super) struct Sealer {
     announcement_counts: BTreeMap<PublicKey, usize>,
     /// The validators whose `Closed` came over their own link, and so after their admissions.
     closed_validators: BTreeSet<PublicKey>,
-    /// When each of those arrived, in ascending order.
-    closed_times: Vec<Duration>,
     closed_claims: QuorumCollector<Closed>,
     /// A quorum's `Closed`, and when it was obtained.
     certificate: Option<(Certificate<Closed>, Duration)>,
@@ -164,9 +162,7 @@ impl Sealer {
             SealingInput::Announcement(ids) => self.handle_announcement(peer, &ids, store)?,
             SealingInput::Closed(closed) => {
                 self.drained_validators.insert(peer);
-                if self.closed_validators.insert(peer) {
-                    self.closed_times.push(context.clock.get_time());
-                }
+                self.closed_validators.insert(peer);
                 if let Some(certificate) =
                     self.closed_claims.add_claim(scope.get_committee(), closed)
                 {
@@ -188,20 +184,9 @@ impl Sealer {
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        let Context { clock, parameters, .. } = context;
+        let clock = &mut context.clock;
         let (now, deadline_ms) = (clock.get_time(), scope.get_deadline_ms());
         let may_close = scope.get_round() <= last_round || clock.is_settled();
-        if !self.is_sealed() {
-            // A `Closed` from before the skew shows only that one of the two clocks is wrong.
-            let earliest_ms = deadline_ms.saturating_sub(convert_to_ms(parameters.max_clock_skew));
-            let is_timely = |time: &Duration| clock.get_wall_ms_at(*time) >= earliest_ms;
-            let mut timely_times = self.closed_times.iter().copied().filter(is_timely);
-            let certified_at = self.certificate.as_ref().map(|(_, time)| *time);
-            let closed_at = timely_times.nth(scope.get_committee().get_fault_limit());
-            let closed_at =
-                closed_at.filter(|_| may_close && clock.has_reached_wall_time(earliest_ms));
-            self.closed_by_peers_at = closed_at.into_iter().chain(certified_at).min();
-        }
         let next_deadline_ms =
             scope.rules.get_configuration().timing.get_deadline_ms(final_round + 2);
         let has_passed = self.is_closed_at(now)
@@ -314,7 +299,8 @@ impl Sealer {
         let timeout_at = certified_at.max(status.last_progress_at) + get_seal_delay(context);
         is_overdue
             || scope.validators.iter().all(|key| has_closed(key) || !scope.is_active(key, context))
-            || context.clock.has_reached(timeout_at)
+            || !(status.has_own_attempts || status.has_busy_gateway)
+                && context.clock.has_reached(timeout_at)
     }
 
     /// Rule S2 [M]: the announcement precedes `Closed` on the same connection.
@@ -377,6 +363,7 @@ impl Sealer {
         if self.certificate.is_none() && scope.is_in_committee() {
             let certificate = certificate.into_inner();
             self.certificate = Some((certificate.clone(), context.clock.get_time()));
+            self.closed_by_peers_at.get_or_insert(context.clock.get_time());
             // Rule S3 [M]: a faulty validator may have sent its `Closed` to this one only.
             scope.send_message(&scope.peers, RoundMessage::ClosedCertificate(certificate), context);
         }

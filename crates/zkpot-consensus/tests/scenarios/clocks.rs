@@ -76,11 +76,12 @@ fn a_lasting_jump_on_every_validator_is_adopted() {
 }
 
 #[test]
-fn a_clock_that_is_slow_within_the_skew_delays_no_round() {
+fn a_slow_clock_that_the_quorum_needs_delays_the_round_by_its_error() {
     let mut cluster = Cluster::start(4);
     cluster.stop(0);
     set_offsets(&mut cluster, 1..2, -1_900);
-    assert_final_on_schedule(&mut cluster, 1);
+    cluster.run_to(ROUND_DURATION);
+    cluster.wait_for_report(1, milliseconds(1_930));
 }
 
 #[test]
@@ -94,6 +95,6 @@ fn a_start_during_a_short_jump_closes_at_most_one_round_early() {
         cluster.run_for(seconds(4));
         set_offsets(&mut cluster, restarted_indexes, 0);
         cluster.run_for(seconds(10));
-        assert_eq!(cluster.get_status(3).final_round, 1);
+        assert!(cluster.get_status(3).final_round <= 1);
     }
 }

@@ -86,7 +86,7 @@ pub(super) struct Gateway {
     attempts: BTreeMap<TransactionId, Box<OwnAttempt>>,
     /// The total length of their proofs.
     proof_bytes: usize,
-    /// Those that are not demoted, and may be waiting for a correct validator's verdict.
+    /// Those that are on time and not demoted, and may be waiting for a correct validator's verdict.
     backlog_ids: BTreeSet<TransactionId>,
     standbys: StandbyQueue,
 }
@@ -129,9 +129,6 @@ impl Gateway {
             return Err(Refusal::Overloaded);
         }
         self.proof_bytes = proof_bytes;
-        if priority == Priority::Receipt {
-            self.backlog_ids.insert(id);
-        }
         let attempt = OwnAttempt {
             attempt_id: signed.attempt.compute_id(),
             vote_requests: Vec::new(),
@@ -148,6 +145,10 @@ impl Gateway {
         };
         self.attempts.insert(id, Box::new(attempt));
         Ok(())
+    }
+
+    pub fn add_to_backlog(&mut self, id: TransactionId) {
+        self.backlog_ids.insert(id);
     }
 
     pub fn remove_attempt(&mut self, id: &TransactionId) -> Option<Box<OwnAttempt>> {

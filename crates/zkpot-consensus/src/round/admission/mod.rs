@@ -31,8 +31,8 @@ use crate::checker::{AdmissionInput, AttemptRequest, CheckedAdmission, Request};
 use crate::clock::convert_to_ms;
 use crate::context::Context;
 use crate::{
-    DeclineReason, Effect, IdSet, JournalEntry, Refusal, RequestId, Response, RoundMessage,
-    Timestamp, Verdict,
+    DeclineReason, Effect, IdSet, JournalEntry, Priority, Refusal, RequestId, Response,
+    RoundMessage, Timestamp, Verdict,
 };
 
 /// What admission uses of its round and its replica.
@@ -142,6 +142,7 @@ impl Admitter {
                 let max_count = round.store.id_sets.get_max_id_count();
                 let source = Source { key: peer, is_peer: true, max_count };
                 self.voter.record_first_sight(ids.as_slice(), source, arrival, round);
+                self.voter.expect_attempts(peer, ids.as_slice(), round);
             }
             AdmissionInput::Vote(vote) => {
                 if let Some(admission) = self.gateway.handle_vote(vote, round) {
@@ -433,6 +434,10 @@ impl Admitter {
         }
         verdict.map_or(Ok(()), check_verdict)?;
         self.gateway.insert_attempt(request, transaction, priority, round)?;
+        // Rule S6: a sender can choose when to deliver a request that is accepted after the deadline.
+        if priority == Priority::Receipt && arrival.wall_ms < deadline_ms {
+            self.gateway.add_to_backlog(id);
+        }
         if verdict.is_some() {
             self.gateway.schedule_standby(id, round);
         }

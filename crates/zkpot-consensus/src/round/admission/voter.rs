@@ -117,6 +117,22 @@ impl Voter {
         }
     }
 
+    /// Makes sealing wait for the attempts of `ids`, which `gateway` has yet to forward (rule A12).
+    pub fn expect_attempts(
+        &mut self,
+        gateway: PublicKey,
+        ids: &[TransactionId],
+        round: &AdmissionContext,
+    ) {
+        let is_unresolved = |id: &&TransactionId| {
+            let verdict = self.transactions.get(id).and_then(|entry| entry.examination.verdict);
+            verdict != Some(Verdict::Invalid) && !round.store.is_admitted(id)
+        };
+        let unresolved_ids = self.unresolved_ids.entry(gateway).or_default();
+        let capacity = round.store.id_sets.get_max_id_count().saturating_sub(unresolved_ids.len());
+        unresolved_ids.extend(ids.iter().filter(is_unresolved).take(capacity));
+    }
+
     /// Returns whether a peer claims to have accepted the transaction `id` on time (rule A1).
     pub fn is_held_by_peer(&self, id: &TransactionId, round: &AdmissionContext) -> bool {
         let mut attempts = self.transactions.get(id).into_iter().flat_map(|entry| &entry.attempts);
@@ -293,8 +309,8 @@ impl Voter {
     }
 
     fn resolve_attempts(&mut self, id: &TransactionId) {
-        for (gateway, _) in self.transactions.get(id).iter().flat_map(|entry| &entry.attempts) {
-            self.unresolved_ids.get_mut(gateway).map(|ids| ids.remove(id));
+        for ids in self.unresolved_ids.values_mut() {
+            ids.remove(id);
         }
     }
 
