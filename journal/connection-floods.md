@@ -49,4 +49,4 @@ overdraft and a member's burst add up to 100 ms once. The flood's clients offer 
 | Handshakes in 6 s for 1,100 long polls | 15,337 | 1,100 |
 | The same for 2,000 | 19,932 | 2,092 |
 | Send queues of 500 unread downloads | 1,861 MiB, as reported | 19 MiB, and closed within 140 s |
-| Peak memory with 12,000 open connections | not measured | 483 to 506 MiB, against 405 for bare rustls and hyper |
+| Peak memory with 12,000 open connections | not measured | 483 to 506 MiB, or 554 with a prefaulted heap, against 405 for bare rustls and hyper |

@@ -54,6 +54,7 @@ One validator, a new TLS connection for each of 3,000 submissions, 128 rows:
 | --- | --- | --- |
 | Each inclusion proof hashed the whole record. | Keep the newest record's tree. | It had been 39% of the API's samples after an overloaded round. |
 | glibc grew each thread's heap by one `mprotect` per allocation. | `mallopt` | 30,548 calls became 8 for 12,000 connections. The local CPU time did not fall; the calls take the address space's write lock, and page faults are slow on the cluster. |
+| First writes to a page took a third of the API's time on the cluster. | Each API thread prefaults its share of 56 KiB per bank at the start. | About 90,000 faults became 21,000 for 12,000 connections. An idle validator then holds that memory. |
 | A TLS alert to a client that had closed drew a reset. | Skip it. | 1 of 16 packets per connection |
 | The kernel acknowledged the ClientHello separately. | `TCP_QUICKACK` off | 1 packet on plain sockets. With both changes the workload saved only one in all. |
 

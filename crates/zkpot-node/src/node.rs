@@ -11,7 +11,7 @@ use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
 
-use crate::allocator::configure_allocator;
+use crate::allocator::{configure_allocator, prefault_heap};
 use crate::api::{self, ApiSettings};
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
@@ -33,6 +33,8 @@ const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking
 /// One of them accepts connections.
 const MAX_API_BLOCKING_THREAD_COUNT: usize = 9;
 const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
+/// A connection and a proof.
+const BURST_BYTES_PER_BANK: usize = 56 << 10;
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
@@ -96,11 +98,12 @@ impl Node {
             workers: config.get_api_thread_count(),
             max_blocking: MAX_API_BLOCKING_THREAD_COUNT,
         };
+        let bank_count = writer.get_store().count_banks();
         // Clients have their own threads, so a flood of requests delays no peer's message.
         let runtimes = vec![
-            create_runtime("peer-network", PEER_THREAD_COUNTS)?,
-            create_runtime("api", api_thread_counts)?,
-            create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS)?,
+            create_runtime("peer-network", PEER_THREAD_COUNTS, 0)?,
+            create_runtime("api", api_thread_counts, bank_count * BURST_BYTES_PER_BANK)?,
+            create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS, 0)?,
         ];
         // The only worker starts the blocking threads, which inherit its priority.
         runtimes[2].spawn(async { lower_thread_priority(BACKGROUND_NICENESS) });
@@ -304,11 +307,17 @@ fn log_start(
     }
 }
 
-fn create_runtime(name: &str, thread_counts: ThreadCounts) -> Result<Runtime, NodeError> {
+/// Creates a runtime whose workers together prefault `heap_length` bytes.
+fn create_runtime(
+    name: &str,
+    thread_counts: ThreadCounts,
+    heap_length: usize,
+) -> Result<Runtime, NodeError> {
     tokio::runtime::Builder::new_multi_thread()
         .thread_name(name)
         .worker_threads(thread_counts.workers)
         .max_blocking_threads(thread_counts.max_blocking)
+        .on_thread_park(move || prefault_heap(heap_length / thread_counts.workers))
         .enable_all()
         .build()
         .map_err(NodeError::Resources)

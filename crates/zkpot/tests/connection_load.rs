@@ -246,7 +246,7 @@ fn saves_every_submission_during_a_flood_of_connections() {
 
 #[test]
 #[ignore = "needs a limit of 18,000 file descriptors"]
-fn holds_12_000_connections_in_45_kib_each() {
+fn holds_12_000_connections_in_600_mib() {
     let fixture = Fixture::start(12_000);
     let initial_mib = fixture.read_peak_memory_mib();
     let client_keys = &fixture.consortium.bank_keys;
@@ -264,5 +264,6 @@ fn holds_12_000_connections_in_45_kib_each() {
     }
     let memory_mib = fixture.read_peak_memory_mib();
     println!("{} open connections: from {initial_mib} to {memory_mib} MiB", streams.len());
-    assert!((memory_mib - initial_mib) * 1024 < 45 * streams.len());
+    // The limit is on the whole process, because it prefaults the heap for a burst.
+    assert!(memory_mib < 600);
 }

@@ -67,6 +67,11 @@ impl Store {
         })
     }
 
+    /// Returns the number of member banks in the newest stored configuration.
+    pub fn count_banks(&self) -> usize {
+        self.head.lock().snapshot.ledger.get_newest_configuration().get_member_count()
+    }
+
     pub fn read_record(&self, round: Round) -> Result<Option<FinalRecord>, StorageError> {
         self.read_final_round(round, Kind::Record, Key::Record(round))
     }
