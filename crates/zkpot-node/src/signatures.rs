@@ -28,7 +28,10 @@ impl SignatureScheme for ValidatorScheme {
             return Ed25519.are_all_valid(votes);
         }
         BatchEquation::new(votes).is_some_and(|BatchEquation { nonce_terms, key_terms }| {
-            is_edwards_sum_of_small_order(backend, &[nonce_terms, key_terms].concat())
+            // Any member chooses this input at all validators, so a panic must not stop them.
+            let terms = [nonce_terms, key_terms].concat();
+            std::panic::catch_unwind(|| is_edwards_sum_of_small_order(backend, &terms))
+                .unwrap_or(false)
         })
     }
 }
