@@ -28,6 +28,8 @@ pub(super) struct Schedule {
     /// Until when an unanswered attempt is repeated. The repetition joins the standby that the
     /// validator may hold, so it is useful after the deadline too.
     pub resend_end_time: Duration,
+    /// When no backlog can delay sealing any more (rule S6), so the record is read in any case.
+    pub record_time: Duration,
     /// When the submission ends, whatever is in flight.
     pub end_time: Duration,
 }
@@ -49,6 +51,7 @@ impl Schedule {
             deadline,
             retry_end_time: retry_timeout.min(deadline),
             resend_end_time: retry_timeout,
+            record_time: ((deadline + next_deadline) / 2).max(REQUEST_TIMEOUT),
             end_time,
         }
     }

@@ -69,13 +69,13 @@ impl SubmissionMachine {
         self.set_outcome(outcome, now);
     }
 
-    /// Starts to read the record if the round has closed and a quorum has refused. The other
-    /// validators first get as long again to answer, up to one poll interval, which usually makes
-    /// the read unnecessary.
+    /// Starts to read the record if the round has closed and a quorum has refused, or at
+    /// `record_time`. The other validators first get as long again to answer, up to one poll
+    /// interval, which usually makes the read unnecessary.
     pub(super) fn start_record_read(&mut self, now: Duration) -> Option<Action> {
         if self.record_read == RecordRead::Unneeded
             && self.is_round_closed(now)
-            && self.is_quorum_exhausted(now)
+            && (self.is_quorum_exhausted(now) || now >= self.schedule.record_time)
         {
             let elapsed = now.checked_sub(self.schedule.deadline).unwrap_or(now);
             self.record_read = RecordRead::DueAt(get_poll_time(now).min(now + elapsed));
