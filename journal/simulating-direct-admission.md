@@ -12,10 +12,10 @@ The monitors for both were written first and run on the consensus core of 0.1. O
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| The bank | a model of the client; the production state machine | The production one. Four of the faults below were in it. A faulty bank is that machine with its requests dropped or delayed. |
+| The bank | a model of the client; the production state machine | The production one. Five of the faults below were in it. A faulty bank is that machine with its requests dropped or delayed. |
 | Overload | thousands of proofs of 1 ms; tens of proofs of up to 3 s | The second, in one seed of 16. It exaggerates the gaps between verdicts, which is how the limits of S6 showed. |
 | A lost transaction | absent from the record; absent from some quorum of manifests | The second, as for receipts: it needs no adversary that also gets to propose. |
-| Speed | fewer seeds; a profile-guided build with LTO | Fewer seeds in CI. That build took 19.0 and 19.8 CPU-s for 1,000 seeds, against 19.9 and 21.1 without. Why it gained so little was not examined. |
+| Speed | fewer seeds; a profile-guided build with LTO | Fewer seeds in CI, 30,000 and 150 instead of 50,000 and 200, which keeps its time. That build took 19.0 and 19.8 CPU-s for 1,000 seeds, against 19.9 and 21.1 without. Why it gained so little was not examined. |
 
 A seed costs about 20 ms of CPU at 4 to 7 validators (0.1: 12 to 14 ms) and 1.9 s at 31 (1.5 s), on a loaded machine. No function of the core has over 3% of the profile.
 
@@ -37,6 +37,7 @@ No seed showed a fork or a lost receipt.
 | Client: the standby route probed only f + 1 validators, and replaced them after the deadline | 7 of 20,000 | it probes all |
 | Client: after half a round of backlog it waited as long again for the record, and ended `unknown` | directed test | at most one poll interval |
 | Client: one liar's transient code, or its claim to its peers, replaced `late` | 15 of 60,000; 6 of 341,000 | after the deadline another reason needs f + 1 validators, and is never `overloaded` |
+| Client: without retries, a sender whose only holder answered `unknown` never read the record | 2 of 20,000 | it reads it half a round after T in any case |
 
 Reading the design had shown more, which never reached the code: 16 standbys that cannot end block all others; a standby that is forwarded after
 T + 2 s is late at every validator that the bank did not reach (hence A12); and the announcement needs the connection of `Closed`.
@@ -52,6 +53,12 @@ Each of these failed a seed, and is now a stated limit instead of a fix.
 - **More than 16 withheld certificates wait for timers**, because A3 limits forwarding while certificates still arrive. That limit protects a cluster under overload.
 - **A validator that votes on a peer's claim after its own `Closed` promises nothing**, since a quorum's member may have sealed.
 
+## Where the monitor asked for too little
+
+A review of the code found two losses that the seeds had excused. The monitor owed a receipt only inside the round on every healthy clock, so it
+missed that f Byzantine `Closed` and one fast clock made all validators refuse an on-time bank. And it had copied from the code that a minority's standby is
+awaited only for `seal_delay`. Both rules were changed, and both excuses are gone.
+
 ## Weak tests that the mutants showed
 
 | Mutant | Why it passed | Change |
@@ -60,6 +67,6 @@ Each of these failed a seed, and is now a stated limit instead of a fix.
 | a refused request is no first sight | `Pending` gives the same stamp | links of the oldest wire version |
 | no wait for announced admissions | 200 random attacks never made the deciding proposal | a scripted attack |
 | no announcement | it "failed" only an assertion on a message counter | that assertion is gone; the same scripted attack |
-| stuck standbys keep their slots | `Idle` validators could not recover, so they had always been suspected, also in 0.1 | they now stay unsuspected |
+| stuck standbys keep their slots | `Idle` validators could not recover, so they had always been suspected, also in 0.1 | they now stay unsuspected, and the slots fill before the honest verdict |
 
 The regression test for endless nullification named a seed, which means nothing once the generator changes. It is now a directed scenario with a mutant.

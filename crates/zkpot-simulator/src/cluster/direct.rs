@@ -24,12 +24,12 @@ pub(super) struct DirectLog {
     /// The host's wall clock at that time.
     pub arrival_wall_ms: u64,
     /// Whether that was before the deadline, by any clock that the host can believe in.
-    is_before_deadline: bool,
+    pub is_before_deadline: bool,
     /// Whether the host was then in a healthy quorum that could admit the transaction.
     pub is_host_ready: bool,
     /// Whether it is a valid attempt that such a host got well inside the round.
     is_receipt_owed: bool,
-    /// Whether at most f validators could have closed the round by then.
+    /// Whether no quorum could have closed the round by then.
     was_round_open: bool,
     /// When it left the host's queue.
     passed_at_ms: Option<u64>,
@@ -69,9 +69,8 @@ impl Cluster {
                 && self.list_obliged_gateways(round).contains(host)
                 && self.monitor.is_admissible(transaction_id),
             passed_at_ms: None,
-            was_round_open: self.get_committee(round).is_some_and(|committee| {
-                (self.monitor.list_closed_hosts(round) | self.setup.byzantine).len()
-                    <= committee.get_fault_limit()
+            was_round_open: self.monitor.get_round(round).is_some_and(|log| {
+                !log.is_quorum(self.monitor.list_closed_hosts(round) | self.setup.byzantine)
             }),
             is_accepted: false,
             is_answered_on_arrival: false,

@@ -85,8 +85,7 @@ impl Cluster {
             (!self.is_overloaded(header, sent_at_ms)).then_some(Counter::AcceptedByQuorum)
         } else {
             // A link of the old wire version carries no announcement (rule S2).
-            let is_prompt = self.get_backlog_end_ms() < sent_at_ms
-                && self.compute_max_sealing_ms() < parameters.seal_delay.as_millis() as u64
+            let is_prompt = !self.is_overloaded(header, sent_at_ms)
                 && (seen & self.setup.old_wire_hosts).is_empty();
             (round_log.is_quorum(seen) && is_prompt).then_some(Counter::AcceptedByMinority)
         }

@@ -11,7 +11,7 @@ use crate::{HostIndex, HostSet, Violation};
 
 /// How long after a fault or a recovery a validator may still be suspected or slow.
 const SETTLING_TIME_MS: u64 = 2_000;
-/// A receipt is owed only this far inside a round, on every healthy clock.
+/// A gateway owes a receipt until this long before the deadline.
 const ROUND_MARGIN_MS: u64 = 200;
 /// Bounds the writes and round trips between the last verdict and the admission.
 const ADMISSION_MARGIN_MS: u64 = 1_000;
@@ -38,14 +38,25 @@ impl Cluster {
 
     /// Returns the gateways that owe a receipt for any valid transaction of `round` sent now.
     pub(super) fn list_obliged_gateways(&self, round: Round) -> HostSet {
-        let (now_ms, ready) = (self.get_time_ms(), self.list_ready_hosts(round));
-        let margin_ms = ROUND_MARGIN_MS + self.get_clock_error_ms();
-        let is_on_time = self.get_round_at(now_ms.saturating_sub(margin_ms)) == round
-            && self.get_round_at(now_ms + margin_ms) == round;
-        // Only more than f faulty clocks can have made a healthy validator close the round early.
-        let is_open =
-            (self.monitor.list_closed_hosts(round) & self.list_healthy_hosts()).is_empty();
-        if is_on_time && is_open { ready } else { HostSet::EMPTY }
+        self.list_open_hosts(round, ROUND_MARGIN_MS)
+    }
+
+    /// Returns the ready hosts whose clocks stay inside `round` for `duration_ms`, like the true
+    /// time. There is none if the other validators are a quorum, and so can close it without them.
+    pub(super) fn list_open_hosts(&self, round: Round, duration_ms: u64) -> HostSet {
+        let now_ms = self.get_time_ms();
+        let is_inside = |time_ms: u64| {
+            self.get_round_at(time_ms) == round && self.get_round_at(time_ms + duration_ms) == round
+        };
+        let is_open = |&index: &HostIndex| {
+            is_inside(now_ms)
+                && is_inside(now_ms.saturating_add_signed(self.hosts[index].clock_offset_ms))
+        };
+        let hosts = self.list_ready_hosts(round) - self.monitor.list_closed_hosts(round);
+        let hosts = HostSet::of(hosts.iter().filter(is_open));
+        let can_close =
+            self.monitor.get_round(round).is_none_or(|log| log.is_quorum(log.members - hosts));
+        if can_close { HostSet::EMPTY } else { hosts }
     }
 
     /// Checks the `response` of `host` to an on-time transaction that has not got its receipt.
@@ -94,7 +105,8 @@ impl Cluster {
         let Setup { ref parameters, round_duration_ms, old_wire_hosts, .. } = self.setup;
         let (id, deadline_ms) = (header.compute_id(), header.round * round_duration_ms);
         let logs = self.direct_requests.iter().filter(|log| log.transaction_id == id);
-        let logs = logs.filter(|log| log.is_host_ready && log.is_accepted);
+        let logs =
+            logs.filter(|log| log.is_host_ready && log.is_accepted && log.is_before_deadline);
         let holders = HostSet::of(logs.map(|log| log.host));
         let Some(log) = self.monitor.get_round(header.round) else { return 0 };
         let has_old_link = !(self.list_healthy_hosts() & old_wire_hosts).is_empty();
@@ -103,12 +115,10 @@ impl Cluster {
         let pause = Duration::from_millis(log.pause_before_seal_ms);
         let extension = if log.is_quorum(holders) {
             (pause >= parameters.min_drain_timeout).then_some(parameters.min_drain_timeout)
-        } else if holders.is_empty() {
-            (pause >= parameters.seal_delay).then_some(parameters.min_drain_timeout)
-        } else if has_old_link {
+        } else if has_old_link && !holders.is_empty() {
             Some(parameters.max_clock_skew)
         } else {
-            (pause >= parameters.seal_delay).then_some(parameters.seal_delay)
+            (pause >= parameters.seal_delay).then_some(parameters.min_drain_timeout)
         };
         let extension_ms = extension.map_or(u64::MAX, |duration| duration.as_millis() as u64);
         let limit_ms = deadline_ms + extension_ms.min(round_duration_ms / 2);

@@ -22,9 +22,8 @@ impl Cluster {
     /// Returns whether `submission`, if it is valid and starts now, must be saved.
     pub(super) fn is_receipt_owed(&self, submission: &Submission) -> bool {
         let Submission { round, reachable, .. } = *submission;
-        let hosts = self.list_obliged_gateways(round);
+        let hosts = self.list_open_hosts(round, self.get_on_time_margin_ms());
         submission.fault != BankFault::CrashAfterSending
-            && self.is_on_time(round, self.get_time_ms())
             && if submission.knows_only_genesis {
                 !(hosts & reachable & HostSet::of(0..self.setup.validator_count)).is_empty()
             } else {
@@ -120,10 +119,13 @@ impl Cluster {
         }
     }
 
-    fn is_on_time(&self, round: u64, started_at_ms: u64) -> bool {
-        let round_trips_ms = ON_TIME_ROUND_TRIP_COUNT * 2 * self.setup.bank_latency_ms.end();
-        started_at_ms + ON_TIME_MARGIN_MS.max(round_trips_ms)
-            <= round * self.setup.round_duration_ms
+    fn get_on_time_margin_ms(&self) -> u64 {
+        ON_TIME_MARGIN_MS.max(ON_TIME_ROUND_TRIP_COUNT * 2 * self.setup.bank_latency_ms.end())
+    }
+
+    /// Returns how long before the deadline `bank` started.
+    fn get_lead_ms(&self, bank: &BankProcess) -> u64 {
+        (bank.submission.round * self.setup.round_duration_ms).saturating_sub(bank.started_at_ms)
     }
 
     /// More than f validators can convince a bank that its own clock is slow.
@@ -133,7 +135,7 @@ impl Cluster {
         let fast = HostSet::of(self.setup.list_validators().iter().filter(is_faulty));
         let faulty_count = (fast | self.setup.byzantine).len();
         let mut committees = [1, bank.submission.round].into_iter().map(|r| self.get_committee(r));
-        self.is_on_time(bank.submission.round, bank.started_at_ms)
+        self.get_lead_ms(bank) >= self.get_on_time_margin_ms()
             && committees.all(|c| c.is_none_or(|c| faulty_count <= c.get_fault_limit()))
     }
 
@@ -149,6 +151,8 @@ impl Cluster {
         let Submission { route, reachable, knows_only_genesis, .. } = bank.submission;
         route == Route::Direct
             && !knows_only_genesis
+            && self.get_lead_ms(bank) + self.get_clock_error_ms() <= self.setup.round_duration_ms
+            && self.get_lead_ms(bank) >= self.get_on_time_margin_ms() + self.get_clock_error_ms()
             && (self.list_healthy_hosts() - reachable).is_empty()
             && self.get_backlog_end_ms() < bank.started_at_ms
     }

@@ -203,7 +203,9 @@ fn standbys_that_lack_one_vote_do_not_hold_back_another_banks() -> TestResult {
             cluster.start_bank(Submission { kind, reachable, fault, ..build_submission(bank) })?;
         }
     }
+    // The slots that become free at the deadline are taken again before this verdict.
     cluster.run_until(ROUND_MS - 100)?;
+    cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 800))?;
     cluster.start_bank(Submission { fault, ..build_submission(0) })?;
     assert_eq!(cluster.count_entries(1)?, 1);
     Ok(())
