@@ -43,6 +43,9 @@ of 3 s that begin with the flood. The machine had a load average of 70, so the t
 Nothing was lost, and a running flood meets the goal. Its start does not in two of six phases: the first handshake of each address, the
 overdraft and a member's burst add up to 100 ms once. The flood's clients offer only X25519, which is all that the server now supports.
 
+After the threads were [pinned](worker-pool.md), at a load average of 120, four more runs gave p99s of 23, 33 and 82 ms (without the
+raised priority); 47, 67 and 23; 31, 26 and 49; and 119, 215 and 101, where the flood reached only 14,000 a second. A quiet machine was not measured.
+
 | Case, one run each | 0.1 | Now |
 | --- | --- | --- |
 | CPU time per connection of a client that offers every group | 1.41 ms, P-384 | 0.65 ms, X25519 |

@@ -39,6 +39,20 @@ queue of 3 s, so on-time requests were stamped late.
 | workers at nice 5 | 0.6 | 0.4 | 1.5 | 1,963 / 2,213 |
 | nice 10, the allocator setting and the changes above | 1.2 | 0.13 | 0.6 | 1,259 / 1,647 |
 
+That was not the whole cause. On the cluster the API threads still waited 3 s for a core each second while they used 0.8: the kernel had
+put all four on one core. With 5,100 banks in 2 s, one run each, set from outside the process:
+
+| Variant | 21st handshake, p50 / p99, ms | Receipt p99, ms |
+| --- | --- | --- |
+| unchanged | 970 / 2,269 | 4,492 |
+| API threads pinned, one per core | 321 / 1,264 | 5,151 |
+| workers under `SCHED_IDLE` | 582 / 1,559 | 4,941 |
+| **API threads and workers pinned** | 290 / 959 | 4,504 |
+| API threads pinned, workers under `SCHED_IDLE` | 254 / 1,014 | 4,524 |
+
+Pinning more than halves the wait before the stamp, which is what loses a round; receipts are bound by throughput. `SCHED_IDLE` adds
+nothing to it, and any busy process would starve those threads.
+
 ## CPU time per submission
 
 One validator, a new TLS connection for each of 3,000 submissions, 128 rows:

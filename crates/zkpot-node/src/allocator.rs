@@ -1,7 +1,5 @@
 //! Tunes glibc's allocator for bursts of connections.
 
-use std::cell::Cell;
-
 /// Bounds the delay of a start to about a second.
 const MAX_PREFAULT_LENGTH: usize = 112 << 20;
 const PREFAULT_CHUNK_LENGTH: usize = 1 << 20;
@@ -21,17 +19,12 @@ pub(crate) fn configure_allocator() {
     }
 }
 
-/// Touches `length` bytes of the current thread's heap and frees them, once per thread.
+/// Touches `length` bytes of the current thread's heap and frees them.
 ///
 /// In a virtual machine, the first write to a page also faults on the host. That took a third of the
 /// API's time in the first burst after a start.
 pub(crate) fn prefault_heap(length: usize) {
-    thread_local! {
-        static IS_PREFAULTED: Cell<bool> = const { Cell::new(false) };
-    }
-    if !IS_PREFAULTED.replace(true) {
-        let chunk_count = length.min(MAX_PREFAULT_LENGTH) / PREFAULT_CHUNK_LENGTH;
-        let chunks = (0..chunk_count).map(|_| vec![1_u8; PREFAULT_CHUNK_LENGTH]);
-        std::hint::black_box(chunks.collect::<Vec<_>>());
-    }
+    let chunk_count = length.min(MAX_PREFAULT_LENGTH) / PREFAULT_CHUNK_LENGTH;
+    let chunks = (0..chunk_count).map(|_| vec![1_u8; PREFAULT_CHUNK_LENGTH]);
+    std::hint::black_box(chunks.collect::<Vec<_>>());
 }

@@ -9,6 +9,7 @@ use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
 use crate::NodeError;
+use crate::threads::CorePinning;
 use crate::workers::WorkerSettings;
 
 /// More threads would outrun the single consensus thread.
@@ -117,6 +118,14 @@ impl ValidatorConfig {
 
     pub(crate) fn get_api_thread_count(&self) -> usize {
         self.api_threads.map_or_else(get_default_thread_count, NonZeroUsize::get)
+    }
+
+    /// An explicit thread count, as from a launcher of several validators, disables pinning.
+    pub(crate) fn create_core_pinning(&self) -> CorePinning {
+        match self.api_threads.or(self.verifier_threads) {
+            None => CorePinning::new(get_default_thread_count()),
+            Some(_) => CorePinning::default(),
+        }
     }
 
     pub(crate) fn get_worker_settings(&self) -> WorkerSettings {

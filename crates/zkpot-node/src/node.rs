@@ -1,12 +1,13 @@
 //! Starts and stops a validator's threads, runtimes and listeners.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
@@ -94,16 +95,12 @@ impl Node {
         let directory = DataDirectory::open(&config.data_directory, identity)?;
         let files = decorate_files(directory.open_store_files()?);
         let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
-        let api_thread_counts = ThreadCounts {
-            workers: config.get_api_thread_count(),
-            max_blocking: MAX_API_BLOCKING_THREAD_COUNT,
-        };
         let bank_count = writer.get_store().count_banks();
         // Clients have their own threads, so a flood of requests delays no peer's message.
         let runtimes = vec![
-            create_runtime("peer-network", PEER_THREAD_COUNTS, 0)?,
-            create_runtime("api", api_thread_counts, bank_count * BURST_BYTES_PER_BANK)?,
-            create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS, 0)?,
+            create_runtime("peer-network", PEER_THREAD_COUNTS)?,
+            create_api_runtime(config, bank_count)?,
+            create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS)?,
         ];
         // The only worker starts the blocking threads, which inherit its priority.
         runtimes[2].spawn(async { lower_thread_priority(BACKGROUND_NICENESS) });
@@ -228,7 +225,7 @@ impl Node {
             inbox: inbox.clone(),
             metrics: Arc::clone(&metrics),
         };
-        workers.start_threads(context, supervisor)?;
+        workers.start_threads(context, config.create_core_pinning(), supervisor)?;
         let services = Services {
             storage: StorageService::start(
                 writer,
@@ -307,18 +304,34 @@ fn log_start(
     }
 }
 
-/// Creates a runtime whose workers together prefault `heap_length` bytes.
-fn create_runtime(
-    name: &str,
-    thread_counts: ThreadCounts,
-    heap_length: usize,
-) -> Result<Runtime, NodeError> {
-    tokio::runtime::Builder::new_multi_thread()
-        .thread_name(name)
-        .worker_threads(thread_counts.workers)
-        .max_blocking_threads(thread_counts.max_blocking)
-        .on_thread_park(move || prefault_heap(heap_length / thread_counts.workers))
-        .enable_all()
+fn configure_runtime(name: &str, thread_counts: ThreadCounts) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).enable_all();
+    builder.worker_threads(thread_counts.workers).max_blocking_threads(thread_counts.max_blocking);
+    builder
+}
+
+fn create_runtime(name: &str, thread_counts: ThreadCounts) -> Result<Runtime, NodeError> {
+    configure_runtime(name, thread_counts).build().map_err(NodeError::Resources)
+}
+
+/// Creates a runtime whose workers are prepared for a burst of `bank_count` submissions.
+fn create_api_runtime(config: &ValidatorConfig, bank_count: usize) -> Result<Runtime, NodeError> {
+    thread_local! {
+        static IS_PREPARED: Cell<bool> = const { Cell::new(false) };
+    }
+    let (workers, max_blocking) = (config.get_api_thread_count(), MAX_API_BLOCKING_THREAD_COUNT);
+    let pinning = Arc::new(config.create_core_pinning());
+    let inherited_pinning = Arc::clone(&pinning);
+    configure_runtime("api", ThreadCounts { workers, max_blocking })
+        .on_thread_start(move || inherited_pinning.unpin_current_thread())
+        // Only the workers park, not the blocking threads.
+        .on_thread_park(move || {
+            if !IS_PREPARED.replace(true) {
+                pinning.pin_current_thread();
+                prefault_heap(bank_count * BURST_BYTES_PER_BANK / workers);
+            }
+        })
         .build()
         .map_err(NodeError::Resources)
 }

@@ -1,5 +1,6 @@
-//! The scheduling priority and the CPU time of the current thread.
+//! The scheduling priority, the cores and the CPU time of the current thread.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -21,4 +22,78 @@ pub(crate) fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
     let start_time = clock_gettime(ClockId::ThreadCPUTime);
     let result = run();
     (result, (clock_gettime(ClockId::ThreadCPUTime) - start_time).try_into().unwrap_or_default())
+}
+
+/// Gives each thread of a pool a core of its own.
+///
+/// Once no core is idle, Linux wakes a thread on its waker's core. All API threads then share one
+/// core while verifiers of low priority hold the others. See `journal/worker-pool.md`.
+#[derive(Debug, Default)]
+pub(crate) struct CorePinning {
+    /// Empty if no thread is pinned.
+    cores: Vec<usize>,
+    pinned_count: AtomicUsize,
+}
+
+impl CorePinning {
+    /// Pins only a pool that has exactly one thread for each core of the current thread.
+    pub fn new(thread_count: usize) -> Self {
+        let cores = Some(list_allowed_cores()).filter(|cores| cores.len() == thread_count);
+        Self { cores: cores.unwrap_or_default(), ..Self::default() }
+    }
+
+    pub fn pin_current_thread(&self) {
+        if let Some(&core) = self.cores.get(self.pinned_count.fetch_add(1, Ordering::Relaxed)) {
+            set_allowed_cores(&[core]);
+        }
+    }
+
+    /// Undoes the pinning that a new thread has inherited.
+    pub fn unpin_current_thread(&self) {
+        if !self.cores.is_empty() {
+            set_allowed_cores(&self.cores);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn list_allowed_cores() -> Vec<usize> {
+    let Ok(set) = rustix::thread::sched_getaffinity(None) else { return Vec::new() };
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
+}
+
+#[cfg(target_os = "linux")]
+fn set_allowed_cores(cores: &[usize]) {
+    let mut set = rustix::thread::CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    if let Err(error) = rustix::thread::sched_setaffinity(None, &set) {
+        tracing::debug!(%error, ?cores, "cannot set the thread's cores");
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn list_allowed_cores() -> Vec<usize> {
+    Vec::new()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_allowed_cores(_: &[usize]) {}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pins_each_thread_to_another_core_only_if_their_numbers_are_equal() {
+        let cores = list_allowed_cores();
+        CorePinning::new(cores.len() + 1).pin_current_thread();
+        assert_eq!(list_allowed_cores(), cores);
+        let pinning = CorePinning::new(cores.len());
+        for &core in &cores {
+            pinning.pin_current_thread();
+            assert_eq!(list_allowed_cores(), [core]);
+        }
+        pinning.unpin_current_thread();
+        assert_eq!(list_allowed_cores(), cores);
+    }
 }

@@ -297,7 +297,13 @@ mod tests {
         let store = BenchmarkStore::open(directory.path().into(), inbox.clone(), &supervisor);
         let store = Arc::new(store.unwrap());
         let workers = WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0 });
-        workers.start_threads(create_context(Arc::clone(&store), inbox), &supervisor).unwrap();
+        workers
+            .start_threads(
+                create_context(Arc::clone(&store), inbox),
+                Default::default(),
+                &supervisor,
+            )
+            .unwrap();
         let job = build_job(1);
         workers.start_verification(job.clone());
         wait_until(|| store.inventory.borrow().required.contains(&job.benchmark_digest));

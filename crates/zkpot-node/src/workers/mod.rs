@@ -27,7 +27,7 @@ use crate::metrics::Metrics;
 use crate::requests::ClientRequest;
 use crate::storage::Store;
 use crate::supervisor::Supervisor;
-use crate::threads::lower_thread_priority;
+use crate::threads::{CorePinning, lower_thread_priority};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WorkerSettings {
@@ -65,12 +65,16 @@ impl WorkerPool {
     pub fn start_threads(
         &self,
         context: WorkerContext,
+        pinning: CorePinning,
         supervisor: &Supervisor,
     ) -> Result<(), NodeError> {
         let WorkerSettings { thread_count, niceness } = self.0.settings;
-        for (pool, context) in vec![(self.clone(), Arc::new(context)); thread_count] {
+        for (pool, context, pinning) in
+            vec![(self.clone(), Arc::new(context), Arc::new(pinning)); thread_count]
+        {
             supervisor.spawn_thread("verifier", move || {
                 lower_thread_priority(niceness);
+                pinning.pin_current_thread();
                 pool.run_worker(&context);
                 Ok(())
             })?;
