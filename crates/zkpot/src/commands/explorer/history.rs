@@ -7,7 +7,7 @@ use serde::Serialize;
 use tokio::sync::Mutex;
 use zkpot_bank::ScoreReport;
 use zkpot_client::{Client, ReadError};
-use zkpot_ledger::{BankId, Entry, Metric, Outcome, Round};
+use zkpot_ledger::{BankId, Outcome, Record, Round, Timing};
 
 /// The length of a bank's chart: a day of ten-minute rounds.
 const HISTORY_ROUND_COUNT: Round = 144;
@@ -17,9 +17,11 @@ const CONCURRENT_READ_COUNT: usize = 8;
 #[derive(Clone, Copy, Serialize)]
 pub struct Standing {
     round: Round,
+    deadline_ms: u64,
     #[serde(flatten)]
     score: ScoreReport,
     rank: u32,
+    ranked_bank_count: usize,
     reward: u64,
 }
 
@@ -40,7 +42,9 @@ impl HistoryCache {
         client: &Client,
         bank_id: BankId,
     ) -> Result<BankHistory, ReadError> {
-        let final_round = client.fetch_final_round().await?.value;
+        // An unconfirmed record can still be replaced, so it must not enter the cache.
+        let final_round = client.fetch_final_round().await?.require_confirmation()?.value;
+        let timing = client.get_chain().get_newest().timing;
         let mut rounds = self.0.lock().await;
         // A checkpoint verifies no earlier record.
         let first_round = (final_round + 1)
@@ -53,18 +57,27 @@ impl HistoryCache {
             .map(|round| client.fetch_record(round))
             .buffer_unordered(CONCURRENT_READ_COUNT);
         while let Some(final_record) = records.try_next().await? {
-            let (metric, entries) =
-                (final_record.record.header.metric, &final_record.record.entries);
-            let standings = entries.iter().filter_map(|entry| find_standing(metric, entry));
-            rounds.insert(final_record.record.header.round, standings.collect());
+            let record = &final_record.record;
+            rounds.insert(record.header.round, collect_standings(record, timing));
         }
-        let standings = rounds.values().filter_map(|round| round.get(&bank_id).copied()).collect();
+        let standings = (rounds.range(..=final_round))
+            .filter_map(|(_, standings)| standings.get(&bank_id).copied())
+            .collect();
         Ok(BankHistory { first_round, last_round: final_round, standings })
     }
 }
 
-fn find_standing(metric: Metric, Entry { header, outcome }: &Entry) -> Option<(BankId, Standing)> {
-    let Outcome::Scored { bank, rank, reward } = *outcome else { return None };
-    let score = ScoreReport::new(metric, header.get_submission()?.score);
-    Some((bank, Standing { round: header.round, score, rank: rank?, reward }))
+fn collect_standings(record: &Record, timing: Timing) -> BTreeMap<BankId, Standing> {
+    let ranked_entries = record.entries.iter().filter_map(|entry| {
+        let Outcome::Scored { bank, rank, reward } = entry.outcome else { return None };
+        Some((bank, entry.header.get_submission()?.score, rank?, reward))
+    });
+    let (round, ranked_bank_count) = (record.header.round, ranked_entries.clone().count());
+    let deadline_ms = timing.get_deadline_ms(round);
+    ranked_entries
+        .map(|(bank, counts, rank, reward)| {
+            let score = ScoreReport::new(record.header.metric, counts);
+            (bank, Standing { round, deadline_ms, score, rank, ranked_bank_count, reward })
+        })
+        .collect()
 }

@@ -1,6 +1,9 @@
 //! `zkpot explorer`: a read-only page on a loopback port, fed by verified reads.
 
+mod api;
+mod error;
 mod history;
+mod id_prefix;
 mod routes;
 
 use std::fmt;

@@ -1,44 +1,37 @@
-//! The page's assets and data.
+//! The page's assets, and who may request them and its data.
 
-use std::sync::Arc;
-
-use anyhow::Context;
-use axum::body::Bytes;
-use axum::extract::{Path, Request, State};
+use axum::Router;
+use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Json, Router};
-use serde::Serialize;
-use zkpot_bank::{Explanation, explain_transaction};
-use zkpot_client::{Session, StoredReceipt, get_time_ms, verify_admission};
-use zkpot_files::FileFormat;
-use zkpot_ledger::{BankId, ChainId, Round, Signer, Timing, TransactionId};
+use axum::routing::get;
+use zkpot_client::Session;
 
-use super::history::{BankHistory, HistoryCache};
-use crate::health;
-use crate::record_report::RecordReport;
+use super::api;
 
-const ASSETS: [(&str, &str, &str); 4] = [
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+const ASSETS: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/explorer.css", "text/css; charset=utf-8", include_str!("assets/explorer.css")),
-    ("/explorer.js", "text/javascript; charset=utf-8", include_str!("assets/explorer.js")),
-    ("/chart.js", "text/javascript; charset=utf-8", include_str!("assets/chart.js")),
+    ("/chart.js", JAVASCRIPT, include_str!("assets/chart.js")),
+    ("/dom.js", JAVASCRIPT, include_str!("assets/dom.js")),
+    ("/explorer.js", JAVASCRIPT, include_str!("assets/explorer.js")),
+    ("/format.js", JAVASCRIPT, include_str!("assets/format.js")),
+    ("/header.js", JAVASCRIPT, include_str!("assets/header.js")),
+    ("/health.js", JAVASCRIPT, include_str!("assets/health.js")),
+    ("/history.js", JAVASCRIPT, include_str!("assets/history.js")),
+    ("/leaderboard.js", JAVASCRIPT, include_str!("assets/leaderboard.js")),
+    ("/lookup.js", JAVASCRIPT, include_str!("assets/lookup.js")),
+    ("/panel.js", JAVASCRIPT, include_str!("assets/panel.js")),
+    ("/request.js", JAVASCRIPT, include_str!("assets/request.js")),
 ];
 const SECURITY_HEADERS: [(header::HeaderName, &str); 3] = [
     (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'"),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (header::CACHE_CONTROL, "no-store"),
 ];
-
-struct Explorer {
-    session: Session,
-    history: HistoryCache,
-}
-
-type SharedExplorer = State<Arc<Explorer>>;
 
 /// Serves the page under the secret path `prefix`.
 pub fn build_router(session: Session, prefix: &str) -> Router {
@@ -48,18 +41,10 @@ pub fn build_router(session: Session, prefix: &str) -> Router {
             get(move || async move { ([(header::CONTENT_TYPE, media_type)], content) }),
         )
     });
-    let api = Router::new()
-        .route("/consortium", get(describe_consortium))
-        .route("/status", get(query_status))
-        .route("/rounds/{round}", get(fetch_round))
-        .route("/banks/{bank_id}", get(fetch_history))
-        .route("/rounds/{round}/entries/{id}", get(explain_entry))
-        .route("/receipts", post(explain_receipt));
     router
-        .nest(&format!("{prefix}/api"), api)
-        .fallback((StatusCode::NOT_FOUND, "open the whole URL that `zkpot explorer` printed"))
+        .nest(&format!("{prefix}/api"), api::build_router(session))
+        .fallback((StatusCode::NOT_FOUND, "Open the whole URL that `zkpot explorer` last printed."))
         .layer(middleware::from_fn(restrict_to_loopback_names))
-        .with_state(Arc::new(Explorer { session, history: HistoryCache::default() }))
 }
 
 /// Refuses other host names, so that a website cannot read the scores by rebinding its own name to
@@ -71,82 +56,4 @@ async fn restrict_to_loopback_names(request: Request, next: Next) -> Response {
         return (StatusCode::FORBIDDEN, "the host must be 127.0.0.1 or localhost").into_response();
     }
     (SECURITY_HEADERS, next.run(request).await).into_response()
-}
-
-/// A failed look-up. The page shows its text.
-struct LookupError(anyhow::Error);
-
-impl<E: Into<anyhow::Error>> From<E> for LookupError {
-    fn from(error: E) -> Self {
-        Self(error.into())
-    }
-}
-
-impl IntoResponse for LookupError {
-    fn into_response(self) -> Response {
-        (StatusCode::UNPROCESSABLE_ENTITY, format!("{:#}", self.0)).into_response()
-    }
-}
-
-#[derive(Serialize)]
-struct Consortium {
-    chain_id: ChainId,
-    timing: Timing,
-    time_ms: u64,
-    /// Indexed by bank id.
-    bank_names: Vec<String>,
-    own_bank_id: Option<BankId>,
-}
-
-async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium> {
-    let (session, chain) = (&explorer.session, explorer.session.get_client().get_chain());
-    let (configuration, key) = (chain.get_newest(), session.get_key().ok());
-    Json(Consortium {
-        chain_id: configuration.chain_id,
-        timing: configuration.timing,
-        time_ms: get_time_ms(),
-        bank_names: configuration.banks.iter().map(|bank| bank.name.clone()).collect(),
-        own_bank_id: key.and_then(|key| configuration.find_bank_id(&key.get_public_key())),
-    })
-}
-
-async fn query_status(State(explorer): SharedExplorer) -> Json<health::Report> {
-    Json(health::collect_report(explorer.session.get_client()).await)
-}
-
-async fn fetch_round(
-    State(explorer): SharedExplorer,
-    Path(round): Path<Round>,
-) -> Result<Json<RecordReport>, LookupError> {
-    let client = explorer.session.get_client();
-    let final_record = client.fetch_record(round).await?.into_inner();
-    Ok(Json(RecordReport::new(&client.get_configuration(round), final_record)))
-}
-
-async fn fetch_history(
-    State(explorer): SharedExplorer,
-    Path(bank_id): Path<BankId>,
-) -> Result<Json<BankHistory>, LookupError> {
-    Ok(Json(explorer.history.fetch_history(explorer.session.get_client(), bank_id).await?))
-}
-
-async fn explain_entry(
-    State(explorer): SharedExplorer,
-    Path((round, id)): Path<(Round, TransactionId)>,
-) -> Result<Json<Explanation>, LookupError> {
-    let record = explorer.session.get_client().fetch_record(round).await?.into_inner().record;
-    let index = record.find_entry_index(id);
-    let index =
-        index.with_context(|| format!("the record of round {round} does not contain {id}"))?;
-    Ok(Json(explain_transaction(&explorer.session, &record.entries[index].header).await?))
-}
-
-async fn explain_receipt(
-    State(explorer): SharedExplorer,
-    file: Bytes,
-) -> Result<Json<Explanation>, LookupError> {
-    let StoredReceipt(proof) = StoredReceipt::decode_file(&file)?;
-    let chain = explorer.session.get_client().get_chain();
-    let header = verify_admission(&chain, &proof).context("the receipt is invalid")?;
-    Ok(Json(explain_transaction(&explorer.session, header).await?))
 }

@@ -1,0 +1,132 @@
+//! The page's data.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use zkpot_bank::{Explanation, explain_transaction};
+use zkpot_client::{Client, ReadError, Session, StoredReceipt, get_time_ms};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Round, Signer, Timing};
+
+use super::error::LookupError;
+use super::history::{BankHistory, HistoryCache};
+use super::id_prefix::IdPrefix;
+use crate::health;
+use crate::receipt_report::{ReceiptReport, verify_receipt};
+use crate::record_report::RecordReport;
+
+struct Explorer {
+    session: Session,
+    history: HistoryCache,
+}
+
+type SharedExplorer = State<Arc<Explorer>>;
+
+pub fn build_router(session: Session) -> Router {
+    Router::new()
+        .route("/consortium", get(describe_consortium))
+        .route("/status", get(query_status))
+        .route("/rounds/{round}", get(fetch_round))
+        .route("/rounds/{round}/entries", get(explain_entry))
+        .route("/banks/{bank_id}", get(fetch_history))
+        .route("/receipts", post(explain_receipt))
+        .with_state(Arc::new(Explorer { session, history: HistoryCache::default() }))
+}
+
+#[derive(Serialize)]
+struct Consortium {
+    chain_id: ChainId,
+    timing: Timing,
+    time_ms: u64,
+    /// Indexed by bank id.
+    bank_names: Vec<String>,
+    own_bank_id: Option<BankId>,
+}
+
+/// Asks no validator, so the page also uses it as a heartbeat.
+async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium> {
+    let (session, chain) = (&explorer.session, explorer.session.get_client().get_chain());
+    let (configuration, key) = (chain.get_newest(), session.get_key().ok());
+    Json(Consortium {
+        chain_id: configuration.chain_id,
+        timing: configuration.timing,
+        time_ms: get_time_ms(),
+        bank_names: configuration.banks.iter().map(|bank| bank.name.clone()).collect(),
+        own_bank_id: key.and_then(|key| configuration.find_bank_id(&key.get_public_key())),
+    })
+}
+
+#[derive(Serialize)]
+struct Status {
+    #[serde(flatten)]
+    health: health::Report,
+    /// Whether too few validators answered to confirm the latest record.
+    is_provisional: bool,
+}
+
+async fn query_status(State(explorer): SharedExplorer) -> Json<Status> {
+    let client = explorer.session.get_client();
+    let health = health::collect_report(client).await;
+    Json(Status { health, is_provisional: client.is_newest_record_provisional() })
+}
+
+async fn fetch_final_record(client: &Client, round: Round) -> anyhow::Result<FinalRecord> {
+    match client.fetch_record(round).await {
+        Err(ReadError::Absent { .. }) => bail!("round {round} is not final yet"),
+        Err(ReadError::Chain(error @ ChainError::BeforeCheckpoint { .. })) => {
+            bail!("{error}; set `genesis` to the genesis file")
+        }
+        result => Ok(result?.into_inner()),
+    }
+}
+
+async fn fetch_round(
+    State(explorer): SharedExplorer,
+    Path(round): Path<Round>,
+) -> Result<Json<RecordReport>, LookupError> {
+    let client = explorer.session.get_client();
+    let final_record = fetch_final_record(client, round).await?;
+    Ok(Json(RecordReport::new(&client.get_configuration(round), final_record)))
+}
+
+async fn fetch_history(
+    State(explorer): SharedExplorer,
+    Path(bank_id): Path<BankId>,
+) -> Result<Json<BankHistory>, LookupError> {
+    Ok(Json(explorer.history.fetch_history(explorer.session.get_client(), bank_id).await?))
+}
+
+#[derive(Deserialize)]
+struct EntryQuery {
+    id: String,
+}
+
+async fn explain_entry(
+    State(explorer): SharedExplorer,
+    Path(round): Path<Round>,
+    Query(EntryQuery { id }): Query<EntryQuery>,
+) -> Result<Json<Explanation>, LookupError> {
+    let prefix: IdPrefix = id.parse()?;
+    let entries = fetch_final_record(explorer.session.get_client(), round).await?.record.entries;
+    let index = (prefix.find_index(entries.iter().map(|entry| entry.header.compute_id()))?)
+        .with_context(|| format!("the record of round {round} does not contain {prefix}"))?;
+    Ok(Json(explain_transaction(&explorer.session, &entries[index].header).await?))
+}
+
+async fn explain_receipt(
+    State(explorer): SharedExplorer,
+    file: Bytes,
+) -> Result<Json<ReceiptReport>, LookupError> {
+    let StoredReceipt(proof) = StoredReceipt::decode_file(&file).context("cannot read the file")?;
+    let client = explorer.session.get_client();
+    if verify_receipt(client, &proof).is_err() {
+        // It may be signed under a configuration that this process has not learned yet.
+        client.synchronize().await?;
+    }
+    Ok(Json(ReceiptReport::explain_receipt(&explorer.session, &proof).await?))
+}

@@ -1,0 +1,58 @@
+// The validators' health, and the warnings that apply to the whole page.
+
+import { createElement, getElement, setText } from "./dom.js";
+import { Panel } from "./panel.js";
+import { fetchResult } from "./request.js";
+
+/** The explorer process itself waits up to 8 s for a validator. */
+const STATUS_TIMEOUT_MS = 20_000;
+const AVAILABILITY_LABELS = {
+  recovering: "recovering",
+  no_quorum: "no quorum",
+  not_member: "not a member",
+  no_benchmark: "no benchmark",
+};
+
+const panel = new Panel("health", renderStatus, clearStatus);
+let pollCount = 0;
+/** The latest final round, 0 before round 1 is final, or null while it is unknown. */
+export let finalRound = null;
+
+export function updateHealth() {
+  return panel.loadSelection("status", ++pollCount, (signal) =>
+    fetchResult("status", { signal: AbortSignal.any([signal, AbortSignal.timeout(STATUS_TIMEOUT_MS)]) }),
+  );
+}
+
+export function resetHealth() {
+  panel.resetSelection("The validators' health is unknown.");
+}
+
+function clearStatus() {
+  getElement("validators").replaceChildren();
+  setText(getElement("ledger-warning"), "");
+}
+
+function renderStatus(status) {
+  const items = status.validators.map(({ name, availability, error }) => {
+    if (availability === "ready") return createElement("li", { className: "ready" }, name);
+    return createElement("li", { title: error ?? "" }, `${name}: ${AVAILABILITY_LABELS[availability] ?? "unreachable"}`);
+  });
+  getElement("validators").replaceChildren(...items);
+  setText(getElement("ledger-warning"), listWarnings(status).join(" "));
+  if (status.final_round !== null) finalRound = Math.max(finalRound, status.final_round);
+  return `${status.ready_count} of ${items.length} are ready; a quorum is ${status.quorum_size}.`;
+}
+
+function listWarnings({ validators, read_error, is_provisional, stalled_round, is_benchmark_expired }) {
+  const readError = validators.every((validator) => validator.error) ? "no validator answers" : read_error;
+  const stallReason = validators.find((validator) => validator.stall_reason)?.stall_reason;
+  const duplicates = [...new Set(validators.flatMap((validator) => validator.duplicated_peers))];
+  return [
+    read_error && `The latest round is unknown: ${readError}.`,
+    is_provisional && "Too few validators answered to confirm the latest record.",
+    stalled_round && `Round ${stalled_round} is overdue${stallReason ? ` (${stallReason})` : ""}.`,
+    is_benchmark_expired && "No holdout is in force, so rounds pay nothing.",
+    duplicates.length && `A validator reports that two processes use the key of ${duplicates.join(", ")}.`,
+  ].filter(Boolean);
+}

@@ -1,0 +1,61 @@
+//! One receipt, as `receipt explain` and the explorer present it.
+
+use std::fmt;
+
+use anyhow::{Context, bail};
+use serde::Serialize;
+use zkpot_api::AdmissionProof;
+use zkpot_bank::{Explanation, Status, count_signatures, explain_transaction};
+use zkpot_client::{Client, Session, verify_admission};
+use zkpot_ledger::{ChainError, Header};
+
+/// Checks the signatures of `proof`, and returns the header that it shows to be saved.
+pub fn verify_receipt<'a>(
+    client: &Client,
+    proof: &'a AdmissionProof,
+) -> anyhow::Result<&'a Header> {
+    match verify_admission(&client.get_chain(), proof) {
+        Err(error @ ChainError::BeforeCheckpoint { .. }) => {
+            bail!("the receipt cannot be checked: {error}; set `genesis` to the genesis file")
+        }
+        result => result.context("the receipt is invalid"),
+    }
+}
+
+#[derive(Serialize)]
+pub struct ReceiptReport {
+    signature_count: usize,
+    has_retired_quorum: bool,
+    #[serde(flatten)]
+    pub explanation: Explanation,
+    /// Set if the final record lacks the transaction.
+    warning: Option<&'static str>,
+}
+
+impl ReceiptReport {
+    /// Verifies `proof`, and looks its transaction up in the final record.
+    pub async fn explain_receipt(
+        session: &Session,
+        proof: &AdmissionProof,
+    ) -> anyhow::Result<Self> {
+        let header = verify_receipt(session.get_client(), proof)?;
+        let explanation = explain_transaction(session, header).await?;
+        let has_retired_quorum = session.get_client().has_retired_quorum(header.round);
+        let warning = (explanation.status == Status::Absent).then_some(if has_retired_quorum {
+            "A quorum broke its promise, or its keys signed after their retirement."
+        } else {
+            "This receipt and that record prove that a quorum broke its promise."
+        });
+        let signature_count = count_signatures(proof);
+        Ok(Self { signature_count, has_retired_quorum, explanation, warning })
+    }
+}
+
+impl fmt::Display for ReceiptReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { signature_count, explanation, warning, .. } = self;
+        writeln!(formatter, "The receipt is valid: {signature_count} validators signed it.")?;
+        write!(formatter, "{explanation}")?;
+        warning.map_or(Ok(()), |warning| writeln!(formatter, "{warning}"))
+    }
+}

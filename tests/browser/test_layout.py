@@ -1,0 +1,45 @@
+"""Every figure is legible on a desktop and on a phone."""
+
+import pytest
+from actions import patch_responses, select_round
+from network import LONG_NAME
+from playwright.sync_api import expect
+
+VIEWPORTS = [{"width": 1280, "height": 720}, {"width": 375, "height": 667}]
+# Returns the texts that exceed their table's or chart's box, or whose line is under 11 px high.
+FIND_ILLEGIBLE_TEXTS = """() => {
+  const walker = document.createTreeWalker(document.querySelector("main"), NodeFilter.SHOW_TEXT);
+  const [range, texts] = [document.createRange(), []];
+  for (let node; (node = walker.nextNode()); ) {
+    range.selectNode(node);
+    const box = range.getBoundingClientRect();
+    const limit = node.parentElement.closest("svg, .scroll, section, main").getBoundingClientRect();
+    const isClipped = box.left < limit.left - 0.5 || box.right > limit.right + 0.5;
+    if (box.width && (isClipped || box.height < 11)) texts.push(node.data);
+  }
+  return texts;
+}"""
+
+
+@pytest.mark.parametrize("viewport", VIEWPORTS)
+def test_a_large_reward_and_a_long_name_are_legible(page, scenario, viewport):
+    page.set_viewport_size(viewport)
+    select_round(page, scenario.record["round"])
+    expect(page.locator("#entries")).to_contain_text(LONG_NAME)
+    for selector in ["#entries", "#charts"]:
+        expect(page.locator(selector)).to_contain_text("125,000,000")
+    assert page.evaluate(FIND_ILLEGIBLE_TEXTS) == []
+    assert page.evaluate("document.documentElement.scrollWidth") <= viewport["width"]
+
+
+def test_the_own_row_is_in_view_at_rank_55_of_60(page, scenario):
+    template = scenario.record["entries"][0]
+    entries = [
+        template | {"rank": rank, "bank_id": (rank + 5) % 60, "bank": f"Bank {rank}"}
+        for rank in range(1, 61)
+    ]
+    patch_responses(page, "rounds/*", lambda _: {"entries": entries})
+    select_round(page, scenario.record["round"])
+    for viewport in VIEWPORTS:
+        page.set_viewport_size(viewport)
+        expect(page.locator("#entries tr", has_text="Bank 55")).to_be_in_viewport(ratio=0.95)
