@@ -7,7 +7,8 @@ from playwright.sync_api import expect
 
 
 def test_lists_and_charts_the_rank_score_and_reward(page, scenario):
-    number, entry = scenario.record["round"], find_entry(scenario.record, 0)
+    number, entry = scenario.record["round"], find_entry(scenario.record, 1)
+    page.select_option("#bank", "1")
     figures = format_figures(entry)
     deadline = scenario.record["deadline"][:19].replace("T", " ")
     expect(page.locator("#standings tr", has_text=deadline).locator("td")).to_contain_text(
