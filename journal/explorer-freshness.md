@@ -24,7 +24,7 @@ These were chosen by reasoning; the alternatives were not built.
 
 - JavaScript's `toFixed` rounds an exact tie away from zero and Rust rounds it to even, so a recall of 1 in 16 was 6.3% on the page
   and 6.2% in `ledger show`.
-- A cost above 2^53 is a JSON float, which the page passed to `BigInt`. It then reported that the process did not answer.
+- By reading, a cost above 2^53 is a JSON float, which `BigInt` refuses. The page would have said that the process did not answer.
 - The page ignored a failed read of the latest round, such as a fork, an unconfirmed record and an expired holdout.
 - By reading, the history cache could keep a record that only f validators had supplied. It now needs a confirmed latest round.
 
