@@ -56,6 +56,8 @@ pub(crate) struct BenchmarkStore {
     cache: Mutex<VecDeque<Verifier>>,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
+    /// Keeps an upload and a download from both storing one benchmark.
+    import_lock: Mutex<()>,
     /// Held while an upload is in memory.
     upload_lock: Arc<tokio::sync::Mutex<()>>,
     inbox: Inbox,
@@ -81,6 +83,7 @@ impl BenchmarkStore {
             inventory: watch::Sender::new(inventory),
             cache: Mutex::default(),
             load_lock: Mutex::default(),
+            import_lock: Mutex::default(),
             upload_lock: Arc::default(),
             inbox,
             supervisor: supervisor.clone(),
@@ -143,6 +146,7 @@ impl BenchmarkStore {
         schema_digest: Option<Digest>,
         bytes: &[u8],
     ) -> Result<(), ImportError> {
+        let _guard = self.import_lock.lock();
         let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
         let actual = BenchmarkDigest(benchmark.get_digest());
         if actual != expected {
