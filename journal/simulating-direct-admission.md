@@ -52,6 +52,8 @@ Each of these failed a seed, and is now a stated limit instead of a fix.
 - **A link of the oldest wire version carries no `Pending`.** A standby of a minority then has 2 s.
 - **More than 16 withheld certificates wait for timers**, because A3 limits forwarding while certificates still arrive. That limit protects a cluster under overload.
 - **A validator that votes on a peer's claim after its own `Closed` promises nothing**, since a quorum's member may have sealed.
+- **A request that arrives during an ignored clock jump is dated by the clock's next setting**, if that precedes its turn in the queue.
+- **A validator votes for a late transaction that a quorum of slow and Byzantine validators has already admitted**, because it has fetched and stored it.
 
 ## Where the monitor asked for too little
 

@@ -1,7 +1,7 @@
 //! The execution of a scenario's actions.
 
 use rand::RngExt;
-use zkpot_consensus::{Event, MemoryStorage};
+use zkpot_consensus::{Event, MemoryStorage, Parameters};
 
 use super::{Cluster, Input};
 use crate::consortium::HOLDOUT_DIGEST;
@@ -62,6 +62,12 @@ impl Cluster {
                 for index in list_hosts(hosts) {
                     let jump_ms = self.hosts[index].clock_offset_ms.abs_diff(offset_ms);
                     self.monitor.coverage.increment_if(Counter::ClockJump, jump_ms > 1_000);
+                    let Parameters { max_clock_skew, clock_jump_delay, heartbeat_interval, .. } =
+                        self.setup.parameters;
+                    if u128::from(jump_ms) > max_clock_skew.as_millis() {
+                        self.hosts[index].jump_adopted_at_ms =
+                            now_ms + (clock_jump_delay + 2 * heartbeat_interval).as_millis() as u64;
+                    }
                     self.monitor.observe_clock_offset(index, offset_ms);
                     self.hosts[index].clock_offset_ms = offset_ms;
                     let (min_ms, max_ms) = &mut self.hosts[index].clock_offset_range_ms;

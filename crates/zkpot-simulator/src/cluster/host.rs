@@ -51,6 +51,8 @@ pub(super) struct Host {
     pub clock_offset_ms: i64,
     /// The lowest and the highest `clock_offset_ms` so far.
     pub clock_offset_range_ms: (i64, i64),
+    /// When the replica has adopted the last jump of the clock, at the latest.
+    pub jump_adopted_at_ms: u64,
     pub has_unstable_bank_links: bool,
     /// When it was last paused.
     pub resumed_at_ms: u64,
@@ -101,6 +103,7 @@ impl Host {
             admitted_at_ms: 0,
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
+            jump_adopted_at_ms: 0,
             has_unstable_bank_links: false,
             resumed_at_ms: 0,
             armed_crash: None,

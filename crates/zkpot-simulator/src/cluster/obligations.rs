@@ -82,8 +82,12 @@ impl Cluster {
 
     /// Returns whether `round` is open by any clock that `host` can believe in.
     pub(super) fn is_before_deadline(&self, host: HostIndex, round: Round) -> bool {
-        self.hosts[host].read_slowest_clock(self.get_time_ms())
-            < self.genesis.timing.get_deadline_ms(round)
+        let (host, now_ms) = (&self.hosts[host], self.get_time_ms());
+        // A request that waits during a jump is dated by whatever the clock is set to next.
+        let is_undetermined =
+            now_ms < host.jump_adopted_at_ms && self.setup.max_request_delay_ms > 0;
+        is_undetermined
+            || host.read_slowest_clock(now_ms) < self.genesis.timing.get_deadline_ms(round)
     }
 
     /// Returns the largest offset of a healthy clock.

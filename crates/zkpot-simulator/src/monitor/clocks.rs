@@ -21,12 +21,21 @@ pub(super) struct ClockLog {
     lastingly_fast: HostSet,
     /// For each clock that is ahead now, the time of its jump.
     jump_times_ms: Vec<Option<u64>>,
+    /// The furthest that each clock has been ahead.
+    max_leads_ms: Vec<u64>,
 }
 
 impl ClockLog {
     pub fn new(host_count: usize, max_skew_ms: u64) -> Self {
         let (slow, fast, lastingly_fast) = Default::default();
-        Self { max_skew_ms, slow, fast, lastingly_fast, jump_times_ms: vec![None; host_count] }
+        Self {
+            max_skew_ms,
+            slow,
+            fast,
+            lastingly_fast,
+            jump_times_ms: vec![None; host_count],
+            max_leads_ms: vec![0; host_count],
+        }
     }
 
     fn list_lastingly_fast(&self, now_ms: u64) -> HostSet {
@@ -41,6 +50,8 @@ impl Monitor {
     pub fn observe_clock_offset(&mut self, host: HostIndex, offset_ms: i64) {
         let clocks = &mut self.clocks;
         clocks.lastingly_fast = clocks.list_lastingly_fast(self.now_ms);
+        clocks.max_leads_ms[host] =
+            clocks.max_leads_ms[host].max(offset_ms.try_into().unwrap_or(0));
         if offset_ms > clocks.max_skew_ms as i64 {
             clocks.fast.insert(host);
             clocks.jump_times_ms[host].get_or_insert(self.now_ms);
@@ -65,10 +76,18 @@ impl Monitor {
         let signers = *closed_hosts | self.byzantine;
         let timing = self.ledger.get_configuration().timing;
         let early_ms = (timing.get_deadline_ms(round) - START_TIME_MS).saturating_sub(self.now_ms);
-        let Some(log) = self.get_round(round).filter(|_| early_ms > self.clocks.max_skew_ms) else {
+        let Some(log) = self.get_round(round) else {
             return Ok(());
         };
         let reject = |cause| Err(Violation::ClosedEarly { round, early_ms, cause });
+        if early_ms > self.clocks.max_leads_ms[host]
+            && !log.is_quorum(signers - HostSet::of([host]))
+        {
+            return reject("neither the signer's clock nor a quorum had closed it");
+        }
+        if early_ms <= self.clocks.max_skew_ms {
+            return Ok(());
+        }
         let faulty = (self.clocks.fast | self.byzantine) & log.members;
         if faulty.len() <= log.context.get_committee().get_fault_limit() && !faulty.contains(host) {
             return reject("at most f clocks were ahead");

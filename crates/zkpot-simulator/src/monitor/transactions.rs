@@ -193,19 +193,19 @@ impl Monitor {
         if certified.all(|attempt| attempt.is_reported_refused) {
             return reject("refused");
         }
-        let are_clocks_faulty =
-            self.rounds[round as usize - 1].is_quorum(self.clocks.slow | self.byzantine);
-        if self.is_late(round, attempt_ids[0]) && !are_clocks_faulty {
+        if self.is_late(round, attempt_ids[0]) {
             return reject("late");
         }
         Ok(())
     }
 
-    /// Returns whether the attempt was signed after the deadline and twice the clock skew.
+    /// Returns whether the attempt was signed after the deadline and twice the clock skew, and
+    /// no quorum of slow and Byzantine validators can admit it regardless.
     fn is_late(&self, round: Round, attempt_id: AttemptId) -> bool {
         let limit_ms =
             self.rounds[round as usize - 1].get_deadline_ms() + 2 * self.clocks.max_skew_ms;
         self.transactions.attempts.get(&attempt_id).is_none_or(|a| a.sent_at_ms > limit_ms)
+            && !self.rounds[round as usize - 1].is_quorum(self.clocks.slow | self.byzantine)
     }
 
     fn update_attempt(
