@@ -160,7 +160,11 @@ impl Session {
                 }
                 Answer::Unknown(_) | Answer::Cancelled => AttemptAnswer::Unanswered,
             };
-            let [start_us, end_us] = [attempt.start_time, attempt.end_time].map(convert_offset);
+            // Without a receipt, the client waits for an accepted attempt until the call ends.
+            let is_awaited = answer == AttemptAnswer::Accepted
+                && !matches!(report.outcome, SubmitOutcome::Saved(_));
+            let end_time = if is_awaited { report.end_time } else { attempt.end_time };
+            let [start_us, end_us] = [attempt.start_time, end_time].map(convert_offset);
             let gateway = self
                 .validators
                 .iter()

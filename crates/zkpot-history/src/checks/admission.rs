@@ -146,11 +146,9 @@ impl TransactionFacts<'_> {
 
     fn check_minority(&self, violations: &mut Violations) {
         // The sender itself can carry a quorum's votes across a split that they have not detected.
-        let undetected = self
-            .attempts
-            .iter()
-            .copied()
-            .filter(|attempt| !self.is_on_minority_side(attempt, PARTITION_DETECTION_US));
+        let undetected = self.attempts.iter().copied().filter(|attempt| {
+            attempt.vote_us.is_some() && !self.is_on_minority_side(attempt, PARTITION_DETECTION_US)
+        });
         if count_gateways(undetected) >= self.committee.get_quorum_size()
             && self.calls.iter().any(|call| call.certificate_us.is_some())
         {
@@ -198,15 +196,12 @@ impl TransactionFacts<'_> {
         promise: Promise,
         violations: &mut Violations,
     ) {
+        let was_accepted = attempt.vote_us.is_some() || attempt.answer == AttemptAnswer::Accepted;
+        // A validator accepts only an on-time attempt, and only until it detects a partition.
+        let may_accept = promise == Promise::MinorityIsRefused
+            && !self.is_on_minority_side(attempt, PARTITION_DETECTION_US);
         let is_excused = match attempt.answer {
-            // A vote needs an on-time attempt, and a validator that has not detected a partition.
-            AttemptAnswer::Accepted
-                if promise == Promise::MinorityIsRefused
-                    && self.is_on_minority_side(attempt, PARTITION_DETECTION_US) =>
-            {
-                false
-            }
-            AttemptAnswer::Accepted if promise == Promise::LateIsRefused => false,
+            _ if was_accepted && !may_accept => false,
             AttemptAnswer::Unanswered | AttemptAnswer::Accepted => {
                 attempt.time.get_duration_us() < REFUSAL_TIMEOUT_US
                     || self.has_fault(attempt, FaultEffect::Stopped)

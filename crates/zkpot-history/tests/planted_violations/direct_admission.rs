@@ -11,7 +11,12 @@ fn set_answers(call: &mut SubmissionEvent, answers: &[AttemptAnswer]) {
     let time = call.attempts[0].time;
     let answers = answers.iter().enumerate();
     call.attempts = answers
-        .map(|(gateway, &answer)| AttemptEvent { gateway, time, answer, vote_us: None })
+        .map(|(gateway, &answer)| AttemptEvent {
+            gateway,
+            time,
+            answer,
+            vote_us: (answer == ACCEPTED).then_some(time.start_us),
+        })
         .collect();
     call.start_us = Some(time.start_us);
 }
@@ -95,4 +100,11 @@ fn detects_a_standby_that_the_minority_never_refuses() {
     fixture.add_fault(FaultEffect::Partitioned, &[1]);
     fixture.submit(2, 1, 40, ACCEPTED).attempts[0].gateway = 1;
     fixture.assert_broken(&[Promise::MinorityIsRefused]);
+}
+
+#[test]
+fn detects_a_vote_for_a_late_submission_that_is_refused_afterwards() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 61, NO_QUORUM).attempts[0].vote_us = Some(62 * SECOND_US);
+    fixture.assert_broken(&[Promise::LateIsRefused]);
 }
