@@ -15,6 +15,7 @@ import multiprocessing
 import os
 import resource
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
@@ -73,9 +74,11 @@ def run_validators(program: Path, directory: Path, round_trip_ms: int) -> Iterat
     with contextlib.ExitStack() as stack:
         for path in directory.glob("validator-*/validator.toml"):
             text = path.read_text()
+            address = tomllib.loads(text)["api_listen_address"]
+            port = int(address.rpartition(":")[2])
+            # The genesis fixes the port. This fails if another process has taken it since.
+            socket.create_server(("127.0.0.1", port)).close()
             if round_trip_ms:
-                address = tomllib.loads(text)["api_listen_address"]
-                port = int(address.rpartition(":")[2])
                 text = text.replace(address, f"{PROXIED_HOST}:{port}")
                 proxy = multiprocessing.Process(target=run_proxy, args=(port, round_trip_ms / 1000))
                 proxy.start()
