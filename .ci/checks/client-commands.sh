@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Submits configuration changes to 31 validators.
+# Submits configuration changes to 31 validators, and runs the demo.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

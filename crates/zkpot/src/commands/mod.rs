@@ -26,7 +26,7 @@ use zkpot_output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Settle a round on this machine, with generated data, cheating banks and failing validators.
+    /// Settle a round on a rolling holdout on this machine, with generated data, cheating banks and failing validators.
     Demo(demo::Arguments),
     /// Create, release or fetch the labelled rows on which models are scored.
     #[command(subcommand)]

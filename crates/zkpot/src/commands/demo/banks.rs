@@ -43,8 +43,9 @@ impl Dataset {
     /// Trains on the benchmark itself, which a holdout round makes worthless.
     fn fit_benchmark(&self) -> anyhow::Result<PrivateModel> {
         let schema = self.population.get_schema();
-        let rows = self.population.generate_benchmark_rows(0, self.benchmark.get_row_count());
-        let rows = rows.quantize_rows(schema);
+        // Training needs a row of each class.
+        let row_count = self.benchmark.get_row_count().max(2);
+        let rows = self.population.generate_benchmark_rows(0, row_count).quantize_rows(schema);
         let options = TrainingOptions {
             hidden_widths: HIDDEN_WIDTHS.to_vec(),
             class_weight: ClassWeight::Ratio(1.0),

@@ -1,4 +1,4 @@
-//! `zkpot demo`: a whole round on this machine, with generated data, cheats and failures.
+//! `zkpot demo`: a rolling holdout on this machine, with generated data, cheats and failures.
 
 mod banks;
 mod plan;
@@ -7,7 +7,7 @@ mod scenario;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, value_parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zkpot_ledger::{MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
@@ -35,17 +35,16 @@ pub struct Arguments {
     /// The number of rounds with submissions.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     rounds: u16,
-    /// Score on a rolling holdout, which a curator releases only after the banks have registered their models.
-    #[arg(long)]
-    holdout: bool,
+    /// Score on a rolling holdout, which a curator releases only after the banks have registered their models. This is the default.
+    #[arg(long = "holdout")]
+    _holdout: bool,
+    /// Score on a fixed public benchmark instead. This takes four rounds less, but a bank could train on its rows.
+    #[arg(long, conflicts_with = "_holdout")]
+    public: bool,
 }
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        ensure!(
-            !self.holdout || self.rows >= 2,
-            "--holdout needs --rows 2 or more, because a cheating bank trains on both classes"
-        );
         // Each submission in flight has a connection to every validator.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -14,6 +14,8 @@ const BANKS_PER_CORE: usize = 20;
 const MAX_DEFAULT_BANK_COUNT: usize = 600;
 const MIN_ROUND_DURATION: Duration = Duration::from_secs(15);
 const MIN_STARTUP_DURATION: Duration = Duration::from_secs(3);
+/// A validator's start and its connections to its peers, without the verifier's tables.
+const PROCESS_START_COST: Duration = Duration::from_millis(150);
 /// A validator's signatures, TLS and storage for one submission, besides the verification.
 const ADMISSION_COST: Duration = Duration::from_millis(3);
 /// A round lasts this many times as long as its work takes on all cores. The burst compresses most
@@ -46,6 +48,7 @@ impl Plan {
         let default_bank_count = (core_count * BANKS_PER_CORE).min(MAX_DEFAULT_BANK_COUNT);
         let bank_count = arguments.banks.map_or(default_bank_count, |count| count as usize);
         let validator_count = usize::from(arguments.validators);
+        let is_holdout = dataset.benchmark.is_salted();
         let costs = Costs::measure(dataset)?;
         let spread_over_cores = |cost: Duration, count: usize| {
             cost.mul_f64(count as f64 / core_count.min(count) as f64)
@@ -54,23 +57,27 @@ impl Plan {
         let admission =
             spread_over_cores(costs.verify + ADMISSION_COST, bank_count * validator_count);
         let mut round_duration = MIN_ROUND_DURATION.max(admission * ROUND_SLACK_FACTOR);
-        if arguments.holdout {
-            // All proofs are made in the three rounds between the cut-off and the first scored round.
+        let warm_up = spread_over_cores(costs.warm_up, validator_count);
+        let mut startup = spread_over_cores(PROCESS_START_COST, validator_count);
+        if is_holdout {
+            // All proofs and verifier tables are made in the three rounds between the cut-off and
+            // the first scored round.
             let proof_count = (bank_count + 4) * usize::from(arguments.rounds);
-            round_duration =
-                round_duration.max(spread_over_cores(costs.prove, proof_count) * 2 / 3);
+            let preparation = spread_over_cores(costs.prove, proof_count) + warm_up;
+            round_duration = round_duration.max(preparation * 2 / 3);
+        } else {
+            startup += warm_up;
         }
-        let first_round = if arguments.holdout { RELEASE_ROUND + ACTIVATION_DELAY } else { 1 };
+        let first_round = if is_holdout { RELEASE_ROUND + ACTIVATION_DELAY } else { 1 };
         Ok(Self {
             core_count,
             validator_count,
             bank_count,
             row_count: dataset.benchmark.get_row_count(),
-            is_holdout: arguments.holdout,
+            is_holdout,
             scored_rounds: first_round..=first_round + Round::from(arguments.rounds) - 1,
             round_duration: Duration::from_secs(round_duration.as_secs()),
-            startup_duration: MIN_STARTUP_DURATION
-                + spread_over_cores(costs.warm_up, validator_count) * 2,
+            startup_duration: MIN_STARTUP_DURATION + startup * 2,
         })
     }
 
@@ -87,7 +94,8 @@ impl fmt::Display for Plan {
         write!(
             formatter,
             "Size for {core_count} cores: {bank_count} banks, {validator_count} validators, \
-             {row_count} {evaluation} rows, rounds of {round_duration:?}"
+             {row_count} {evaluation} rows, rounds of {round_duration:?} up to round {}",
+            self.scored_rounds.end()
         )
     }
 }

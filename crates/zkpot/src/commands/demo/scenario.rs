@@ -56,14 +56,21 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
         let announcement = Announcement { digest, schema_digest: genesis.schema_digest };
         sender.send_body(key, CUTOFF_ROUND, Body::Announcement(announcement)).await?;
         sender.settle_round(CUTOFF_ROUND, banks.sign_registrations(CUTOFF_ROUND), true).await?;
-        eprintln!("Round {CUTOFF_ROUND} is final: the curator releases the rows");
+        eprintln!("Round {CUTOFF_ROUND} is final: the curator uploads the rows");
         let curator = key.get_public_key();
         let holdout =
             AnnouncedHoldout { digest, curator, cutoff_round: CUTOFF_ROUND, first_round: None };
         client.upload_benchmark(key, banks.get_benchmark(), holdout.to_scheduled()).await?;
-        let release = sender.send_body(key, RELEASE_ROUND, Body::Release(Release { digest }));
+        let first_round = *plan.scored_rounds.start();
+        let release = async {
+            sender.send_body(key, RELEASE_ROUND, Body::Release(Release { digest })).await?;
+            eprintln!(
+                "Round {RELEASE_ROUND}: the curator releases the holdout for round {first_round}"
+            );
+            Ok(())
+        };
         requests = tokio::try_join!(prove_rounds(&banks, &plan), release)?.0;
-        sleep_until_ms(genesis.timing.get_deadline_ms(RELEASE_ROUND)).await;
+        sleep_until_ms(genesis.timing.get_deadline_ms(first_round - 1)).await;
     }
 
     let mut rounds = Vec::new();
@@ -82,7 +89,7 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
 }
 
 fn prepare_banks(arguments: Arguments) -> anyhow::Result<(Plan, Consortium, Banks)> {
-    let dataset = Dataset::generate(arguments.rows as usize, arguments.holdout)?;
+    let dataset = Dataset::generate(arguments.rows as usize, !arguments.public)?;
     let plan = Plan::measure(arguments, &dataset)?;
     eprintln!("{plan}");
     let mut consortium = Consortium::generate(
