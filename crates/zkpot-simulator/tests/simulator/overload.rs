@@ -110,3 +110,16 @@ fn peers_wait_for_the_demoted_attempt_of_a_gateway_whose_clock_is_behind() -> Te
     cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 3_000))?;
     cluster.save_submission(0, 0).map(drop)
 }
+
+#[test]
+fn peers_that_have_closed_wait_for_the_slow_verdict_of_the_only_holder() -> TestResult {
+    let mut cluster =
+        start_healthy_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(4) })?;
+    cluster.apply_action(Action::SetClocks(select_host(0), -100))?;
+    cluster.apply_action(Action::SlowVerifiers(select_host(0), 5_000))?;
+    cluster.run_until(ROUND_MS - 500)?;
+    let (reachable, fault) = (select_host(0), BankFault::CrashAfterSending);
+    cluster.start_bank(Submission { reachable, fault, ..build_submission(0) })?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
