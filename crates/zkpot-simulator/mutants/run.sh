@@ -20,8 +20,8 @@ run_tests() {
   local command=(cargo test --release -p zkpot-simulator --test simulator)
   "${command[@]}" --no-run &>"../$1.log" || { cat "../$1.log" >&2; exit 2; }
   # A counter that stays zero shows that code is missing, not that its absence does harm.
-  # The model check and the long outages take most of the time, and no mutant needs them.
-  "${command[@]}" -- --skip coverage_counter --skip model:: --skip outages:: &>"../$1.log"
+  # The long outages take most of the time, and no mutant needs them.
+  "${command[@]}" -- --skip coverage_counter --skip outages:: &>"../$1.log"
 }
 
 run_tests unpatched || { echo "the tests fail without any patch; see $scratch_directory" >&2; exit 2; }
