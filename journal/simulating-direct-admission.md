@@ -15,7 +15,7 @@ The monitors for both were written first and run on the consensus core of 0.1. O
 | The bank | a model of the client; the production state machine | The production one. Five of the faults below were in it. A faulty bank is that machine with its requests dropped or delayed. |
 | Overload | thousands of proofs of 1 ms; tens of proofs of up to 3 s | The second, in one seed of 16. It exaggerates the gaps between verdicts, which is how the limits of S6 showed. |
 | A lost transaction | absent from the record; absent from some quorum of manifests | The second, as for receipts: it needs no adversary that also gets to propose. |
-| Speed | fewer seeds; a profile-guided build with LTO | Fewer seeds in CI, 30,000 and 150 instead of 50,000 and 200, which keeps its time. That build took 19.0 and 19.8 CPU-s for 1,000 seeds, against 19.9 and 21.1 without. Why it gained so little was not examined. |
+| Speed | fewer seeds; a profile-guided build with LTO | Neither: CI keeps its seeds, and takes about half as long again. That build took 19.0 and 19.8 CPU-s for 1,000 seeds, against 19.9 and 21.1 without. Why it gained so little was not examined. |
 
 A seed costs about 20 ms of CPU at 4 to 7 validators (0.1: 12 to 14 ms) and 1.9 s at 31 (1.5 s), on a loaded machine. No function of the core has over 3% of the profile.
 
