@@ -98,7 +98,8 @@ impl Exchange {
     fn follow_inventory(&mut self, inventory: &Inventory) {
         let scheduled: BTreeSet<_> = inventory.scheduled.keys().copied().collect();
         let needed = &(&scheduled | &inventory.required) - &inventory.refused;
-        let missing = &needed - &inventory.stored;
+        let (stored, missing): (BTreeSet<_>, _) =
+            needed.into_iter().partition(|digest| inventory.contains_benchmark(*digest));
         self.downloads.retain(|digest, _| missing.contains(digest));
         for digest in missing {
             self.downloads.entry(digest).or_insert_with(|| Download {
@@ -109,7 +110,7 @@ impl Exchange {
                 query_interval: MIN_QUERY_INTERVAL,
             });
         }
-        let available = &scheduled & &inventory.stored;
+        let available = &scheduled & &stored;
         for digest in available.difference(&self.announced) {
             self.broadcast_message(BenchmarkMessage::Offer(*digest));
         }

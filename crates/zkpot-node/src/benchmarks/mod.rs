@@ -11,7 +11,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::{Event, Verdict};
-use zkpot_files::{FileErrorKind, FileFormat, IfExists};
+use zkpot_files::{Access, FileErrorKind, FileFormat, IfExists, create_directory};
 use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, TransactionId};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
@@ -23,6 +23,8 @@ use crate::{NodeError, StorageError};
 
 /// Two open rounds, the last final one and one that is being backfilled.
 const CACHE_CAPACITY: usize = 4;
+/// Holds the files that are being written, so that a start need not list the stored benchmarks.
+const STAGING_DIRECTORY: &str = "staging";
 
 /// Why a benchmark was not stored.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +42,10 @@ pub(crate) enum ImportError {
 /// Which benchmarks are held, and which ones should be.
 #[derive(Debug, Default)]
 struct Inventory {
-    stored: BTreeSet<BenchmarkDigest>,
+    /// Has one file per benchmark, named by digest. It can gain one per round, so it is never listed.
+    directory: PathBuf,
+    /// Those that count as missing until this process has stored them, even if their file exists.
+    unavailable: BTreeSet<BenchmarkDigest>,
     /// Those of the next rounds whose rows may have been released, each with its round's schema.
     scheduled: BTreeMap<BenchmarkDigest, Digest>,
     /// The scheduled ones that have another schema. They count as missing, and are not fetched.
@@ -49,8 +54,18 @@ struct Inventory {
     required: BTreeSet<BenchmarkDigest>,
 }
 
+impl Inventory {
+    fn contains_benchmark(&self, digest: BenchmarkDigest) -> bool {
+        !self.unavailable.contains(&digest) && self.get_path(digest).exists()
+    }
+
+    fn get_path(&self, digest: BenchmarkDigest) -> PathBuf {
+        self.directory.join(digest.to_string())
+    }
+}
+
 pub(crate) struct BenchmarkStore {
-    directory: PathBuf,
+    staging_directory: PathBuf,
     inventory: watch::Sender<Inventory>,
     /// The most recently used verifier is last.
     cache: Mutex<VecDeque<Verifier>>,
@@ -66,20 +81,13 @@ pub(crate) struct BenchmarkStore {
 
 impl BenchmarkStore {
     pub fn open(directory: PathBuf, inbox: Inbox, supervisor: &Supervisor) -> io::Result<Self> {
-        let mut inventory = Inventory::default();
-        for entry in fs::read_dir(&directory)? {
-            let entry = entry?;
-            match entry.file_name().to_string_lossy().parse() {
-                Ok(digest) => drop(inventory.stored.insert(digest)),
-                // The temporary file of an interrupted write.
-                Err(_) if entry.file_name().as_encoded_bytes().starts_with(b".tmp") => {
-                    fs::remove_file(entry.path())?;
-                }
-                Err(_) => {}
-            }
-        }
+        let staging_directory = directory.join(STAGING_DIRECTORY);
+        create_directory(&staging_directory, Access::OwnerOnly)?;
+        // The files of interrupted writes.
+        fs::read_dir(&staging_directory)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+        let inventory = Inventory { directory, ..Inventory::default() };
         Ok(Self {
-            directory,
+            staging_directory,
             inventory: watch::Sender::new(inventory),
             cache: Mutex::default(),
             load_lock: Mutex::default(),
@@ -91,7 +99,7 @@ impl BenchmarkStore {
     }
 
     pub fn contains_benchmark(&self, digest: BenchmarkDigest) -> bool {
-        self.inventory.borrow().stored.contains(&digest)
+        self.inventory.borrow().contains_benchmark(digest)
     }
 
     /// Returns the path of the benchmark's file if it is stored.
@@ -113,13 +121,13 @@ impl BenchmarkStore {
 
     pub async fn wait_until_stored(&self, digest: BenchmarkDigest) {
         let mut inventory = self.inventory.subscribe();
-        let stored = inventory.wait_for(|inventory| inventory.stored.contains(&digest)).await;
+        let stored = inventory.wait_for(|inventory| inventory.contains_benchmark(digest)).await;
         drop(stored.expect("the store owns the sender"));
     }
 
     /// Returns a file without a name, on the file system of the data directory.
     pub fn create_upload_file(&self) -> io::Result<fs::File> {
-        tempfile::tempfile_in(&self.directory)
+        tempfile::tempfile_in(&self.staging_directory)
     }
 
     /// Stores the benchmark in `file` if it has the `expected` digest and `schema_digest`.
@@ -153,7 +161,7 @@ impl BenchmarkStore {
             return Err(ImportError::WrongDigest { expected, actual });
         }
         self.check_schema(&benchmark, schema_digest)?;
-        if self.load_verifier(expected).is_some() {
+        if self.contains_benchmark(expected) && self.load_verifier(expected).is_some() {
             return Ok(());
         }
         self.write_benchmark(benchmark).map_err(|error| {
@@ -183,7 +191,7 @@ impl BenchmarkStore {
         tracing::error!(%digest, %expected, %actual, "refused a benchmark with another schema");
         self.cache.lock().retain(|verifier| verifier.get_benchmark().get_digest() != digest.0);
         self.inventory.send_modify(|inventory| {
-            inventory.stored.remove(&digest);
+            inventory.unavailable.insert(digest);
             inventory.refused.insert(digest);
         });
         Err(ImportError::WrongSchema { expected, actual })
@@ -205,7 +213,7 @@ impl BenchmarkStore {
             Err(error) => tracing::error!(%error, "cannot read a stored benchmark"),
         }
         self.inventory.send_modify(|inventory| {
-            inventory.stored.remove(&digest);
+            inventory.unavailable.insert(digest);
             inventory.required.insert(digest);
         });
         None
@@ -232,32 +240,50 @@ impl BenchmarkStore {
 
     /// Tells the replica whether it may vote for the release `id` of the benchmark `digest`.
     pub fn send_verdict(&self, id: TransactionId, digest: BenchmarkDigest) {
-        let mut verdict = Verdict::Valid;
-        if !self.contains_benchmark(digest) {
+        if self.contains_benchmark(digest) {
+            self.inbox.send_event(Event::ProofVerified(id, Verdict::Valid));
+        } else {
+            self.inbox.send_event(Event::ProofVerified(id, Verdict::BenchmarkUnavailable));
             self.require_benchmark(digest);
-            verdict = Verdict::BenchmarkUnavailable;
         }
-        self.inbox.send_event(Event::ProofVerified(id, verdict));
     }
 
-    /// Fetches the benchmark of a waiting proof until it is stored.
+    /// Fetches the benchmark of a waiting proof, and tells the replica once it is stored.
     pub fn require_benchmark(&self, digest: BenchmarkDigest) {
-        self.inventory.send_if_modified(|inventory| inventory.required.insert(digest));
+        let mut is_stored = false;
+        self.inventory.send_if_modified(|inventory| {
+            is_stored = inventory.contains_benchmark(digest);
+            if is_stored {
+                return false;
+            }
+            // A file that the operator copies in meanwhile would wake no waiting proof.
+            inventory.unavailable.insert(digest);
+            inventory.required.insert(digest)
+        });
+        if is_stored {
+            // It was stored meanwhile, and that event may have overtaken the proof's verdict.
+            self.inbox.send_event(Event::BenchmarkAvailable(digest));
+        }
     }
 
     fn get_path(&self, digest: BenchmarkDigest) -> PathBuf {
-        self.directory.join(digest.to_string())
+        self.inventory.borrow().get_path(digest)
     }
 
     fn write_benchmark(&self, benchmark: Benchmark) -> Result<(), NodeError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
-        benchmark
-            .write_file(&self.get_path(digest), IfExists::Replace)
-            .map_err(StorageError::File)?;
+        // The file's name is visible before it is durable.
+        self.inventory.send_if_modified(|inventory| inventory.unavailable.insert(digest));
+        let staged_path = self.staging_directory.join(digest.to_string());
+        benchmark.write_file(&staged_path, IfExists::Replace).map_err(StorageError::File)?;
+        let directory = self.inventory.borrow().directory.clone();
+        fs::rename(staged_path, self.get_path(digest))
+            .and_then(|()| fs::File::open(directory)?.sync_all())
+            .map_err(StorageError::Io)?;
         tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
         self.cache_verifier(benchmark);
         self.inventory.send_modify(|inventory| {
-            inventory.stored.insert(digest);
+            inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);
         });
         self.inbox.send_event(Event::BenchmarkAvailable(digest));
@@ -291,6 +317,30 @@ mod tests {
     use crate::tests::wait_until;
     use crate::workers::testing::{build_job, create_context};
     use crate::workers::{WorkerPool, WorkerSettings};
+
+    /// A store that listed its directory when it was opened would miss the second benchmark.
+    #[test]
+    fn looks_benchmarks_up_by_name_and_removes_interrupted_writes() {
+        let directory = tempfile::tempdir().unwrap();
+        let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
+        let [first, second, required] = [1, 2, 3].map(|byte| BenchmarkDigest([byte; 32]));
+        let create_file = |digest: BenchmarkDigest| {
+            fs::write(directory.path().join(digest.to_string()), []).unwrap();
+        };
+        let staged_path = directory.path().join("staging/.tmp123456");
+        fs::create_dir(staged_path.parent().unwrap()).unwrap();
+        fs::write(&staged_path, []).unwrap();
+        create_file(first);
+        let store =
+            BenchmarkStore::open(directory.path().into(), inbox, &Supervisor::default()).unwrap();
+        assert!(store.contains_benchmark(first) && !store.contains_benchmark(second));
+        store.require_benchmark(first);
+        store.require_benchmark(required);
+        [second, required].into_iter().for_each(create_file);
+        let results = [first, second, required].map(|digest| store.contains_benchmark(digest));
+        assert_eq!(results, [true, true, false]);
+        assert!(!staged_path.exists());
+    }
 
     /// The job keeps its priority when its round becomes final and its benchmark leaves the
     /// schedule, and the backfill waits for that job.

@@ -20,13 +20,8 @@ impl WorkerContext {
         let (digest, start_time) = (proofs[0].job.benchmark_digest, Instant::now());
         let Some(verifier) = self.benchmarks.load_verifier(digest) else {
             self.send_verdicts(proofs, std::iter::repeat(Verdict::BenchmarkUnavailable));
-            if self.benchmarks.contains_benchmark(digest) {
-                // It was stored meanwhile, and that event may have overtaken the verdicts.
-                self.inbox.send_event(Event::BenchmarkAvailable(digest));
-            } else {
-                // A job may outlast its round, and so the benchmark's entry in the schedule.
-                self.benchmarks.require_benchmark(digest);
-            }
+            // A job may outlast its round, and so the benchmark's entry in the schedule.
+            self.benchmarks.require_benchmark(digest);
             return;
         };
         let claims: Vec<_> = proofs.iter().map(|p| (&p.job.statement, &p.job.proof[..])).collect();
