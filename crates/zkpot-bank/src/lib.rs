@@ -38,4 +38,4 @@ pub use model::read_model_file;
 pub use score_report::ScoreReport;
 pub use send::SendOptions;
 pub use send_report::{ModelRefusal, OutcomeName, SendReport, count_signatures};
-pub use submission_report::{SubmissionReport, format_accuracy};
+pub use submission_report::SubmissionReport;

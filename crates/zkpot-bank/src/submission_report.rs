@@ -6,7 +6,6 @@ use serde::Serialize;
 use zkpot_client::Session;
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{Commitment, Round, Transaction, TransactionId};
-use zkpot_model::ConfusionMatrix;
 
 use crate::{BankError, ScoreReport};
 
@@ -50,9 +49,4 @@ impl fmt::Display for SubmissionReport {
         writeln!(formatter, "Score:      {}", self.score)?;
         writeln!(formatter, "Proof:      {} bytes", self.proof_bytes)
     }
-}
-
-/// Returns the accuracy of `score` as a percentage.
-pub fn format_accuracy(score: &ConfusionMatrix) -> String {
-    format!("{:.3}%", 100.0 * score.compute_accuracy())
 }

@@ -11,6 +11,7 @@ fn check_demo(options: &str, expected_round: u64, expected_refusals: &[(&str, &s
     let round = &report["rounds"][0];
     assert_eq!(round["round"], expected_round);
     assert_eq!(round["saved_count"], 4);
+    assert!(["precision", "recall"].iter().all(|key| round["leaderboard"][0].get(key).is_some()));
     let refusals = round["refusals"].as_array().unwrap().iter();
     let refusals: Vec<_> =
         refusals.map(|refusal| (&refusal["cheat"], &refusal["error_code"])).collect();

@@ -6,11 +6,10 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde::Serialize;
 use zkpot_api::ErrorCode;
-use zkpot_bank::format_accuracy;
+use zkpot_bank::ScoreReport;
 use zkpot_client::SubmitOutcome;
 use zkpot_client::audit::AuditSummary;
-use zkpot_ledger::{BankId, Entry, Outcome, Record, RecordHash, Round};
-use zkpot_model::ConfusionMatrix;
+use zkpot_ledger::{BankId, Entry, Metric, Outcome, Record, RecordHash, Round};
 
 use super::banks::{Cheat, Request};
 use super::plan::Plan;
@@ -53,7 +52,7 @@ struct Standing {
     rank: u32,
     bank: BankId,
     #[serde(flatten)]
-    score: ConfusionMatrix,
+    score: ScoreReport,
     reward: u64,
 }
 
@@ -62,7 +61,7 @@ struct Refusal {
     bank: BankId,
     cheat: Cheat,
     /// The score that the submission stated.
-    score: Option<ConfusionMatrix>,
+    score: Option<ScoreReport>,
     error_code: ErrorCode,
 }
 
@@ -84,6 +83,7 @@ impl RoundReport {
         is_holdout: bool,
     ) -> anyhow::Result<Self> {
         let (mut receipt_durations, mut refusals) = (Vec::new(), Vec::new());
+        let metric = record.header.metric;
         for Response { request, outcome, duration } in responses {
             let (bank, header) = (request.bank_id, request.transaction.get_header());
             let is_recorded = record.find_entry_index(header.compute_id()).is_some();
@@ -94,7 +94,9 @@ impl RoundReport {
                     Some(cheat),
                     SubmitOutcome::Refused(error) | SubmitOutcome::Unknown { refusal: Some(error) },
                 ) if !is_recorded && error.code == cheat.get_expected_code(is_holdout) => {
-                    let score = header.get_submission().map(|submission| submission.score);
+                    let score = header
+                        .get_submission()
+                        .map(|submission| ScoreReport::new(metric, submission.score));
                     refusals.push(Refusal { bank, cheat, score, error_code: error.code });
                 }
                 (cheat, _) => bail!(
@@ -109,7 +111,8 @@ impl RoundReport {
         let (saved_count, entry_count) = (receipt_durations.len(), bank_entries.count());
         ensure!(entry_count == saved_count, "{entry_count} entries for {saved_count} receipts");
         receipt_durations.sort_unstable();
-        let mut leaderboard: Vec<_> = record.entries.iter().filter_map(find_standing).collect();
+        let mut leaderboard: Vec<_> =
+            record.entries.iter().filter_map(|entry| find_standing(entry, metric)).collect();
         leaderboard.sort_by_key(|standing| (standing.rank, standing.bank));
         leaderboard.truncate(LEADERBOARD_LENGTH);
         Ok(Self {
@@ -125,9 +128,10 @@ impl RoundReport {
     }
 }
 
-fn find_standing(entry: &Entry) -> Option<Standing> {
+fn find_standing(entry: &Entry, metric: Metric) -> Option<Standing> {
     let Outcome::Scored { bank, rank, reward } = entry.outcome else { return None };
-    Some(Standing { rank: rank?, bank, score: entry.header.get_submission()?.score, reward })
+    let score = ScoreReport::new(metric, entry.header.get_submission()?.score);
+    Some(Standing { rank: rank?, bank, score, reward })
 }
 
 impl fmt::Display for Report {
@@ -155,21 +159,22 @@ impl fmt::Display for RoundReport {
              took {} ms and the slowest {} ms.\n",
             self.median_receipt_ms, self.max_receipt_ms
         )?;
-        let header = ["Rank", "Bank", "Accuracy", "True positives", "False positives", "Reward"];
+        let header = ["Rank", "Bank", "Accuracy", "Precision", "Recall", "Reward"];
         let rows = self.leaderboard.iter().map(|Standing { rank, bank, score, reward }| {
+            let [accuracy, precision, recall] = score.format_values();
             [
                 rank.to_string(),
                 format!("bank-{bank}"),
-                format_accuracy(score),
-                score.true_positives.to_string(),
-                score.false_positives.to_string(),
+                accuracy,
+                precision,
+                recall,
                 reward.to_string(),
             ]
         });
         let table = format_table(header, rows);
         writeln!(formatter, "{table}\n\nRefused, and absent from the record:")?;
         for Refusal { bank, cheat, score, error_code } in &self.refusals {
-            let accuracy = score.as_ref().map(format_accuracy).unwrap_or_default();
+            let [accuracy, ..] = score.as_ref().map(ScoreReport::format_values).unwrap_or_default();
             writeln!(formatter, "  bank-{bank} sent {cheat} ({accuracy}): {error_code}")?;
         }
         Ok(())
