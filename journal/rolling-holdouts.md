@@ -33,11 +33,34 @@ A commitment binds its schema, and a bank has one registration. Without more, ev
 first round of the new schema: earlier loses the last old holdouts, later the first new ones. An advance registration waits in a
 second table and takes effect in that round.
 
+## A validator's start
+
+A validator listed its benchmark directory at each start, and kept every digest in memory. It now asks the file system for one
+name at a time. A set of exceptions covers files that exist but do not count: damaged, of another schema, or not yet durable. The
+listing also removed interrupted writes, so those now go to `staging/`. One that release 0.1 left behind stays.
+
+| Time from the spawn to the log line `started`, and anonymous memory | 7 files | With 52,560 more |
+| --- | --- | --- |
+| Listing | 39 ms (33 to 54), 8.5 MiB | 88 ms (79 to 106), 10.9 MiB |
+| Look-up by name | 41 ms (37 to 53), 8.5 MiB | 43 ms (35 to 49), 8.5 MiB |
+
+These are the median and range of seven alternating starts, with a warm page cache and a load average of 35 on 32 cores. The added
+files were empty, since neither version opens them. Listing in the background was not built: the memory would still grow.
+
+## The demo
+
+A holdout needs five rounds where a public benchmark needs one. On 2 cores that took 107 s, of which about 25 s waited for verifier
+tables that validators cannot build before the release. With that work counted in rounds 2 to 4, it takes 87 s, and 60 s with
+`--public`. Each figure is one run on a loaded machine. The demo sends the curator's transactions itself, without `zkpot curator`.
+
 ## Mistakes that a review found
 
 - Removing the last curator revived the genesis's public benchmark. That change now ends every benchmark that has begun.
 - The curator accepted the rows of the published schema benchmark.
 - `verify` took a rolling holdout's digest from the submission itself, to stay offline. It now reads the record.
+- Not fixed: after a schema change that dropped two columns, the curator accepted a released file again with those columns cut.
+  It keeps only hashes of quantized rows. Hashing all of `accepted/` again would grow with the history, and cannot work for a
+  schema that also adds a column.
 
 ## 200 rounds under kills
 

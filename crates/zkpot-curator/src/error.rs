@@ -12,7 +12,9 @@ pub enum CuratorError {
     AlreadyRunning,
     #[error("cannot use the curator's database in the state directory: {0}")]
     Database(Box<redb::Error>),
-    #[error("the round has feature schema {0}; add a benchmark that has it with --schema-from")]
+    #[error(
+        "this round or a later one needs feature schema {0}; add a benchmark that has it with --schema-from"
+    )]
     MissingSchema(Digest),
     #[error("{file_name}: the {action} has no receipt: {cause}")]
     NotSaved { file_name: String, action: &'static str, cause: String },
