@@ -1,0 +1,322 @@
+"""Checks a `zkpot-bench run --history` file against the promises, with none of zkpot's code.
+
+Usage: python3 check_history.py HISTORY [--faults FILE] [--mutate]
+
+It needs PyNaCl. `--mutate` also plants one violation per check, and fails if one goes undetected.
+"""
+
+import argparse
+import json
+import math
+import struct
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import Any
+
+import ledger_encoding as encoding
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+SECOND_US = 1_000_000
+FAULTY_GATEWAY_GRACE_US = 4 * SECOND_US
+
+
+class HistoryCheck:
+    """Counts the cases that each check examined, and collects the violations."""
+
+    def __init__(self, history: Any) -> None:
+        self.history = history
+        self.case_counts: Counter[str] = Counter()
+        self.violations: dict[str, list[str]] = defaultdict(list)
+        self.headers: dict[int, Any] = {}
+        self.entries: dict[int, Any] = {}
+        self.fault_limit = (len(history["genesis"]["validators"]) - 1) // 3
+        self.quorum_size = len(history["genesis"]["validators"]) - self.fault_limit
+        self.changes: list[tuple[int, Any]] = []
+        self.check_reads()
+        self.check_records()
+        self.check_transactions()
+
+    def require_condition(self, check: str, is_met: object, case: object) -> None:
+        self.case_counts[check] += 1
+        if not is_met:
+            self.violations[check].append(str(case))
+
+    def get_deadline_us(self, number: int) -> int:
+        timing = self.history["genesis"]["timing"]
+        return int(timing["start_time_ms"] + number * timing["round_duration_ms"]) * 1000
+
+    def get_member_keys(self, role: str, number: int) -> list[str]:
+        keys = {member["name"]: member["public_key"] for member in self.history["genesis"][role]}
+        for change_round, member in self.changes:
+            if change_round + 2 <= number and member["name"] in keys:
+                keys[member["name"]] = member["public_key"]
+        return list(keys.values())
+
+    def find_faulty(self, start_us: int, end_us: int, *effects: str) -> set[int]:
+        return {
+            validator
+            for fault in self.history["faults"]
+            if fault["time"]["start_us"] <= end_us and start_us <= fault["time"]["end_us"]
+            if not effects or fault["effect"] in effects
+            for validator in fault["validators"]
+        }
+
+    def verify_certificate(self, certificate: Any, number: int, domain: int, claim: bytes) -> bool:
+        context = encoding.encode_hex(self.headers[number], "configuration_hash")
+        digest = encoding.compute_hash(domain, context + struct.pack("<Q", number) + claim)
+        keys = self.get_member_keys("validators", number)
+        try:
+            for item in certificate["signatures"]:
+                key = VerifyKey(bytes.fromhex(keys[item["signer"]]))
+                key.verify(bytes.fromhex(digest), bytes.fromhex(item["signature"]))
+        except BadSignatureError:
+            return False
+        return len({item["signer"] for item in certificate["signatures"]}) >= self.quorum_size
+
+    def check_reads(self) -> None:
+        first_shown_us: dict[int, dict[int, int]] = defaultdict(dict)
+        for read in sorted(self.history["reads"], key=lambda read: read["time"]["end_us"]):
+            shown = first_shown_us[read["validator"]]
+            earlier = [number for number in shown if shown[number] < read["time"]["start_us"]]
+            if read["answer"].get("error") == "not_final":
+                self.require_condition("prefix", max([0, *earlier]) < (read["round"] or 1), read)
+            if not (answer := read["answer"].get("final")):
+                continue
+            header = self.history["final_headers"][answer["header_index"]]["header"]
+            number = header["round"]
+            is_expected = number == (read["round"] or max([number, *earlier]))
+            self.require_condition("prefix", is_expected, read)
+            shown.setdefault(number, read["time"]["end_us"])
+            is_identical = self.headers.setdefault(number, header) == header
+            if answer["entries_index"] is not None:
+                entries = self.history["entry_lists"][answer["entries_index"]]
+                is_identical &= self.entries.setdefault(number, entries) == entries
+            self.require_condition("identical", is_identical, read)
+        last_round = self.history["last_round"]
+        for key in self.get_member_keys("validators", last_round):
+            shown = first_shown_us[self.history["validator_keys"].index(key)]
+            self.require_condition("recovery", shown and not self.history["failures"], key)
+        for number in range(1, last_round + 1):
+            times = [shown[number] for shown in first_shown_us.values() if number in shown]
+            timely_count = sum(time_us < self.get_deadline_us(number + 1) for time_us in times)
+            self.require_condition(
+                "recovery", len(times) >= self.quorum_size + self.fault_limit, number
+            )
+            self.require_condition("timely_finality", timely_count >= self.quorum_size, number)
+
+    def check_records(self) -> None:
+        balances = [0] * len(self.history["genesis"]["banks"])
+        registrations: list[tuple[int, int, str]] = []
+        for number in range(1, self.history["last_round"] + 1):
+            header, entries = self.headers[number], self.entries[number]
+            is_linked = encoding.compute_entries_root(entries) == header["entries_root"]
+            if previous := self.headers.get(number - 1):
+                is_linked &= encoding.compute_record_hash(previous) == header["previous_hash"]
+            self.require_condition("hash_chain", is_linked, number)
+            for entry in entries:
+                body, outcome = entry["header"]["body"], entry["outcome"]
+                if outcome.get("change") == "applied":
+                    edits = body["change"]["change"]["edits"]
+                    self.changes += [(number, value) for edit in edits for value in edit.values()]
+                elif "registered" in outcome:
+                    bank = outcome["registered"]["bank"]
+                    registrations.append((number, bank, body["registration"]["commitment"]))
+                elif "scored" in outcome and header["benchmark"]["evaluation"] != "public":
+                    cutoff = header["benchmark"]["evaluation"]["holdout"]["cutoff_round"]
+                    models = {item[1]: item[2] for item in registrations if item[0] <= cutoff}
+                    expected = models.get(outcome["scored"]["bank"])
+                    is_registered = body["submission"]["commitment"] == expected
+                    self.require_condition("holdout", is_registered, entry)
+            self.check_rewards(number, balances)
+        for final in self.history["final_headers"]:
+            certificate, number = final["certificate"], final["header"]["round"]
+            record_hash = bytes.fromhex(encoding.compute_record_hash(final["header"]))
+            claim = struct.pack("<I", certificate["claim"]["view"]) + record_hash
+            is_valid = self.verify_certificate(certificate, number, encoding.FINALIZE, claim)
+            self.require_condition("finality_certificate", is_valid, number)
+
+    def check_rewards(self, number: int, balances: list[int]) -> None:
+        header, bank_keys = self.headers[number], self.get_member_keys("banks", number)
+        candidates = []
+        for entry in self.entries[number]:
+            if outcome := entry["outcome"].get("scored"):
+                sender = (entry["header"]["round"], entry["header"]["sender"])
+                is_bound = sender == (number, bank_keys[outcome["bank"]])
+                self.require_condition("key_and_round", is_bound, entry)
+                score = entry["header"]["body"]["submission"]["score"]
+                correct_count = score["true_positives"] + score["true_negatives"]
+                positive_count = score["true_positives"] + score["false_negatives"]
+                baseline = max(positive_count, sum(score.values()) - positive_count)
+                transaction_id = encoding.compute_id(entry["header"])
+                candidates.append((correct_count, transaction_id, baseline, outcome))
+        best: dict[int, tuple[int, str]] = {}
+        for candidate in sorted(candidates, key=lambda item: (-item[0], item[1])):
+            best.setdefault(candidate[3]["bank"], candidate[:2])
+        ranking = [correct_count for correct_count, _ in best.values()]
+        weights = range(max(3, math.ceil(len(bank_keys) / 10)), 0, -1)
+        unallocated = header["reward_pool"]
+        for correct_count, transaction_id, baseline, outcome in candidates:
+            rank, reward = None, 0
+            if best[outcome["bank"]][1] == transaction_id:
+                index, tie_count = ranking.index(correct_count), ranking.count(correct_count)
+                share = sum(weights[index : index + tie_count]) * (correct_count > baseline)
+                rank = index + 1
+                reward = header["reward_pool"] * share // (sum(weights) * tie_count)
+            is_expected = (outcome["rank"], outcome["reward"]) == (rank, reward)
+            self.require_condition("rewards", is_expected, transaction_id)
+            balances[outcome["bank"]] += reward
+            unallocated -= reward
+        encoded = encoding.encode_list([balance.to_bytes(16, "little") for balance in balances])
+        expected = (encoding.compute_hash(encoding.BALANCES, encoded), unallocated)
+        actual = (header["balances_hash"], header["unallocated"])
+        self.require_condition("balances", actual == expected, number)
+        for read in self.history["balance_reads"]:
+            if read["round"] == number:
+                self.require_condition("balances", read["balances"] == balances, number)
+
+    def check_transactions(self) -> None:
+        calls_by_id = defaultdict(list)
+        for call in self.history["submissions"]:
+            calls_by_id[encoding.compute_id(call["header"])].append(call)
+        headers = [entry["header"] for entries in self.entries.values() for entry in entries]
+        recorded_ids = Counter(map(encoding.compute_id, headers))
+        for transaction_id, entry_count in recorded_ids.items():
+            is_sent_once = entry_count == 1 and transaction_id in calls_by_id
+            self.require_condition("recorded_was_sent", is_sent_once, transaction_id)
+        for proof in self.history["stored_proofs"]:
+            for call in calls_by_id.get(proof["transaction_id"], [])[:1]:
+                submission = call["header"]["body"]["submission"]
+                is_public = proof["proof_hash"] == submission["proof_hash"]
+                self.require_condition("public", is_public and not proof["contains_secret"], proof)
+        for transaction_id, calls in calls_by_id.items():
+            is_recorded = transaction_id in recorded_ids
+            for call in calls:
+                self.check_outcome(transaction_id, call, is_recorded, len(calls))
+            self.check_timing(calls, is_recorded)
+
+    def check_outcome(
+        self, transaction_id: str, call: Any, is_recorded: bool, call_count: int
+    ) -> None:
+        if not call["is_authentic"]:
+            self.require_condition("forgery_is_absent", not is_recorded, transaction_id)
+        if "saved" in call["outcome"]:
+            self.require_condition("saved_is_recorded", is_recorded, transaction_id)
+            if receipt := call["outcome"]["saved"].get("receipt"):
+                number, claim = call["header"]["round"], bytes.fromhex(transaction_id)
+                certificate = receipt["certificate"]
+                is_valid = self.verify_certificate(certificate, number, encoding.ACK, claim)
+                self.require_condition("receipt", is_valid, transaction_id)
+        elif call["outcome"] == "absent" or (call["outcome"] == "refused" and call_count == 1):
+            self.require_condition("refused_is_absent", not is_recorded, self.describe_call(call))
+
+    def describe_call(self, call: Any) -> str:
+        number = call["header"]["round"]
+        deadline_us = self.get_deadline_us(number)
+        start_ms = call["start_us"] and (call["start_us"] - deadline_us) // 1000
+        answers = Counter(str(attempt["answer"]) for attempt in call["attempts"])
+        outcome = "saved" if "saved" in call["outcome"] else f"{call['outcome']} {call['refusal']}"
+        prefix = encoding.compute_id(call["header"])[:8]
+        return f"{prefix} round {number} at {start_ms} ms: {outcome}, {dict(answers)}"
+
+    def check_timing(self, calls: list[Any], is_recorded: bool) -> None:
+        deadline_us = self.get_deadline_us(calls[0]["header"]["round"])
+        margin_us = max(400_000, 4 * self.history["bank_round_trip_us"])
+        for call in calls:
+            is_on_time = call["start_us"] and call["start_us"] + margin_us <= deadline_us
+            is_inadmissible = call["refusal"] in ("unknown_bank", "unregistered_commitment")
+            if not is_on_time or not call["is_authentic"] or is_inadmissible:
+                continue
+            case = self.describe_call(call)
+            self.require_condition("on_time_is_not_late", call["refusal"] != "late", case)
+            if len(self.find_faulty(call["start_us"], deadline_us + SECOND_US)) <= self.fault_limit:
+                self.require_condition("on_time_is_recorded", is_recorded, case)
+        attempts = [attempt for call in calls for attempt in call["attempts"]]
+        if not attempts:
+            return
+        case = self.describe_call(calls[0])
+        start_us = min(attempt["time"]["start_us"] for attempt in attempts)
+        end_us = max(attempt["time"]["end_us"] for attempt in attempts)
+        gateways = {attempt["gateway"] for attempt in attempts}
+        cutoff_us = deadline_us + self.history["clock_tolerance_us"]
+        if gateways & self.find_faulty(start_us, end_us, "byzantine", "clock_skew"):
+            cutoff_us += FAULTY_GATEWAY_GRACE_US
+        is_refused = all(call["outcome"] in ("refused", "absent") for call in calls)
+        is_excused = gateways & self.find_faulty(start_us, end_us, "byzantine", "stopped")
+        is_explicit = not is_recorded and (is_refused or is_excused)
+        if start_us > cutoff_us:
+            self.require_condition("late_is_refused", is_explicit, case)
+        for fault in self.history["faults"]:
+            targets, time = set(fault["validators"]), fault["time"]
+            is_minority = gateways <= targets and len(targets) < self.quorum_size
+            is_during = time["start_us"] < start_us and end_us < time["end_us"]
+            if fault["effect"] == "partitioned" and is_minority and is_during:
+                self.require_condition("minority_is_refused", is_explicit, case)
+
+
+def check_mutations(text: str) -> None:
+    """Requires each planted violation to add a report of its check."""
+    baseline = HistoryCheck(json.loads(text)["history"])
+    for check in baseline.case_counts:
+        history = json.loads(text)["history"]
+        plant_violation(history, check, baseline)
+        report_count = len(HistoryCheck(history).violations[check])
+        if report_count <= len(baseline.violations[check]):
+            sys.exit(f"the planted violation of {check} was not detected")
+    print(f"{len(baseline.case_counts)} planted violations were detected")
+
+
+def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
+    calls = [call for call in history["submissions"] if "saved" in call["outcome"]]
+    call = next(call for call in calls if call["start_us"])
+    entry, final = history["entry_lists"][-1][0], history["final_headers"][-1]
+    match check:
+        case "prefix":
+            history["reads"][-1].update(round=1, answer={"error": "not_final"})
+        case "identical" | "finality_certificate":
+            history["final_headers"].append({**final, "header": {**final["header"], "round": 1}})
+            answer = {"header_index": -1, "entries_index": None}
+            history["reads"][-1].update(answer={"final": answer})
+        case "recovery":
+            history["failures"].append("validator 0 exited")
+        case "timely_finality" | "late_is_refused":
+            history["genesis"]["timing"]["start_time_ms"] -= 60_000
+        case "hash_chain" | "rewards":
+            entry["outcome"]["scored"]["reward"] += 1
+        case "balances":
+            history["balance_reads"][0]["balances"][0] += 1
+        case "key_and_round" | "recorded_was_sent":
+            entry["header"]["round"] -= 1
+        case "holdout":
+            entry["header"]["body"]["submission"]["commitment"] = "00" * 32
+        case "public":
+            history["stored_proofs"][0]["contains_secret"] = True
+        case "forgery_is_absent":
+            call["is_authentic"] = False
+        case "receipt":
+            signatures = call["outcome"]["saved"]["receipt"]["certificate"]["signatures"]
+            signatures[baseline.quorum_size - 1 :] = signatures[:1]
+        case "saved_is_recorded" | "on_time_is_recorded":
+            call["header"]["chain_id"] = "00" * 32
+        case "refused_is_absent" | "on_time_is_not_late":
+            call.update(outcome="absent", refusal="late")
+        case "minority_is_refused":
+            for other in history["submissions"]:
+                other["outcome"] = "unknown"
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path)
+    parser.add_argument("--faults", type=Path, help="as for `zkpot-bench check`")
+    parser.add_argument("--mutate", action="store_true")
+    options = parser.parse_args()
+    events = json.loads(options.history.read_text())["history"]
+    if options.faults:
+        events["faults"] += json.loads(options.faults.read_text())
+    result = HistoryCheck(events)
+    print(json.dumps({"case_counts": result.case_counts, "violations": result.violations}))
+    if options.mutate:
+        check_mutations(options.history.read_text())
+    sys.exit(bool(result.violations))

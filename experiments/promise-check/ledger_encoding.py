@@ -1,0 +1,115 @@
+"""The encodings and hashes of rules version 2, for the JSON values that workloads produce."""
+
+import hashlib
+import struct
+from typing import Any
+
+HEADER, RECORD, LEAF, NODE, BALANCES, ACK, FINALIZE = 2, 5, 6, 7, 8, 33, 38
+SCORE_FIELDS = ("true_positives", "true_negatives", "false_positives", "false_negatives")
+
+
+def compute_hash(domain: int, encoding: bytes) -> str:
+    return hashlib.sha256(b"zkpot/1" + bytes([domain]) + encoding).hexdigest()
+
+
+def encode_hex(value: Any, *names: str) -> bytes:
+    return bytes.fromhex("".join(value[name] for name in names))
+
+
+def encode_optional_hash(value: str | None) -> bytes:
+    return b"\0" if value is None else b"\1" + bytes.fromhex(value)
+
+
+def encode_list(items: list[bytes]) -> bytes:
+    return struct.pack("<I", len(items)) + b"".join(items)
+
+
+def encode_text(text: str) -> bytes:
+    return struct.pack("<I", len(text.encode())) + text.encode()
+
+
+def encode_edit(edit: Any) -> bytes:
+    ((kind, value),) = edit.items()
+    member = encode_text(value["name"]) + encode_hex(value, "public_key")
+    if kind == "rotate_bank_key":
+        return b"\2" + member
+    addresses = encode_text(value["peer_address"]) + encode_text(value["api_url"])
+    return b"\5" + member + encode_hex(value, "operator_key") + addresses
+
+
+def encode_body(body: Any) -> bytes:
+    ((kind, value),) = body.items()
+    if kind == "registration":
+        return struct.pack("<BQ", 1, value["sequence_number"]) + encode_hex(value, "commitment")
+    if kind == "change":
+        approvals = [encode_hex(item, "operator_key", "signature") for item in value["approvals"]]
+        edits = encode_list([encode_edit(edit) for edit in value["change"]["edits"]])
+        return b"\2" + encode_hex(value["change"], "parent_hash") + edits + encode_list(approvals)
+    shape = value["architecture"]
+    return (
+        b"\3"
+        + encode_hex(value, "benchmark_digest")
+        + struct.pack("<BH", 0, shape["feature_count"])
+        + encode_list([struct.pack("<H", width) for width in shape["hidden_widths"]])
+        + encode_hex(value, "commitment")
+        + struct.pack("<4I", *(value["score"][name] for name in SCORE_FIELDS))
+        + encode_hex(value, "proof_hash")
+        + bytes([value["proof_version"]])
+        + encode_optional_hash(value.get("cutoff_record_hash"))
+    )
+
+
+def encode_header(header: Any) -> bytes:
+    position = encode_hex(header, "chain_id") + struct.pack("<Q", header["round"])
+    return position + encode_hex(header, "sender") + encode_body(header["body"])
+
+
+def compute_id(header: Any) -> str:
+    return compute_hash(HEADER, encode_header(header))
+
+
+def encode_outcome(outcome: Any) -> bytes:
+    ((kind, value),) = outcome.items()
+    if kind == "change":
+        return bytes([2, value == "superseded"])
+    if kind == "registered":
+        return struct.pack("<BI?", 1, value["bank"], value["is_current"])
+    rank = b"\0" if value["rank"] is None else struct.pack("<BI", 1, value["rank"])
+    return struct.pack("<BI", 0, value["bank"]) + rank + struct.pack("<Q", value["reward"])
+
+
+def compute_entries_root(entries: list[Any]) -> str:
+    if not entries:
+        return compute_hash(NODE, b"")
+    if len(entries) == 1:
+        (entry,) = entries
+        return compute_hash(LEAF, encode_header(entry["header"]) + encode_outcome(entry["outcome"]))
+    split = 1 << ((len(entries) - 1).bit_length() - 1)
+    children = compute_entries_root(entries[:split]) + compute_entries_root(entries[split:])
+    return compute_hash(NODE, bytes.fromhex(children))
+
+
+def encode_benchmark(benchmark: Any) -> bytes:
+    prefix = struct.pack("<BQ", 1, benchmark["first_round"]) + encode_hex(benchmark, "digest")
+    if benchmark["evaluation"] == "public":
+        return prefix + b"\0"
+    holdout = benchmark["evaluation"]["holdout"]
+    return prefix + struct.pack("<BQ", 1, holdout["cutoff_round"]) + encode_hex(holdout, "curator")
+
+
+def compute_record_hash(header: Any) -> str:
+    """Supports the metric `accuracy`, and no rolling holdouts."""
+    parts = [
+        encode_hex(header, "chain_id") + struct.pack("<Q", header["round"]),
+        encode_hex(header, "previous_hash", "configuration_hash"),
+        b"\2" + encode_optional_hash(header["scheduled_configuration_hash"]),
+        encode_benchmark(header["benchmark"]),
+        struct.pack("<BI", 0, header["entry_count"]) + encode_hex(header, "entries_root"),
+        struct.pack("<QQ", header["reward_pool"], header["unallocated"]),
+        encode_hex(header, "balances_hash"),
+        encode_list([struct.pack("<H", index) for index in header["proposer_order"]]),
+    ]
+    for name in ("next_round", "round_after_next"):
+        parts.append(encode_benchmark(header["upcoming"][name]["scheduled"]))
+        parts.append(encode_optional_hash(header["upcoming"][name]["cutoff_record_hash"]))
+    return compute_hash(RECORD, b"".join(parts) + encode_list([]))
