@@ -247,7 +247,8 @@ fn two_hundred_rounds_have_new_holdouts_while_the_curator_and_ten_validators_are
     assert!(digests.len() >= 180);
     // The ledger scores bank 2 as rows that it never saw do, within sampling error.
     assert!(
-        (accuracies[2] - unseen_accuracy).abs() < 0.003 && fitted_accuracy > unseen_accuracy + 0.02
+        (accuracies[2] - unseen_accuracy).abs() < 0.003
+            && 1.0 - fitted_accuracy < (1.0 - unseen_accuracy) / 10.0
     );
     cluster.run_command(format!("audit {AUDITOR}")).unwrap();
 }
