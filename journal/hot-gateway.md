@@ -14,7 +14,7 @@ gateway gets 28% of all submissions, so we expected its uplink to saturate first
 - **Shed.** It refuses with `overloaded`, and the client takes another gateway at once.
 
 `workloads/hot-gateway.toml` offers 160 submissions a second, so that verification is not the limit, and pauses the 10 busiest
-gateways for the last 10 s. It ran on the 31 machines of [scaling](../docs/scaling.md), with one load generator. Each row is one
+gateways for the last 10 s. It ran on the 31 machines of [scaling](performance-0.1.md#scaling), with one load generator. Each row is one
 run, so differences under about 20% mean little. No run had a violation or a missing on-time submission.
 
 | Link of each validator | Policy | Receipt p50, ms | p99, ms | Finality, ms | Busiest egress, Mbit/s |

@@ -3,7 +3,7 @@
 ## Problem
 
 `banks-12000` sends 320 submissions a second for 30 s, and pauses the 10 busiest validators halfway. The target was a receipt
-p99 of 1 s and finality within 3 s. [Scaling](../docs/scaling.md) has the machines and the roofline. We sampled each
+p99 of 1 s and finality within 3 s. [Scaling](performance-0.1.md#scaling) has the machines and the roofline. We sampled each
 thread's CPU time and each validator's histograms every 5 s. Each row is one run, and the machines are shared, so only large
 differences mean anything. No run had a violation.
 
