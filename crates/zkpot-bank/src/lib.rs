@@ -17,6 +17,7 @@
 
 mod agent;
 mod bank;
+pub mod creation;
 mod error;
 mod explanation;
 mod memory;

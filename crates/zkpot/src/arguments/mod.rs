@@ -8,6 +8,6 @@ mod table;
 
 pub use self::config::ConfigArgument;
 pub use self::range::RangeArguments;
-pub use self::table::{TableArguments, TableReport};
+pub use self::table::TableArguments;
 pub use audit::AuditArguments;
 pub use send::SendArguments;

@@ -2,20 +2,17 @@
 
 mod holdout;
 
-use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
-use serde::Serialize;
+use zkpot_bank::creation::{BenchmarkReport, SchemaSource, create_benchmark};
 use zkpot_client::prepare_output_path;
-use zkpot_files::{Access, FileFormat, IfExists, write_atomically};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
-use zkpot_train::table::{read_dataset, read_schema_dataset};
-use zkpot_train::{OriginalValues, generate_secret};
 
-use crate::arguments::{TableArguments, TableReport};
+use crate::arguments::TableArguments;
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -59,86 +56,15 @@ pub struct CreateArguments {
 }
 
 impl CreateArguments {
-    fn create_benchmark(self) -> anyhow::Result<CreateReport> {
+    fn create_benchmark(self) -> anyhow::Result<BenchmarkReport> {
         prepare_output_path(&self.output)?;
         let options = self.table_arguments.to_options(MAX_ROW_COUNT);
-        let (schema, dataset, summary) = if let Some(path) = &self.schema_from {
-            let schema = Benchmark::read_file(path)?.get_schema().clone();
-            let label_name = self.label_column.as_deref().unwrap_or(schema.get_label_name());
-            let (dataset, summary) =
-                read_schema_dataset(&self.rows, &schema, label_name, &options)?;
-            (schema, dataset, summary)
-        } else {
-            let label_name = self.label_column.expect("clap requires it without --schema-from");
-            let (dataset, summary) = read_dataset(&self.rows, &label_name, &options)?;
-            (dataset.fit_schema()?, dataset, summary)
-        };
-        let (salt, access) = if self.holdout {
-            (generate_secret(), Access::OwnerOnly)
-        } else {
-            (Benchmark::PUBLIC_SALT, Access::Public)
-        };
-        let (benchmark, original_values) = dataset.into_benchmark(schema, salt)?;
-        let data =
-            TableReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
-        // No bank imports against a secret benchmark, so its rows get no second copy.
-        let values_path = (!self.holdout).then(|| OriginalValues::get_path(&self.output));
-        if let Some(path) = &values_path {
-            write_original_values(&original_values, path)?;
-        }
-        write_atomically(&self.output, &benchmark.encode_file(), access, IfExists::Fail)?;
-
-        let schema = benchmark.get_schema();
-        let constant_columns = schema.get_columns().iter().filter(|column| column.step == 0.0);
-        Ok(CreateReport {
-            data,
-            constant_columns: constant_columns.map(|column| column.name.clone()).collect(),
-            is_holdout: self.holdout,
-            digest: hex::encode(benchmark.get_digest()),
-            schema_digest: hex::encode(schema.get_digest()),
-            output: self.output.display().to_string(),
-            values_output: values_path.map(|path| path.display().to_string()),
-        })
-    }
-}
-
-/// Replaces the values that a deleted benchmark of the same name left behind, and no other file.
-fn write_original_values(values: &OriginalValues, path: &Path) -> anyhow::Result<()> {
-    let is_stale = OriginalValues::read_file(path).is_ok();
-    Ok(values.write_file(path, if is_stale { IfExists::Replace } else { IfExists::Fail })?)
-}
-
-#[derive(Serialize)]
-struct CreateReport {
-    #[serde(flatten)]
-    data: TableReport,
-    constant_columns: Vec<String>,
-    is_holdout: bool,
-    digest: String,
-    schema_digest: String,
-    output: String,
-    values_output: Option<String>,
-}
-
-impl fmt::Display for CreateReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}", self.data)?;
-        if !self.constant_columns.is_empty() {
-            writeln!(
-                formatter,
-                "Constant columns, which models ignore: {:?}",
-                self.constant_columns
-            )?;
-        }
-        let kind = if self.is_holdout { "holdout" } else { "public" };
-        writeln!(formatter, "Wrote the {kind} benchmark {}", self.output)?;
-        if let Some(path) = &self.values_output {
-            writeln!(
-                formatter,
-                "Wrote its unrounded values, which `model import` checks against, to {path}"
-            )?;
-        }
-        writeln!(formatter, "Digest:        {}", self.digest)?;
-        writeln!(formatter, "Schema digest: {}", self.schema_digest)
+        let template = self.schema_from.as_deref().map(Benchmark::read_file).transpose()?;
+        let label_name = self.label_column.as_deref();
+        let source = SchemaSource::new(template.as_ref().map(Benchmark::get_schema), label_name)
+            .expect("clap requires --label-column without --schema-from");
+        let (rows, report) = create_benchmark(&self.rows, source, self.holdout, &options)?;
+        rows.write_benchmark(&self.output, IfExists::Fail)?;
+        Ok(report.with_output(&self.output))
     }
 }

@@ -1,19 +1,16 @@
 //! The steps that `model train` and `model import` share.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use clap::Args;
+use zkpot_bank::creation::{ModelInputs, ModelReport, Origin, ScoringRows};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::Metric;
-use zkpot_model::{Benchmark, FeatureSchema, MAX_ROW_COUNT};
-use zkpot_train::table::read_schema_dataset;
-use zkpot_train::{ModelFile, SourceModel, Threshold};
+use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
+use zkpot_train::{SourceModel, Threshold};
 
-use super::report::{ModelReport, ValidationReport};
-use super::rows::ScoringRows;
-use crate::arguments::{ConfigArgument, TableArguments, TableReport};
+use crate::arguments::{ConfigArgument, TableArguments};
 use crate::runtime::block_on;
 
 #[derive(Args)]
@@ -44,40 +41,17 @@ pub struct CreateArguments {
     pub table_arguments: TableArguments,
 }
 
-/// A trained model is fitted to the rounded features, so only an imported one can differ from the
-/// model that the bank tested.
-#[derive(PartialEq, Eq)]
-pub enum Origin {
-    Trained,
-    Imported,
-}
-
-/// What [`CreateArguments`] refers to.
-pub struct Inputs {
-    benchmark_rows: ScoringRows,
-    validation: Option<(ScoringRows, TableReport)>,
-    metric: Option<Metric>,
-}
-
-impl Inputs {
-    pub fn get_schema(&self) -> &FeatureSchema {
-        self.benchmark_rows.benchmark.get_schema()
-    }
-}
-
 impl CreateArguments {
     /// Refuses an existing output and invalid inputs before any long work.
-    pub fn read_inputs(&self) -> anyhow::Result<Inputs> {
+    pub fn read_inputs(&self) -> anyhow::Result<ModelInputs> {
         prepare_output_path(&self.output)?;
-        let benchmark_rows = ScoringRows::read_benchmark(&self.benchmark)?;
-        let schema = benchmark_rows.benchmark.get_schema();
-        let validation =
-            self.validation.as_ref().map(|path| self.read_validation_rows(path, schema));
-        Ok(Inputs {
-            validation: validation.transpose()?,
-            metric: self.fetch_metric()?,
-            benchmark_rows,
-        })
+        let mut inputs = ModelInputs::new(ScoringRows::read_benchmark(&self.benchmark)?.into());
+        if let Some(path) = &self.validation {
+            let options = self.table_arguments.to_options(MAX_ROW_COUNT);
+            inputs.read_validation_rows(path, self.label_column.as_deref(), &options)?;
+        }
+        inputs.metric = self.fetch_metric()?;
+        Ok(inputs)
     }
 
     fn fetch_metric(&self) -> anyhow::Result<Option<Metric>> {
@@ -93,51 +67,14 @@ impl CreateArguments {
         self.label_column.as_deref().unwrap_or(schema.get_label_name())
     }
 
-    fn read_validation_rows(
-        &self,
-        path: &Path,
-        schema: &FeatureSchema,
-    ) -> anyhow::Result<(ScoringRows, TableReport)> {
-        let options = self.table_arguments.to_options(MAX_ROW_COUNT);
-        let (dataset, summary) =
-            read_schema_dataset(path, schema, self.get_label_name(schema), &options)?;
-        let (benchmark, values) = dataset.into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)?;
-        let data =
-            TableReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
-        Ok((ScoringRows { benchmark, original_values: Some(values) }, data))
-    }
-
     pub fn save_model(
         &self,
         model: SourceModel,
         origin: Origin,
-        inputs: Inputs,
+        inputs: ModelInputs,
     ) -> anyhow::Result<ModelReport> {
-        let mut model_file = ModelFile::from_source(model, inputs.get_schema())?;
-        let mut validation = None;
-        if let Some((rows, data)) = inputs.validation {
-            if let Some(metric) = inputs.metric {
-                model_file
-                    .choose_threshold(&rows.benchmark, |score| metric.compute_value(score))?;
-            }
-            let evaluation = rows.evaluate_model(&model_file)?;
-            if origin == Origin::Imported {
-                rows.check_fidelity(&model_file, &evaluation).context("on the validation rows")?;
-            }
-            validation = Some(ValidationReport::new(data, &evaluation, inputs.metric));
-        }
-        let rows = inputs.benchmark_rows;
-        let evaluation = rows.evaluate_model(&model_file)?;
-        // A measurement on the validation rows overrules an estimate on the benchmark.
-        if origin == Origin::Imported && !(rows.is_estimated() && validation.is_some()) {
-            rows.check_fidelity(&model_file, &evaluation)?;
-        }
+        let (model_file, report) = inputs.create_model(model, origin)?;
         model_file.write_file(&self.output, IfExists::Fail)?;
-        let output = Some(self.output.display().to_string());
-        Ok(ModelReport {
-            output,
-            validation,
-            ..ModelReport::new(&model_file, &evaluation, rows.is_estimated())
-        })
+        Ok(ModelReport { output: Some(self.output.display().to_string()), ..report })
     }
 }

@@ -2,8 +2,6 @@
 
 mod create;
 mod register;
-mod report;
-mod rows;
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -11,6 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use zkpot_bank::creation::{ModelReport, Origin, ScoringRows, TableReport};
 use zkpot_bank::read_model_file;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
@@ -20,10 +19,7 @@ use zkpot_train::onnx::{ImportOptions, import_model};
 use zkpot_train::table::read_quantized_dataset;
 use zkpot_train::{ClassWeight, SourceModel, TrainingOptions, parse_hidden_widths, train_model};
 
-use self::create::{CreateArguments, Origin};
-use self::report::ModelReport;
-use self::rows::ScoringRows;
-use crate::arguments::TableReport;
+use self::create::CreateArguments;
 
 /// With 128 features, this many rows take 4 GiB.
 const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;

@@ -7,9 +7,11 @@ use zkpot_ledger::Metric;
 use zkpot_model::{Architecture, ConfusionMatrix};
 use zkpot_train::{Evaluation, ModelFile};
 
-use crate::arguments::TableReport;
+use super::TableReport;
 
+/// The scores of both forms of a model on a benchmark.
 #[derive(Serialize)]
+#[allow(missing_docs, reason = "docs/models.md documents the fields")]
 pub struct ModelReport {
     pub architecture: Architecture,
     #[serde(flatten)]
@@ -30,6 +32,7 @@ pub struct ModelReport {
 }
 
 impl ModelReport {
+    /// Describes `evaluation`, the result of `model_file` on a benchmark.
     pub fn new(model_file: &ModelFile, evaluation: &Evaluation, is_estimated: bool) -> Self {
         Self {
             architecture: model_file.get_private_model().model.get_architecture().clone(),
@@ -106,7 +109,7 @@ pub struct ValidationReport {
 }
 
 impl ValidationReport {
-    pub fn new(data: TableReport, evaluation: &Evaluation, metric: Option<Metric>) -> Self {
+    pub(super) fn new(data: TableReport, evaluation: &Evaluation, metric: Option<Metric>) -> Self {
         Self {
             data,
             metric,
