@@ -133,7 +133,9 @@ impl From<HeaderError> for ApiError {
             HeaderError::WrongChain { .. } => ErrorCode::WrongChain,
             HeaderError::WrongRound { expected, actual } if actual < expected => ErrorCode::Late,
             HeaderError::WrongRound { .. } => ErrorCode::RoundNotOpen,
-            HeaderError::TooLarge { .. } | HeaderError::ModelTooLarge { .. } => ErrorCode::TooLarge,
+            HeaderError::TooLarge { .. }
+            | HeaderError::ModelTooLarge { .. }
+            | HeaderError::ForestNotAdmitted => ErrorCode::TooLarge,
             HeaderError::UnknownBank(_) => ErrorCode::UnknownBank,
             HeaderError::UnknownOperator(_) | HeaderError::UnknownCurator(_) => {
                 ErrorCode::UnknownOperator

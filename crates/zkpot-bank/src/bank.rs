@@ -87,7 +87,7 @@ impl Bank {
         round: Round,
         model: &PrivateModel,
     ) -> Result<(), BankError> {
-        let shape = model.model.get_architecture().clone().into();
+        let shape = model.model.get_shape();
         let result = self.get_client().get_configuration(round).check_model_size(&shape);
         result.map_err(|cause| BankError::ModelTooLarge { round, cause })
     }

@@ -46,6 +46,11 @@ pub enum HeaderError {
     #[error("the model has {actual} {unit}, over the limit of {max}")]
     ModelTooLarge { unit: &'static str, actual: u32, max: u32 },
     #[error(
+        "the round admits only networks; for tree ensembles, the operators must activate rules \
+         version 2 and replace max_hidden_units with max_verification_cost"
+    )]
+    ForestNotAdmitted,
+    #[error(
         "the proof has version {actual}, but the round admits version {expected}; prove again with \
          a release of zkpot that supports the round's rules"
     )]

@@ -149,6 +149,9 @@ impl Settings {
             (ModelLimit::MaxHiddenUnits(max), ModelShape::Network(architecture)) => {
                 ("hidden units", architecture.get_hidden_unit_count() as u32, max)
             }
+            (ModelLimit::MaxHiddenUnits(_), ModelShape::Forest(_)) => {
+                return Err(HeaderError::ForestNotAdmitted);
+            }
             (ModelLimit::MaxVerificationCost(max), _) => {
                 ("units of verification cost", shape.estimate_verification_cost(), max)
             }

@@ -1,10 +1,13 @@
-//! The data that a proof is about: a [`Benchmark`] of quantized rows and an [`IntegerModel`].
+//! The data that a proof is about: a [`Benchmark`] of quantized rows and a [`Model`].
 //!
 //! Every type validates its invariants on construction and on decoding.
-//! [`IntegerModel::compute_logit`] is the reference inference that defines a model's score.
+//! [`Model::compute_score`] is the reference inference that defines a model's score.
 
 mod architecture;
 mod benchmark;
+mod code;
+mod family;
+mod forest;
 mod model;
 mod schema;
 mod score;
@@ -12,7 +15,13 @@ mod statement;
 
 pub use architecture::{Architecture, ArchitectureError, LayerShape};
 pub use benchmark::{Benchmark, BenchmarkError};
-pub use model::{IntegerLayer, IntegerModel, ModelError, PrivateModel};
+pub use code::{MISSING_CODE, OTHER_CATEGORY_CODE, to_code, to_feature};
+pub use family::{Model, PrivateModel};
+pub use forest::{
+    Forest, ForestError, ForestShape, ForestShapeError, MARGIN_BITS, Node, Split, SplitTest, Tree,
+    TreeError,
+};
+pub use model::{IntegerLayer, IntegerModel, ModelError};
 pub use schema::{FeatureColumn, FeatureSchema, SchemaError};
 pub use score::ConfusionMatrix;
 pub use statement::{MAX_PROOF_LENGTH, ModelShape, ProofContext, ProofVersion, Statement};

@@ -3,7 +3,6 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use crate::{
     Architecture, ArchitectureError, Benchmark, ConfusionMatrix, LayerShape, to_decoding_error,
@@ -129,26 +128,6 @@ impl BorshDeserialize for IntegerModel {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (architecture, layers) = BorshDeserialize::deserialize_reader(reader)?;
         Self::new(architecture, layers).map_err(to_decoding_error)
-    }
-}
-
-/// A model with the opening of its commitment.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize, ZeroizeOnDrop)]
-pub struct PrivateModel {
-    /// The digest of the [`FeatureSchema`](crate::FeatureSchema) that the model was quantized for.
-    #[zeroize(skip)]
-    pub schema_digest: [u8; 32],
-    /// The parameters.
-    #[zeroize(skip)]
-    pub model: IntegerModel,
-    /// The uniformly random secret from which the commitment's blinding factors are derived.
-    pub blinding_seed: [u8; 32],
-}
-
-/// Omits the blinding seed, which is secret.
-impl fmt::Debug for PrivateModel {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("PrivateModel").field("model", &self.model).finish_non_exhaustive()
     }
 }
 

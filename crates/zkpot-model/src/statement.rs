@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Architecture, ConfusionMatrix};
+use crate::{Architecture, ConfusionMatrix, ForestShape};
 
 /// An upper bound on the length in bytes of a proof, for any model and benchmark.
 pub const MAX_PROOF_LENGTH: usize = 1 << 20;
@@ -64,13 +64,27 @@ pub enum ModelShape {
     /// A linear model or a ReLU network.
     #[serde(rename = "architecture")]
     Network(Architecture),
+    /// A tree ensemble.
+    #[serde(rename = "forest")]
+    Forest(ForestShape),
 }
 
 impl ModelShape {
+    /// Returns the number of inputs.
+    pub fn get_feature_count(&self) -> usize {
+        match self {
+            Self::Network(architecture) => architecture.get_feature_count(),
+            Self::Forest(shape) => shape.get_feature_count(),
+        }
+    }
+
     /// Returns the committed digits per benchmark row, in units of 16. Proof length and
     /// verification time grow with the product of this cost and the row count.
     pub fn estimate_verification_cost(&self) -> u32 {
-        let Self::Network(architecture) = self;
+        let architecture = match self {
+            Self::Network(architecture) => architecture,
+            Self::Forest(shape) => return shape.estimate_verification_cost(),
+        };
         let layers = architecture.get_layer_shapes();
         let (output_layer, hidden_layers) = layers.split_last().expect("there is an output layer");
         let count_digits = |sum_bits: u32| sum_bits.div_ceil(2) + 1;
@@ -91,8 +105,10 @@ impl From<Architecture> for ModelShape {
 
 impl fmt::Display for ModelShape {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self::Network(architecture) = self;
-        architecture.fmt(formatter)
+        match self {
+            Self::Network(architecture) => architecture.fmt(formatter),
+            Self::Forest(shape) => shape.fmt(formatter),
+        }
     }
 }
 
@@ -133,8 +149,14 @@ pub struct Statement {
 
 impl Statement {
     /// Returns the layer widths of the model.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the model is a forest.
     pub fn get_architecture(&self) -> &Architecture {
-        let ModelShape::Network(architecture) = &self.shape;
+        let ModelShape::Network(architecture) = &self.shape else {
+            panic!("expected a network, found a forest")
+        };
         architecture
     }
 }

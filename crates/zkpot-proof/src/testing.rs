@@ -108,11 +108,15 @@ pub fn generate_model(
         IntegerLayer { weights, biases }
     });
     let model = IntegerModel::new(architecture, layers.collect()).expect("parameters are in range");
-    PrivateModel { schema_digest: schema.get_digest(), model, blinding_seed: rng.random() }
+    PrivateModel {
+        schema_digest: schema.get_digest(),
+        model: model.into(),
+        blinding_seed: rng.random(),
+    }
 }
 
 /// Returns the encoded blinding factors of the model's rows, for tests that search for leaks.
 pub fn encode_model_blindings(model: &PrivateModel, bank_id: u32) -> Vec<[u8; 32]> {
-    let layout = Layout::new(model.model.get_architecture(), 1);
+    let layout = Layout::new(model.model.expect_network().get_architecture(), 1);
     derive_model_blindings(&layout, model, bank_id).into_iter().map(encode_field).collect()
 }

@@ -59,7 +59,7 @@ impl ModelFile {
     ) -> Result<Self, FloatModelError> {
         let private_model = PrivateModel {
             schema_digest: schema.get_digest(),
-            model: quantize_model(&source_model.to_schema_units(schema)?),
+            model: quantize_model(&source_model.to_schema_units(schema)?).into(),
             blinding_seed: generate_secret(),
         };
         Ok(Self { private_model, source_model })
@@ -97,10 +97,11 @@ impl ModelFile {
         let float_model = self.source_model.to_schema_units(validation_rows.get_schema());
         let (_, logit_step) = quantize_with_logit_step(&float_model.map_err(|_| SchemaMismatch)?);
 
-        let model = &mut self.private_model.model;
+        let model = self.private_model.model.expect_network();
         let mut layers = model.get_layers().to_vec();
         layers.last_mut().expect("a model has an output layer").biases[0] -= min_logit;
-        *model = IntegerModel::new(model.get_architecture().clone(), layers)?;
+        self.private_model.model =
+            IntegerModel::new(model.get_architecture().clone(), layers)?.into();
         self.private_model.blinding_seed = generate_secret();
         // An integer logit stands for the float logits within half a step of it.
         self.source_model.min_logit += (min_logit as f64 - 0.5) * logit_step;
@@ -110,12 +111,12 @@ impl ModelFile {
     fn compute_integer_logits(&self, benchmark: &Benchmark) -> Result<Vec<i64>, SchemaMismatch> {
         let PrivateModel { schema_digest, model, .. } = &self.private_model;
         if *schema_digest != benchmark.get_schema().get_digest()
-            || model.get_architecture().get_feature_count() != benchmark.get_feature_count()
+            || model.get_shape().get_feature_count() != benchmark.get_feature_count()
         {
             return Err(SchemaMismatch);
         }
         let rows = benchmark.get_features().par_chunks_exact(benchmark.get_feature_count());
-        Ok(rows.map(|row| model.compute_logit(row)).collect())
+        Ok(rows.map(|row| model.expect_network().compute_logit(row)).collect())
     }
 
     /// Scores the integer model on `benchmark`, and the source model on its `original_values` or
@@ -161,7 +162,7 @@ impl BorshDeserialize for ModelFile {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let Version1(mut model_file) = Version1::deserialize_reader(reader)?;
         let (inputs, min_logit) = <(Option<Vec<SourceInput>>, f64)>::deserialize_reader(reader)?;
-        let feature_count = model_file.private_model.model.get_architecture().get_feature_count();
+        let feature_count = model_file.private_model.model.get_shape().get_feature_count();
         if inputs.as_ref().is_some_and(|inputs| inputs.len() != feature_count) {
             return Err(io::Error::other(format!("expected {feature_count} source inputs")));
         }
@@ -181,7 +182,10 @@ impl BorshDeserialize for Version1 {
             (0..count).map(|_| f64::deserialize_reader(reader)).collect()
         };
         let mut layers = Vec::new();
-        for shape in private_model.model.get_architecture().get_layer_shapes() {
+        let zkpot_model::Model::Network(network) = &private_model.model else {
+            return Err(io::Error::other("expected a network"));
+        };
+        for shape in network.get_architecture().get_layer_shapes() {
             let dimensions = (shape.input_count, shape.output_count);
             let weights = read_parameters(shape.input_count * shape.output_count)?;
             let weights = Array2::from_shape_vec(dimensions, weights).map_err(io::Error::other)?;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_ledger::Metric;
-use zkpot_model::{Architecture, ConfusionMatrix};
+use zkpot_model::{ConfusionMatrix, ModelShape};
 use zkpot_train::{Evaluation, ModelFile};
 
 use super::TableReport;
@@ -13,7 +13,8 @@ use super::TableReport;
 #[derive(Serialize)]
 #[allow(missing_docs, reason = "docs/models.md documents the fields")]
 pub struct ModelReport {
-    pub architecture: Architecture,
+    #[serde(flatten)]
+    pub shape: ModelShape,
     #[serde(flatten)]
     pub integer: Score,
     pub precision: Option<f64>,
@@ -35,7 +36,7 @@ impl ModelReport {
     /// Describes `evaluation`, the result of `model_file` on a benchmark.
     pub fn new(model_file: &ModelFile, evaluation: &Evaluation, is_estimated: bool) -> Self {
         Self {
-            architecture: model_file.get_private_model().model.get_architecture().clone(),
+            shape: model_file.get_private_model().model.get_shape(),
             integer: Score::new(evaluation.integer_score),
             precision: evaluation.integer_score.compute_precision(),
             recall: evaluation.integer_score.compute_recall(),
@@ -61,7 +62,7 @@ impl fmt::Display for ModelReport {
         if let Some(output) = &self.output {
             writeln!(formatter, "Wrote the model {output}\n")?;
         }
-        writeln!(formatter, "{:<20}{:>18}{:>12}", self.architecture, "integer (proven)", "float")?;
+        writeln!(formatter, "{:<20}{:>18}{:>12}", self.shape, "integer (proven)", "float")?;
         for ((name, integer), (_, float)) in
             self.integer.format_rows().iter().zip(self.float.format_rows())
         {

@@ -176,7 +176,7 @@ async fn read_proofs(session: &Session, validator: usize, entries: &[Entry]) -> 
 }
 
 fn contains_secret(bytes: &[u8], model: &PrivateModel) -> bool {
-    let weights = &model.model.get_layers()[0].weights;
+    let weights = &model.model.expect_network().get_layers()[0].weights;
     let weights: Vec<_> = weights.iter().map(|weight| weight.cast_unsigned()).collect();
     let patterns = [weights.get(..WEIGHT_PATTERN_LENGTH), Some(&model.blinding_seed[..])];
     patterns

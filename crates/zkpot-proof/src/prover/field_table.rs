@@ -140,9 +140,9 @@ mod tests {
             for distribution in [ValueDistribution::Uniform, ValueDistribution::Maximum] {
                 let benchmark = generate_benchmark(row_count, feature_count, distribution, 1);
                 let model = generate_model(benchmark.get_schema(), hidden_widths, distribution, 2);
-                let architecture = model.model.get_architecture().clone();
+                let architecture = model.model.expect_network().get_architecture().clone();
                 let layout = Layout::new(&architecture, row_count);
-                let witness = Witness::new(&layout, &model.model, &benchmark);
+                let witness = Witness::new(&layout, model.model.expect_network(), &benchmark);
                 let statement = Statement {
                     context: ProofContext {
                         chain_id: [1; 32],

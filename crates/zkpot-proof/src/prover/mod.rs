@@ -42,6 +42,8 @@ const MIN_TASK_LENGTH: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ProveError {
+    #[error("this release cannot prove a forest")]
+    UnsupportedFamily,
     #[error("the model has {actual} features, but the benchmark has {expected}")]
     FeatureCount { expected: usize, actual: usize },
     #[error(
@@ -88,15 +90,16 @@ impl Prover {
         context: &ProofContext,
         model: &PrivateModel,
     ) -> (Statement, Vec<u8>) {
-        let architecture = model.model.get_architecture();
+        let architecture = model.model.expect_network().get_architecture();
         let layout = Layout::new(architecture, self.benchmark.get_row_count());
         let commit_to_model = || {
             // The model's commitment then finds its generators among these.
             load_generators(layout.get_column_count());
             compute_commitment(model, context.bank_id)
         };
-        let (commitment, witness) =
-            rayon::join(commit_to_model, || Witness::new(&layout, &model.model, &self.benchmark));
+        let (commitment, witness) = rayon::join(commit_to_model, || {
+            Witness::new(&layout, model.model.expect_network(), &self.benchmark)
+        });
         let statement = Statement {
             context: context.clone(),
             shape: architecture.clone().into(),
@@ -116,8 +119,11 @@ impl Prover {
     }
 
     fn check_model(&self, model: &PrivateModel) -> Result<(), ProveError> {
+        if matches!(model.model, zkpot_model::Model::Forest(_)) {
+            return Err(ProveError::UnsupportedFamily);
+        }
         let expected = self.benchmark.get_feature_count();
-        let actual = model.model.get_architecture().get_feature_count();
+        let actual = model.model.expect_network().get_architecture().get_feature_count();
         if actual != expected {
             return Err(ProveError::FeatureCount { expected, actual });
         }
@@ -131,10 +137,10 @@ impl Prover {
 
 /// Returns the commitment that every proof of `model` by `bank_id` states, on any benchmark.
 pub fn compute_commitment(model: &PrivateModel, bank_id: u32) -> [u8; 32] {
-    let architecture = model.model.get_architecture();
+    let architecture = model.model.expect_network().get_architecture();
     // The model's planes do not depend on the number of benchmark rows.
     let layout = Layout::new(architecture, 1);
-    let planes = witness::encode_model(&layout, &model.model);
+    let planes = witness::encode_model(&layout, model.model.expect_network());
     let rows: Vec<&[u8]> = planes.iter().map(|plane| plane.as_flattened()).collect();
     let rows = commit_digit_rows(&rows, &derive_model_blindings(&layout, model, bank_id));
     hash_model_rows(bank_id, architecture, &model.schema_digest, &rows)

@@ -29,7 +29,7 @@ impl Secrets {
         for factor in encode_model_blindings(private_model, 0) {
             secrets.add_values("blinding factor", &factor, u8::to_le_bytes);
         }
-        for layer in private_model.model.get_layers() {
+        for layer in private_model.model.expect_network().get_layers() {
             for weights in layer.weights.chunks_exact(8) {
                 secrets.add_values("weights", weights, i8::to_le_bytes);
             }

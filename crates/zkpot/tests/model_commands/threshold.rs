@@ -22,7 +22,7 @@ impl Workspace {
         let metric: Metric = metric_name.parse().unwrap();
         let benchmark = Benchmark::read_file(&self.get_path(benchmark_name)).unwrap();
         let model_file = ModelFile::read_file(&self.get_path(metric_name)).unwrap();
-        let model = &model_file.get_private_model().model;
+        let model = model_file.get_private_model().model.expect_network();
         let logits = Vec::from_iter(benchmark.iter_rows().map(|row| model.compute_logit(row)));
         let compute_score = |min_logit: i64| {
             let predictions = logits.iter().map(|&logit| logit >= min_logit);

@@ -81,7 +81,7 @@ impl<'a> CheatingProver<'a> {
         let mut row_blindings = model_blindings.clone();
         row_blindings.resize(layout.count_rows(), Field::from(7));
         let rows = table.commit_rows(layout, &row_blindings);
-        let architecture = model.model.get_architecture().clone();
+        let architecture = model.model.expect_network().get_architecture().clone();
         let commitment = hash_model_rows(
             CONTEXT.bank_id,
             &architecture,

@@ -72,7 +72,7 @@ fn rejects_model_rows_under_another_bank_or_schema() {
 fn one_commitment_serves_every_column_count() {
     let model = Forgery::generate(ONE_LAYER).model;
     for (row_count, column_bits) in [(1, 12), (1025, 14)] {
-        let layout = Layout::new(model.model.get_architecture(), row_count);
+        let layout = Layout::new(model.model.expect_network().get_architecture(), row_count);
         assert_eq!(layout.column_bits, column_bits);
         let benchmark = generate_benchmark(row_count, ONE_LAYER.1, ValueDistribution::Uniform, 5);
         let benchmark = Arc::new(benchmark);
@@ -120,7 +120,7 @@ fn rejects_false_counts_of_negative_predictions() {
 #[test]
 fn rejects_all_zero_proof_under_its_own_commitment() {
     let Forgery { benchmark, model, layout, score, .. } = Forgery::generate(ONE_LAYER);
-    let architecture = model.model.get_architecture().clone();
+    let architecture = model.model.expect_network().get_architecture().clone();
     let rows = [CompressedRistretto::default()];
     let commitment =
         crate::statement::hash_model_rows(3, &architecture, &model.schema_digest, &rows);

@@ -63,8 +63,9 @@ impl Forgery {
         let (row_count, feature_count, hidden_widths) = shape;
         let benchmark = generate_benchmark(row_count, feature_count, ValueDistribution::Uniform, 1);
         let model = generate_model(benchmark.get_schema(), hidden_widths, parameters, model_seed);
-        let layout = Layout::new(model.model.get_architecture(), row_count);
-        let mut table = FieldTable::from(Witness::new(&layout, &model.model, &benchmark));
+        let layout = Layout::new(model.model.expect_network().get_architecture(), row_count);
+        let mut table =
+            FieldTable::from(Witness::new(&layout, model.model.expect_network(), &benchmark));
         for plane in &mut table.planes[layout.model_plane_count..] {
             plane.push([ZERO; LANE_COUNT]);
         }

@@ -26,7 +26,7 @@ fn claim_model_row(
     model_row: CompressedRistretto,
 ) -> impl Fn(&mut Statement) + use<> {
     let (architecture, schema) =
-        (honest.model.model.get_architecture(), &honest.model.schema_digest);
+        (honest.model.model.expect_network().get_architecture(), &honest.model.schema_digest);
     let commitment = hash_model_rows(OTHER_BANK_ID, architecture, schema, &[model_row]);
     move |statement| (statement.context.bank_id, statement.commitment) = (OTHER_BANK_ID, commitment)
 }

@@ -63,7 +63,7 @@ fn each_element_has_its_own_mask() {
     let honest = Forgery::generate(ONE_LAYER);
     let (prover, _) = CheatingProver::commit_table(&honest);
     let (instance, layout) = (prover.get_instance(), &honest.layout);
-    let witness = Witness::new(layout, &honest.model.model, &honest.benchmark);
+    let witness = Witness::new(layout, honest.model.model.expect_network(), &honest.benchmark);
     let list_elements = |masks: Vec<Field>| {
         let writer = ProofWriter::new(&instance, StdRng::seed_from_u64(0));
         let mut channel = FixedChallenges { writer, masks, elements: Vec::new() };
@@ -118,8 +118,8 @@ fn commit_model_rows(
     let layout = &forgery.layout;
     let mut blindings = blindings.to_vec();
     blindings.resize(layout.iter_rows().count(), ZERO);
-    let rows =
-        Witness::new(layout, &model.model, &forgery.benchmark).commit_rows(layout, &blindings);
+    let rows = Witness::new(layout, model.model.expect_network(), &forgery.benchmark)
+        .commit_rows(layout, &blindings);
     rows[..layout.model_plane_count].iter().map(|row| row.decompress().unwrap()).collect()
 }
 
@@ -141,10 +141,13 @@ fn commitment_hides_the_weights() {
 #[test]
 fn seed_shared_by_two_models_reveals_no_difference() {
     let honest = Forgery::generate(ONE_LAYER);
-    let mut layers = honest.model.model.get_layers().to_vec();
+    let mut layers = honest.model.model.expect_network().get_layers().to_vec();
     layers[0].weights[0] ^= 1;
     let mut edited = honest.model.clone();
-    edited.model = IntegerModel::new(edited.model.get_architecture().clone(), layers).unwrap();
+    edited.model =
+        IntegerModel::new(edited.model.expect_network().get_architecture().clone(), layers)
+            .unwrap()
+            .into();
     let original_row = commit_model_rows(&honest, &honest.model, &honest.model_blindings)[0];
     let reveals_digit = |row: RistrettoPoint| {
         [row - original_row, original_row - row].contains(&derive_column_generator(0))
