@@ -233,7 +233,7 @@ mod tests {
         fn new() -> Self {
             let directory = tempfile::tempdir().unwrap();
             let schemas = Vec::from([1.0, 0.3].map(|step| {
-                let column = FeatureColumn { name: "amount".into(), centre: -1000.0, step };
+                let column = FeatureColumn::new_linear("amount", -1000.0, step);
                 FeatureSchema::new(vec![column], "fraud".into()).unwrap()
             }));
             let input_directory = directory.path().to_owned();

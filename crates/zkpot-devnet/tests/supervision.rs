@@ -24,7 +24,7 @@ fn create_launcher(script: &str) -> Launcher {
 }
 
 fn create_devnet(directory: &Path, script: &str) -> Result<Devnet, DevnetError> {
-    let column = FeatureColumn { name: "amount".into(), centre: 0.0, step: 1.0 };
+    let column = FeatureColumn::new_linear("amount", 0.0, 1.0);
     let schema = FeatureSchema::new(vec![column], "is_fraud".into()).unwrap();
     let benchmark =
         Benchmark::new(schema, Benchmark::PUBLIC_SALT, vec![0, 1], vec![false, true]).unwrap();

@@ -74,7 +74,7 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
     const NAME: &'static str;
     /// The first bytes of the file.
     const MAGIC: [u8; 8];
-    /// The format version that is written. Every version from 1 up to it is read.
+    /// The newest format version. Every version from 1 up to it is read.
     const VERSION: u32 = 1;
     /// The largest file that is read, in bytes.
     const MAX_LENGTH: u64;
@@ -83,9 +83,14 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
     /// Whether a file that every user can read or write is refused.
     const REFUSES_WORLD_ACCESS: bool = false;
 
+    /// Returns the format version in which this value is written.
+    fn get_version(&self) -> u32 {
+        Self::VERSION
+    }
+
     /// Returns the bytes of the file.
     fn encode_file(&self) -> Vec<u8> {
-        let mut bytes = borsh::to_vec(&(Self::MAGIC, Self::VERSION, self))
+        let mut bytes = borsh::to_vec(&(Self::MAGIC, self.get_version(), self))
             .expect("stored types have a total Borsh encoding");
         let checksum = Sha256::digest(&bytes);
         bytes.extend_from_slice(&checksum);
@@ -114,7 +119,11 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
                 if actual < Self::VERSION {
                     return Self::decode_older_version(actual, content);
                 }
-                Ok(borsh::from_slice(content)?)
+                let value: Self = borsh::from_slice(content)?;
+                let is_of_version = value.get_version() == actual;
+                is_of_version
+                    .then_some(value)
+                    .ok_or(FileErrorKind::WrongFormat { expected: Self::NAME })
             }
             _ => Err(FileErrorKind::ChecksumMismatch),
         }

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FEATURE_BITS, MAX_FEATURE_COUNT, MAX_HIDDEN_LAYER_COUNT, MAX_LAYER_WIDTH, to_decoding_error,
+    FEATURE_BITS, MAX_FORMAT_1_FEATURE_COUNT, MAX_HIDDEN_LAYER_COUNT, MAX_LAYER_WIDTH,
+    to_decoding_error,
 };
 
 /// A weight's magnitude is at most `2^7`.
@@ -19,7 +20,7 @@ const ACTIVATION_BITS: [u32; MAX_HIDDEN_LAYER_COUNT + 1] = [0, 18, 24, 32];
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ArchitectureError {
-    #[error("expected 1 to {MAX_FEATURE_COUNT} features, found {actual}")]
+    #[error("expected 1 to {MAX_FORMAT_1_FEATURE_COUNT} features, found {actual}")]
     FeatureCount { actual: usize },
     #[error("expected at most {MAX_HIDDEN_LAYER_COUNT} hidden layers, found {actual}")]
     HiddenLayerCount { actual: usize },
@@ -66,7 +67,7 @@ impl LayerShape {
 impl Architecture {
     /// Validates the dimensions against the limits.
     pub fn new(feature_count: usize, hidden_widths: &[usize]) -> Result<Self, ArchitectureError> {
-        if !(1..=MAX_FEATURE_COUNT).contains(&feature_count) {
+        if !(1..=MAX_FORMAT_1_FEATURE_COUNT).contains(&feature_count) {
             return Err(ArchitectureError::FeatureCount { actual: feature_count });
         }
         if hidden_widths.len() > MAX_HIDDEN_LAYER_COUNT {

@@ -5,11 +5,9 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
-use zkpot_files::FileFormat;
+use zkpot_files::{FileErrorKind, FileFormat};
 
-use crate::{
-    FeatureSchema, MAX_FEATURE_COUNT, MAX_FEATURE_MAGNITUDE, MAX_ROW_COUNT, to_decoding_error,
-};
+use crate::{FeatureSchema, MAX_ROW_COUNT, to_code, to_decoding_error};
 
 /// An invalid [`Benchmark`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,22 +17,21 @@ pub enum BenchmarkError {
     RowCount { actual: usize },
     #[error("expected {expected} feature values, found {actual}")]
     ValueCount { expected: usize, actual: usize },
-    #[error(
-        "the feature value {value} at row index {row_index} exceeds {MAX_FEATURE_MAGNITUDE} in magnitude"
-    )]
+    #[error("expected {expected} fractions, found {actual}")]
+    FractionCount { expected: usize, actual: usize },
+    #[error("the feature value {value} at row index {row_index} is outside its column's range")]
     FeatureRange { row_index: usize, value: i16 },
 }
 
 /// Quantized rows with their labels (`true` is the positive class).
-#[derive(Clone, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Benchmark {
     schema: FeatureSchema,
     salt: [u8; 32],
     features: Vec<i16>,
     labels: Vec<bool>,
-    #[borsh(skip)]
+    fractions: Vec<i16>,
     positive_count: usize,
-    #[borsh(skip)]
     digest: [u8; 32],
 }
 
@@ -43,12 +40,24 @@ impl Benchmark {
     /// reveals nothing about its rows.
     pub const PUBLIC_SALT: [u8; 32] = [0; 32];
 
-    /// Validates the dimensions and the range of `features`, which is in row-major order.
+    /// Equals [`Self::with_fractions`] for a `schema` in which no column has fractions.
     pub fn new(
         schema: FeatureSchema,
         salt: [u8; 32],
         features: Vec<i16>,
         labels: Vec<bool>,
+    ) -> Result<Self, BenchmarkError> {
+        Self::with_fractions(schema, salt, features, labels, Vec::new())
+    }
+
+    /// Validates the dimensions and the range of `features`. They and `fractions` are in row-major
+    /// order.
+    pub fn with_fractions(
+        schema: FeatureSchema,
+        salt: [u8; 32],
+        features: Vec<i16>,
+        labels: Vec<bool>,
+        fractions: Vec<i16>,
     ) -> Result<Self, BenchmarkError> {
         if !(1..=MAX_ROW_COUNT).contains(&labels.len()) {
             return Err(BenchmarkError::RowCount { actual: labels.len() });
@@ -57,16 +66,37 @@ impl Benchmark {
         if features.len() != expected {
             return Err(BenchmarkError::ValueCount { expected, actual: features.len() });
         }
-        let range = -MAX_FEATURE_MAGNITUDE..=MAX_FEATURE_MAGNITUDE;
-        if let Some(index) = features.iter().position(|value| !range.contains(value)) {
-            let row_index = index / schema.get_feature_count();
-            return Err(BenchmarkError::FeatureRange { row_index, value: features[index] });
+        let expected = labels.len() * schema.get_fraction_count();
+        if fractions.len() != expected {
+            return Err(BenchmarkError::FractionCount { expected, actual: fractions.len() });
+        }
+        for (row_index, row) in features.chunks_exact(schema.get_feature_count()).enumerate() {
+            let mut cells = row.iter().zip(schema.get_columns());
+            if let Some((&value, _)) = cells.find(|cell| !cell.1.is_valid_code(to_code(*cell.0))) {
+                return Err(BenchmarkError::FeatureRange { row_index, value });
+            }
         }
         let positive_count = labels.iter().filter(|&&label| label).count();
         let mut benchmark =
-            Self { schema, salt, features, labels, positive_count, digest: [0; 32] };
+            Self { schema, salt, features, labels, fractions, positive_count, digest: [0; 32] };
         benchmark.digest = benchmark.compute_digest();
         Ok(benchmark)
+    }
+
+    /// Returns the rows at `row_indexes`, as a benchmark with `salt`.
+    pub fn select_rows(
+        &self,
+        row_indexes: &[usize],
+        salt: [u8; 32],
+    ) -> Result<Self, BenchmarkError> {
+        let select_values = |values: &[i16]| {
+            let row_length = values.len() / self.get_row_count();
+            let rows = row_indexes.iter().map(|index| &values[index * row_length..][..row_length]);
+            Vec::from_iter(rows).concat()
+        };
+        let (features, fractions) = (select_values(&self.features), select_values(&self.fractions));
+        let labels = row_indexes.iter().map(|&index| self.labels[index]).collect();
+        Self::with_fractions(self.schema.clone(), salt, features, labels, fractions)
     }
 
     /// Hashes the rows in blocks, because a copy of a large benchmark would double its memory.
@@ -75,14 +105,18 @@ impl Benchmark {
         hasher.update(self.schema.get_digest());
         hasher.update(self.salt);
         hasher.update((self.get_row_count() as u32).to_le_bytes());
-        for block in self.features.chunks(1 << 12) {
-            hasher.update(block.iter().flat_map(|value| value.to_le_bytes()).collect::<Vec<_>>());
-        }
+        let hash_values = |hasher: &mut Sha256, values: &[i16]| {
+            for block in values.chunks(1 << 12) {
+                hasher.update(Vec::from_iter(block.iter().flat_map(|value| value.to_le_bytes())));
+            }
+        };
+        hash_values(&mut hasher, &self.features);
         hasher.update(self.labels.iter().map(|&label| u8::from(label)).collect::<Vec<_>>());
+        hash_values(&mut hasher, &self.fractions);
         hasher.finalize().into()
     }
 
-    /// Returns the digest of the schema, the salt, the features and the labels.
+    /// Returns the digest of the schema, the salt and the rows.
     pub fn get_digest(&self) -> [u8; 32] {
         self.digest
     }
@@ -122,6 +156,11 @@ impl Benchmark {
         &self.features
     }
 
+    /// Returns the fractions of the columns that have them, in row-major order.
+    pub fn get_fractions(&self) -> &[i16] {
+        &self.fractions
+    }
+
     /// Returns the label of each row.
     pub fn get_labels(&self) -> &[bool] {
         &self.labels
@@ -144,26 +183,50 @@ impl fmt::Debug for Benchmark {
     }
 }
 
+/// Format 2 appends the fractions.
+impl BorshSerialize for Benchmark {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.schema, &self.salt, &self.features, &self.labels).serialize(writer)?;
+        if self.get_version() == 1 { Ok(()) } else { self.fractions.serialize(writer) }
+    }
+}
+
 impl BorshDeserialize for Benchmark {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (schema, salt, features, labels) = BorshDeserialize::deserialize_reader(reader)?;
-        Self::new(schema, salt, features, labels).map_err(to_decoding_error)
+        let schema = FeatureSchema::deserialize_reader(reader)?;
+        let (salt, features, labels) = BorshDeserialize::deserialize_reader(reader)?;
+        let is_format_1 = schema.get_format_version() == 1;
+        let fractions = if is_format_1 { Vec::new() } else { Vec::deserialize_reader(reader)? };
+        Self::with_fractions(schema, salt, features, labels, fractions).map_err(to_decoding_error)
     }
 }
 
 impl FileFormat for Benchmark {
     const NAME: &'static str = "benchmark";
     const MAGIC: [u8; 8] = *b"ZKPOTBEN";
-    const MAX_LENGTH: u64 = (MAX_ROW_COUNT * (2 * MAX_FEATURE_COUNT + 1) + (1 << 16)) as u64;
+    const VERSION: u32 = 2;
+    const MAX_LENGTH: u64 = (MAX_ROW_COUNT * (2 * 128 + 1) + (1 << 16)) as u64;
+
+    fn get_version(&self) -> u32 {
+        self.schema.get_format_version()
+    }
+
+    fn decode_older_version(version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
+        let benchmark: Self = borsh::from_slice(content)?;
+        let is_of_version = benchmark.get_version() == version;
+        is_of_version
+            .then_some(benchmark)
+            .ok_or(FileErrorKind::WrongFormat { expected: Self::NAME })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::FeatureColumn;
+    use crate::{ColumnEncoding, FeatureColumn, to_feature};
 
     fn build_benchmark(salt: u8, value: i16, label: bool) -> Result<Benchmark, BenchmarkError> {
-        let column = FeatureColumn { name: "a".into(), centre: 0.0, step: 1.0 };
+        let column = FeatureColumn::new_linear("a", 0.0, 1.0);
         let schema = FeatureSchema::new(vec![column], "label".into()).unwrap();
         Benchmark::new(schema, [salt; 32], vec![7, value], vec![false, label])
     }
@@ -183,7 +246,50 @@ mod tests {
 
     #[test]
     fn rejects_feature_out_of_range() {
-        let expected = BenchmarkError::FeatureRange { row_index: 1, value: -8192 };
-        assert_eq!(build_benchmark(0, -8192, true), Err(expected));
+        for value in [i16::MIN, -8192, 8192, i16::MAX] {
+            let expected = BenchmarkError::FeatureRange { row_index: 1, value };
+            assert_eq!(build_benchmark(0, value, true), Err(expected));
+        }
+    }
+
+    fn build_table(codes: [u16; 2], fractions: &[i16]) -> Result<Benchmark, BenchmarkError> {
+        let mut amount = FeatureColumn::new_numeric("amount", 0.0, 1.0);
+        if let ColumnEncoding::Numeric { has_fractions, .. } = &mut amount.encoding {
+            *has_fractions = true;
+        }
+        let card = FeatureColumn::new_categorical("card", vec!["credit".into(), "debit".into()]);
+        let schema = FeatureSchema::new(vec![amount, card], "label".into()).unwrap();
+        let features = codes.map(to_feature).into();
+        Benchmark::with_fractions(schema, [0; 32], features, vec![true], fractions.into())
+    }
+
+    #[test]
+    fn format_2_admits_missing_values_and_only_the_codes_of_categories() {
+        let results = [[16383, 16383], [0, 1], [0, 511], [0, 2], [0, 512], [16384, 0]]
+            .map(|codes| build_table(codes, &[0]).is_ok());
+        assert_eq!(results, [true, true, true, false, false, false]);
+        let expected = BenchmarkError::FractionCount { expected: 1, actual: 0 };
+        assert_eq!(build_table([0, 0], &[]), Err(expected));
+    }
+
+    #[test]
+    fn file_and_digest_of_format_2_cover_the_fractions() {
+        let [first, second] = [1, -1].map(|fraction| build_table([5, 1], &[fraction]).unwrap());
+        assert_ne!(first.get_digest(), second.get_digest());
+        assert_eq!(Benchmark::decode_file(&second.encode_file()).unwrap(), second);
+        assert_eq!(second.select_rows(&[0], [0; 32]).unwrap(), second);
+    }
+
+    #[test]
+    fn file_states_the_format_version_of_its_schema() {
+        let benchmarks = [build_benchmark(0, 0, true), build_table([0, 0], &[0])];
+        for (benchmark, version) in benchmarks.into_iter().zip([1, 2]) {
+            let mut bytes = benchmark.unwrap().encode_file();
+            assert_eq!(bytes[8], version);
+            bytes[8] = 3 - version;
+            bytes.truncate(bytes.len() - 32);
+            bytes.extend(Sha256::digest(&bytes));
+            assert!(Benchmark::decode_file(&bytes).is_err());
+        }
     }
 }

@@ -5,7 +5,6 @@
 
 mod architecture;
 mod benchmark;
-mod code;
 mod family;
 mod forest;
 mod model;
@@ -15,21 +14,26 @@ mod statement;
 
 pub use architecture::{Architecture, ArchitectureError, LayerShape};
 pub use benchmark::{Benchmark, BenchmarkError};
-pub use code::{MISSING_CODE, OTHER_CATEGORY_CODE, to_code, to_feature};
 pub use family::{Model, PrivateModel};
 pub use forest::{
     Forest, ForestError, ForestShape, ForestShapeError, MARGIN_BITS, Node, Split, SplitTest, Tree,
     TreeError,
 };
 pub use model::{IntegerLayer, IntegerModel, ModelError};
-pub use schema::{FeatureColumn, FeatureSchema, SchemaError};
+pub use schema::{
+    CODE_COUNT, ColumnEncoding, FeatureColumn, FeatureSchema, Knot, Knots, KnotsError,
+    MAX_CATEGORY_COUNT, MAX_NAME_LENGTH, MISSING_CODE, OTHER_CATEGORY_CODE, SchemaError,
+    normalize_category, to_code, to_feature,
+};
 pub use score::ConfusionMatrix;
 pub use statement::{MAX_PROOF_LENGTH, ModelShape, ProofContext, ProofVersion, Statement};
 
 /// The largest number of rows in a benchmark.
 pub const MAX_ROW_COUNT: usize = 1 << 20;
 /// The largest number of features.
-pub const MAX_FEATURE_COUNT: usize = 128;
+pub const MAX_FEATURE_COUNT: usize = 512;
+/// The largest number of features in a schema of format 1, and under rules version 1.
+pub const MAX_FORMAT_1_FEATURE_COUNT: usize = 128;
 /// The largest number of hidden layers.
 pub const MAX_HIDDEN_LAYER_COUNT: usize = 3;
 /// The largest number of units in one hidden layer.

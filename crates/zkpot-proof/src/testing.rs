@@ -66,11 +66,8 @@ pub fn generate_benchmark(
     seed: u64,
 ) -> Benchmark {
     let mut rng = StdRng::seed_from_u64(seed);
-    let columns = (0..feature_count).map(|index| FeatureColumn {
-        name: format!("x{index}"),
-        centre: 0.0,
-        step: 1.0,
-    });
+    let columns =
+        (0..feature_count).map(|index| FeatureColumn::new_linear(format!("x{index}"), 0.0, 1.0));
     let schema = FeatureSchema::new(columns.collect(), "label".into()).expect("feature count");
     let limit = i64::from(MAX_FEATURE_MAGNITUDE);
     let features = (0..row_count * feature_count)

@@ -48,7 +48,7 @@ impl Dataset {
             let mut values = self.features.column(index).to_vec();
             values.retain(|value| !value.is_nan());
             let (centre, deviation) = compute_winsorized_moments(values);
-            FeatureColumn { name: name.clone(), centre, step: deviation / STEPS_PER_DEVIATION }
+            FeatureColumn::new_linear(name.clone(), centre, deviation / STEPS_PER_DEVIATION)
         });
         FeatureSchema::new(columns.collect(), self.label_name.clone())
     }

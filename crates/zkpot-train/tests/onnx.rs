@@ -106,7 +106,7 @@ fn threshold_needs_more_than_a_label() {
 fn input_columns_select_and_order_the_features() {
     let columns = get_schema().get_columns();
     let mut other_columns: Vec<_> = columns.iter().rev().cloned().collect();
-    other_columns.push(zkpot_model::FeatureColumn { name: "extra".into(), centre: 0.0, step: 1.0 });
+    other_columns.push(zkpot_model::FeatureColumn::new_linear("extra", 0.0, 1.0));
     let other_schema = FeatureSchema::new(other_columns, "label".into()).unwrap();
     let path = get_fixture_path("torch_logit.onnx");
 

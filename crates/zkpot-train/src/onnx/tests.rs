@@ -24,8 +24,7 @@ fn get_domain(operator: &str) -> String {
 }
 
 fn create_schema() -> FeatureSchema {
-    let columns =
-        ["a", "b"].map(|name| FeatureColumn { name: name.into(), centre: 10.0, step: 0.5 });
+    let columns = ["a", "b"].map(|name| FeatureColumn::new_linear(name, 10.0, 0.5));
     FeatureSchema::new(columns.into(), "label".into()).unwrap()
 }
 

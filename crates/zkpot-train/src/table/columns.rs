@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use zkpot_model::MAX_FEATURE_COUNT;
+use zkpot_model::MAX_FORMAT_1_FEATURE_COUNT;
 
 use super::TableErrorKind;
 use super::error::abbreviate_text;
@@ -47,9 +47,9 @@ impl Columns {
                 .filter(|&index| !header[index].starts_with(PANDAS_INDEX_PREFIX))
                 .partition(|&index| !header[index].is_empty()),
         };
-        if !(1..=MAX_FEATURE_COUNT).contains(&features.len()) {
+        if !(1..=MAX_FORMAT_1_FEATURE_COUNT).contains(&features.len()) {
             let actual = features.len();
-            return Err(TableErrorKind::FeatureCount { actual, max: MAX_FEATURE_COUNT });
+            return Err(TableErrorKind::FeatureCount { actual, max: MAX_FORMAT_1_FEATURE_COUNT });
         }
         let required: Vec<usize> = features.iter().copied().chain([label]).collect();
         for (position, &index) in required.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use zkpot_model::{
-    Architecture, MAX_FEATURE_COUNT, MAX_FEATURE_MAGNITUDE, MAX_LAYER_WIDTH, MAX_ROW_COUNT,
+    Architecture, MAX_FEATURE_MAGNITUDE, MAX_FORMAT_1_FEATURE_COUNT, MAX_LAYER_WIDTH, MAX_ROW_COUNT,
 };
 
 use crate::MAX_PROOF_LENGTH;
@@ -48,7 +48,7 @@ fn assert_sums_fit_their_digits(architecture: &Architecture) {
 #[ignore = "enumerates 270 million architectures"]
 fn widths_hold_for_every_architecture() {
     let widths: Vec<_> = (1..=MAX_LAYER_WIDTH).collect();
-    (1..=MAX_FEATURE_COUNT).into_par_iter().for_each(|feature_count| {
+    (1..=MAX_FORMAT_1_FEATURE_COUNT).into_par_iter().for_each(|feature_count| {
         visit_architectures(feature_count, &widths, assert_sums_fit_their_digits);
     });
 }
