@@ -2,10 +2,12 @@
 //!
 //! ```text
 //! manifest.zkm             the range; written last, so an interrupted export has none
+//! export.incomplete        written first, locked, and removed last; lets another run start again
 //! round-R.zkr              each round from 1, with its registrations; in the range, all transactions
 //! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about
 //! ```
 
+use std::fs::{self, File, TryLockError};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -18,12 +20,15 @@ use zkpot_ledger::{BenchmarkDigest, Round};
 use super::source::RoundData;
 use super::{AuditError, AuditErrorKind, Source, compute_concurrent_round_count};
 use crate::Client;
-use crate::files::create_directory;
+use crate::files::{create_directory, describe_io};
 use crate::send_log::list_directory;
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
 const CONCURRENT_WRITE_COUNT: usize = 16;
 const MANIFEST_FILE: &str = "manifest.zkm";
+const MARKER_FILE: &str = "export.incomplete";
+/// The names of an export's other files, and of their temporary copies, start with these.
+const DATA_FILE_PREFIXES: [&str; 3] = ["round-", "benchmark-", ".tmp"];
 
 /// Why an export failed.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +36,8 @@ const MANIFEST_FILE: &str = "manifest.zkm";
 pub enum ExportError {
     #[error("{}: the directory is not empty; move it or choose another path", .0.display())]
     NotEmpty(PathBuf),
+    #[error("{}: another process is exporting to this directory", .0.display())]
+    InUse(PathBuf),
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -93,7 +100,34 @@ impl Export {
     }
 }
 
-/// Downloads `rounds` into `directory`, which must be empty or absent.
+/// Creates `directory` or removes an interrupted export from it, and returns the locked marker.
+fn prepare_directory(directory: &Path) -> Result<File, ExportError> {
+    let marker_path = directory.join(MARKER_FILE);
+    let list_leftovers = || {
+        let mut paths = list_directory(directory)?;
+        let is_interrupted = paths.extract_if(.., |path| *path == marker_path).count() > 0;
+        let is_leftover = |path: &PathBuf| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            is_interrupted && DATA_FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+        };
+        let is_replaceable = paths.iter().all(is_leftover);
+        is_replaceable.then_some(paths).ok_or_else(|| ExportError::NotEmpty(directory.to_owned()))
+    };
+    list_leftovers()?;
+    create_directory(directory, Access::OwnerOnly)?;
+    let marker = File::create(&marker_path).map_err(describe_io(&marker_path))?;
+    marker.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => ExportError::InUse(directory.to_owned()),
+        TryLockError::Error(error) => describe_io(&marker_path)(error).into(),
+    })?;
+    // The lock's previous holder may have written more files, or the manifest.
+    for path in list_leftovers()? {
+        fs::remove_file(&path).map_err(describe_io(&path))?;
+    }
+    Ok(marker)
+}
+
+/// Downloads `rounds` into `directory`, which must be empty, absent or an interrupted export.
 ///
 /// Balances and registrations depend on all earlier records, so those are exported too, without
 /// their proofs. `report_progress` is called after each round, from round 1 on.
@@ -103,10 +137,7 @@ pub async fn export_rounds(
     rounds: RangeInclusive<Round>,
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
-    if !list_directory(directory)?.is_empty() {
-        return Err(ExportError::NotEmpty(directory.to_owned()));
-    }
-    create_directory(directory, Access::OwnerOnly)?;
+    let _lock = prepare_directory(directory)?;
     let manifest = Manifest { first_round: *rounds.start(), last_round: *rounds.end() };
     let export = Export { directory: directory.to_owned(), manifest };
     let source = Source::Network(client.clone());
@@ -126,5 +157,34 @@ pub async fn export_rounds(
     }
     drop(writes);
     manifest.write_file(&directory.join(MANIFEST_FILE), IfExists::Fail)?;
+    let marker_path = directory.join(MARKER_FILE);
+    fs::remove_file(&marker_path).map_err(describe_io(&marker_path))?;
     Ok(export)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaces_an_interrupted_export_and_nothing_else() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, round_path) = (directory.path(), directory.path().join("round-1.zkr"));
+        let is_refused = || matches!(prepare_directory(path), Err(ExportError::NotEmpty(_)));
+        let lock = prepare_directory(path).unwrap();
+        fs::write(&round_path, "").unwrap();
+        assert!(matches!(prepare_directory(path), Err(ExportError::InUse(_))));
+        drop(lock);
+        for name in [MANIFEST_FILE, "notes.txt"] {
+            fs::write(path.join(name), "").unwrap();
+            assert!(is_refused() && round_path.exists(), "{name}");
+            fs::remove_file(path.join(name)).unwrap();
+        }
+        fs::write(path.join(".tmpAb12Cd"), "").unwrap();
+        prepare_directory(path).unwrap();
+        assert_eq!(list_directory(path).unwrap(), [path.join(MARKER_FILE)]);
+
+        fs::rename(path.join(MARKER_FILE), &round_path).unwrap();
+        assert!(is_refused() && round_path.exists(), "a directory without the marker");
+    }
 }
