@@ -4,7 +4,7 @@
 
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{Digest, HeaderError, PublicKey, Round, ScheduledSchema};
+use zkpot_ledger::{ChainError, Digest, HeaderError, PublicKey, Round, ScheduledSchema};
 use zkpot_proof::ProveError;
 
 /// Why an operation of a [`Bank`](crate::Bank) failed.
@@ -51,6 +51,10 @@ pub enum BankError {
     OutOfMemory { row_count: usize, required_bytes: u64, available_bytes: u64 },
     #[error("{0} proofs in a row were too late for their rounds")]
     ProofsTooSlow(usize),
+    #[error("the receipt cannot be checked: {0}; set `genesis` to the genesis file")]
+    ReceiptBeforeCheckpoint(ChainError),
+    #[error("the receipt is invalid: {0}")]
+    InvalidReceipt(ChainError),
     #[error(transparent)]
     Prove(#[from] ProveError),
     #[error(transparent)]

@@ -15,27 +15,37 @@
 //!
 //! An [`Agent`] does the same in every round.
 
+mod account_scope;
 mod agent;
 mod bank;
+mod benchmark;
 pub mod creation;
 mod error;
 mod explanation;
+mod leaderboard;
 mod memory;
 mod model;
 mod proving;
+mod receipt_report;
 mod registration;
 mod round_choice;
+mod round_range;
 mod score_report;
 mod send;
 mod send_report;
 mod submission;
 mod submission_report;
 
+pub use account_scope::{AccountScope, ScopeError, find_bank};
 pub use agent::{Agent, Event, Step};
 pub use bank::{Bank, Progress};
+pub use benchmark::fetch_benchmark;
 pub use error::BankError;
 pub use explanation::{Explanation, Status, explain_transaction};
+pub use leaderboard::{SubmissionRow, build_leaderboard};
 pub use model::read_model_file;
+pub use receipt_report::{ReceiptReport, verify_receipt};
+pub use round_range::{RangeError, RoundRange};
 pub use score_report::ScoreReport;
 pub use send::SendOptions;
 pub use send_report::{ModelRefusal, OutcomeName, SendReport, count_signatures};

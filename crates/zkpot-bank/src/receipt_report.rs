@@ -2,30 +2,30 @@
 
 use std::fmt;
 
-use anyhow::{Context, bail};
 use serde::Serialize;
 use zkpot_api::AdmissionProof;
-use zkpot_bank::{Explanation, Status, count_signatures, explain_transaction};
 use zkpot_client::{Client, Session, verify_admission};
 use zkpot_ledger::{ChainError, Header};
+
+use crate::{BankError, Explanation, Status, count_signatures, explain_transaction};
 
 /// Checks the signatures of `proof`, and returns the header that it shows to be saved.
 pub fn verify_receipt<'a>(
     client: &Client,
     proof: &'a AdmissionProof,
-) -> anyhow::Result<&'a Header> {
-    match verify_admission(&client.get_chain(), proof) {
-        Err(error @ ChainError::BeforeCheckpoint { .. }) => {
-            bail!("the receipt cannot be checked: {error}; set `genesis` to the genesis file")
-        }
-        result => result.context("the receipt is invalid"),
-    }
+) -> Result<&'a Header, BankError> {
+    verify_admission(&client.get_chain(), proof).map_err(|error| match error {
+        ChainError::BeforeCheckpoint { .. } => BankError::ReceiptBeforeCheckpoint(error),
+        _ => BankError::InvalidReceipt(error),
+    })
 }
 
+/// A verified receipt, and what the record made of its transaction.
 #[derive(Serialize)]
 pub struct ReceiptReport {
     signature_count: usize,
     has_retired_quorum: bool,
+    /// The inclusion, rank and reward.
     #[serde(flatten)]
     pub explanation: Explanation,
     /// Set if the final record lacks the transaction.
@@ -37,7 +37,7 @@ impl ReceiptReport {
     pub async fn explain_receipt(
         session: &Session,
         proof: &AdmissionProof,
-    ) -> anyhow::Result<Self> {
+    ) -> Result<Self, BankError> {
         let header = verify_receipt(session.get_client(), proof)?;
         let explanation = explain_transaction(session, header).await?;
         let has_retired_quorum = session.get_client().has_retired_quorum(header.round);

@@ -1,5 +1,6 @@
 //! Results go to standard output, as text or JSON. Progress and errors go to standard error.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -52,9 +53,13 @@ impl Output {
 /// Parses the command line. A usage error ends the process with status 2, after printing it as
 /// text and, if `--json` is among the arguments, as JSON.
 pub fn parse_arguments<T: clap::Parser>() -> T {
-    T::try_parse().unwrap_or_else(|error| {
-        let is_json =
-            error.use_stderr() && std::env::args_os().any(|argument| argument == "--json");
+    parse_argument_list(&Vec::from_iter(std::env::args_os()))
+}
+
+/// Parses `arguments`, which start with the program's name, as [`parse_arguments`] does.
+pub fn parse_argument_list<T: clap::Parser>(arguments: &[OsString]) -> T {
+    T::try_parse_from(arguments).unwrap_or_else(|error| {
+        let is_json = error.use_stderr() && arguments.iter().any(|argument| argument == "--json");
         let text = error.to_string();
         // For a missing subcommand, clap prints the help instead of an error.
         let cause = text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next());

@@ -1,20 +1,21 @@
-//! The `zkpot` command line.
+//! The `zkpot` command line, which the executable and the Python package's script run.
 
 mod arguments;
 mod commands;
 mod configuration_report;
 mod format;
 mod health;
-mod receipt_report;
 mod record_report;
 mod runtime;
 mod terminal;
 
+use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use zkpot_output::{Output, parse_arguments};
+use zkpot_output::{Output, parse_argument_list};
 
 use crate::commands::Command;
 
@@ -28,8 +29,11 @@ struct Arguments {
     command: Command,
 }
 
-fn main() -> ExitCode {
-    let Arguments { output, command } = parse_arguments();
+/// Runs the command in `arguments`, which start with the program's name. If this process is an
+/// interpreter, `script_path` is the program with which `devnet` and `demo` start validators.
+pub fn run_command_line(arguments: Vec<OsString>, script_path: Option<PathBuf>) -> ExitCode {
+    runtime::SCRIPT_PATH.get_or_init(|| script_path);
+    let Arguments { output, command } = parse_argument_list(&arguments);
     output.run_command(|output| {
         // A core dump would contain the secret key, and a bank's weights.
         setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?;

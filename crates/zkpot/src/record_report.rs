@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_bank::ScoreReport;
+use zkpot_bank::{SubmissionRow, build_leaderboard};
 use zkpot_client::treasury::format_time;
 use zkpot_ledger::{
     AdvanceRegistration, AnnouncedHoldout, BankId, Body, ChangeResult, Commitment, Configuration,
@@ -24,18 +24,6 @@ pub struct RecordReport {
     entries: Vec<SubmissionRow>,
     registrations: Vec<RegistrationRow>,
     changes: Vec<ChangeRow>,
-}
-
-#[derive(Serialize)]
-struct SubmissionRow {
-    submission_id: TransactionId,
-    bank: String,
-    bank_id: BankId,
-    commitment: Commitment,
-    #[serde(flatten)]
-    score: ScoreReport,
-    rank: Option<u32>,
-    reward: u64,
 }
 
 #[derive(Serialize)]
@@ -62,21 +50,11 @@ impl RecordReport {
         FinalRecord { record, certificate }: FinalRecord,
     ) -> Self {
         let get_name = |id: BankId| configuration.banks[id as usize].name.clone();
-        let (mut entries, mut registrations, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+        let entries = build_leaderboard(configuration, &record);
+        let (mut registrations, mut changes) = (Vec::new(), Vec::new());
         for Entry { header, outcome } in record.entries {
             let submission_id = header.compute_id();
             match (header.body, outcome) {
-                (Body::Submission(body), Outcome::Scored { bank, rank, reward }) => {
-                    entries.push(SubmissionRow {
-                        submission_id,
-                        bank: get_name(bank),
-                        bank_id: bank,
-                        commitment: body.commitment,
-                        score: ScoreReport::new(record.header.metric, body.score),
-                        rank,
-                        reward,
-                    });
-                }
                 (
                     Body::Registration(body)
                     | Body::AdvanceRegistration(AdvanceRegistration { registration: body, .. }),
@@ -111,12 +89,11 @@ impl RecordReport {
                         approvers,
                     });
                 }
-                // The header lists the resulting holdouts.
-                (_, Outcome::Curated { .. }) => {}
+                // The header lists the resulting holdouts, and `entries` the submissions.
+                (_, Outcome::Curated { .. } | Outcome::Scored { .. }) => {}
                 _ => unreachable!("a quorum recomputed the record, so each outcome fits its body"),
             }
         }
-        entries.sort_by_key(|row| (row.rank.is_none(), row.rank, row.bank_id));
         Self {
             record_hash: certificate.claim.record_hash,
             deadline: format_time(configuration.timing.get_deadline_ms(record.header.round)),

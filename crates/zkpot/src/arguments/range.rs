@@ -6,9 +6,9 @@ use anyhow::ensure;
 use clap::{Args, value_parser};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
+use zkpot_bank::RoundRange;
 use zkpot_client::Session;
 use zkpot_client::audit::Export;
-use zkpot_client::treasury::format_time;
 use zkpot_ledger::{Round, Timing};
 
 use crate::terminal::accept_read;
@@ -43,13 +43,7 @@ impl RangeArguments {
     pub async fn resolve_range(&self, session: &Session) -> anyhow::Result<RangeInclusive<Round>> {
         let client = session.get_client();
         let final_round = accept_read(client.fetch_final_round().await?.require_confirmation()?);
-        let rounds = self.select_rounds(client.get_configuration(1).timing, 1..=final_round)?;
-        let last_round = *rounds.end();
-        ensure!(
-            last_round <= final_round,
-            "round {last_round} is not final; the latest final round is {final_round}"
-        );
-        Ok(rounds)
+        Ok(self.to_range().select_final_rounds(client.get_configuration(1).timing, final_round)?)
     }
 
     /// Returns the range, which must be within that of `export`.
@@ -60,7 +54,7 @@ impl RangeArguments {
     ) -> anyhow::Result<RangeInclusive<Round>> {
         let (first_exported, last_exported) = export.get_rounds().into_inner();
         let (first_round, last_round) =
-            self.select_rounds(timing, export.get_rounds())?.into_inner();
+            self.to_range().select_rounds(timing, export.get_rounds())?.into_inner();
         ensure!(
             first_exported <= first_round && last_round <= last_exported,
             "the range is rounds {first_round} to {last_round}, but the export has only rounds \
@@ -69,35 +63,9 @@ impl RangeArguments {
         Ok(first_round..=last_round)
     }
 
-    fn select_rounds(
-        &self,
-        timing: Timing,
-        default: RangeInclusive<Round>,
-    ) -> anyhow::Result<RangeInclusive<Round>> {
-        let count_deadlines_before = |date: Date| -> anyhow::Result<Round> {
-            let midnight =
-                date.to_zoned_datetime(self.time_zone.clone().unwrap_or(TimeZone::UTC))?;
-            let time_ms = u64::try_from(midnight.timestamp().as_millisecond() - 1).unwrap_or(0);
-            Ok(timing.get_round_at(time_ms).saturating_sub(1))
-        };
-        let first_round = match self.first_date {
-            Some(date) => count_deadlines_before(date)? + 1,
-            None => self.first_round.unwrap_or(*default.start()),
-        };
-        let last_round = match self.last_date {
-            Some(date) => {
-                let last_round = count_deadlines_before(date.tomorrow()?)?;
-                let deadline = format_time(timing.get_deadline_ms(1));
-                ensure!(last_round > 0, "{date} is before the first deadline, {deadline}");
-                last_round
-            }
-            None => self.last_round.unwrap_or(*default.end()),
-        };
-        ensure!(
-            first_round <= last_round.max(1),
-            "the first round, {first_round}, is after the last round, {last_round}"
-        );
-        Ok(first_round..=last_round)
+    fn to_range(&self) -> RoundRange {
+        let Self { first_round, last_round, first_date, last_date, ref time_zone } = *self;
+        RoundRange { first_round, last_round, first_date, last_date, time_zone: time_zone.clone() }
     }
 }
 
@@ -118,7 +86,7 @@ mod tests {
         let timing = Timing { start_time_ms: 1_893_456_000_000, round_duration_ms: 600_000 };
         let mut range = Command::try_parse_from(format!("zkpot {options}").split(' '))?.range;
         range.time_zone = Some(TimeZone::fixed(jiff::tz::offset(utc_offset)));
-        range.select_rounds(timing, 1..=10_000)
+        Ok(range.to_range().select_rounds(timing, 1..=10_000)?)
     }
 
     #[test]

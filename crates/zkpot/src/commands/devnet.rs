@@ -20,6 +20,8 @@ use zkpot_model::Benchmark;
 use zkpot_node::run_until_signal;
 use zkpot_output::Output;
 
+use crate::runtime::get_program_path;
+
 const DEFAULT_VALIDATOR_COUNT: u16 = 31;
 const DEFAULT_BANK_COUNT: u32 = 600;
 const DEFAULT_ROUND_SECONDS: u64 = 60;
@@ -84,7 +86,7 @@ impl Arguments {
 
     fn open_devnet(&self) -> anyhow::Result<Devnet> {
         let layout = Layout::new(&self.directory);
-        let launcher = Launcher::new(std::env::current_exe()?);
+        let launcher = Launcher::new(get_program_path()?);
         if !layout.get_genesis_path().exists() {
             return Ok(Devnet::create(
                 layout,

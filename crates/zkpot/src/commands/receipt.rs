@@ -4,13 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Subcommand;
-use zkpot_bank::Status;
+use zkpot_bank::{ReceiptReport, Status, verify_receipt};
 use zkpot_client::StoredReceipt;
 use zkpot_files::FileFormat;
 use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::ConfigArgument;
-use crate::receipt_report::{ReceiptReport, verify_receipt};
 use crate::runtime::block_on;
 use crate::terminal::warn_if_provisional;
 

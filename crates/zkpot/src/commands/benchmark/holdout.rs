@@ -6,9 +6,10 @@ use std::process::ExitCode;
 
 use clap::{Args, value_parser};
 use serde::Serialize;
+use zkpot_bank::fetch_benchmark;
 use zkpot_client::{ReleaseReport, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_ledger::{BenchmarkDigest, HeaderError, Round};
+use zkpot_ledger::{BenchmarkDigest, Round};
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
 
@@ -83,14 +84,8 @@ impl FetchArguments {
         let report = block_on(async {
             let session = self.config.connect_session().await?;
             let round = self.round.unwrap_or_else(|| session.get_next_round());
-            let scheduled = match session.get_client().get_configuration(round) {
-                configuration if !configuration.has_curators() => {
-                    configuration.get_benchmark(round)
-                }
-                _ => session.get_client().fetch_round_benchmark(round).await?.map(|b| b.scheduled),
-            };
-            let digest = scheduled.ok_or(HeaderError::NoBenchmark(round))?.digest;
-            let benchmark = session.load_benchmark(digest).await?;
+            let benchmark = fetch_benchmark(&session, round).await?;
+            let digest = BenchmarkDigest(benchmark.get_digest());
             benchmark.write_file(&self.output, IfExists::Fail)?;
             Ok(Fetched { round, digest, row_count: benchmark.get_row_count(), output: self.output })
         })?;

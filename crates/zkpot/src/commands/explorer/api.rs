@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use zkpot_bank::{Explanation, explain_transaction};
+use zkpot_bank::{ReceiptReport, verify_receipt};
 use zkpot_client::{Client, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Round, Signer, Timing};
@@ -17,7 +18,6 @@ use super::error::LookupError;
 use super::history::{BankHistory, HistoryCache};
 use super::id_prefix::IdPrefix;
 use crate::health;
-use crate::receipt_report::{ReceiptReport, verify_receipt};
 use crate::record_report::RecordReport;
 
 struct Explorer {

@@ -3,13 +3,13 @@
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::Args;
-use zkpot_api::{FormerMember, FormerMembers};
+use zkpot_bank::{AccountScope, find_bank};
 use zkpot_client::treasury::{ReportKind, ReportWriter, Totals, write_report};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{Access, IfExists, write_atomically};
-use zkpot_ledger::{BankId, Configuration, Round, Signer};
+use zkpot_ledger::Round;
 use zkpot_output::Output;
 
 use super::export::Report;
@@ -57,23 +57,13 @@ impl Arguments {
         kind: ReportKind,
         csv: &mut Vec<u8>,
     ) -> anyhow::Result<(RangeInclusive<Round>, Totals)> {
-        let (first_round, mut last_round) = self.audit.fetch_range(session).await?.into_inner();
-        let client = session.get_client();
-        let mut bank_id = self.find_bank(client.get_chain().get_newest())?;
-        if let Some(member) = find_former_membership(session) {
-            ensure!(
-                *bank_id.get_or_insert(member.bank_id) == member.bank_id,
-                "the key is a former member's, so --bank cannot name another bank"
-            );
-            last_round = last_round.min(member.last_round);
-            ensure!(
-                first_round <= last_round,
-                "the bank's membership ended with round {last_round}, before round {first_round}"
-            );
-        }
-        let progress = create_progress_bar(last_round + 1 - first_round, "round");
-        let rounds = first_round..=last_round;
-        let totals = write_report(client, kind, rounds.clone(), bank_id, csv, |_| progress.inc(1));
+        let rounds = self.audit.fetch_range(session).await?;
+        let AccountScope { rounds, bank_id } =
+            AccountScope::new(session, rounds, self.bank.as_deref())?;
+        let progress = create_progress_bar(rounds.end() + 1 - rounds.start(), "round");
+        let totals = write_report(session.get_client(), kind, rounds.clone(), bank_id, csv, |_| {
+            progress.inc(1)
+        });
         Ok((rounds, totals.await?))
     }
 
@@ -97,26 +87,7 @@ impl Arguments {
         });
         check.await.context("the audit did not pass, so nothing was written")?;
         result?;
-        self.find_bank(&last_configuration)?;
+        self.bank.as_deref().map(|name| find_bank(&last_configuration, name)).transpose()?;
         Ok((rounds, writer.finish_report()?))
     }
-
-    fn find_bank(&self, configuration: &Configuration) -> anyhow::Result<Option<BankId>> {
-        let find_id = |name: &String| {
-            let bank = (0..).zip(&configuration.banks).find(|(_, bank)| bank.name == *name);
-            bank.map(|(id, _)| id).with_context(|| format!("there is no bank named {name:?}"))
-        };
-        self.bank.as_ref().map(find_id).transpose()
-    }
-}
-
-/// Returns the ended membership of the key of `session`, unless that key has another role.
-fn find_former_membership(session: &Session) -> Option<FormerMember> {
-    let (chain, key) = (session.get_client().get_chain(), session.get_key().ok()?.get_public_key());
-    if chain.get_newest().is_participant(&key) {
-        return None;
-    }
-    let mut members = FormerMembers::default();
-    chain.iterate_configurations().for_each(|settings| members.add_configuration(&settings));
-    members.find_member(&key)
 }
