@@ -38,12 +38,13 @@ pub struct Curator {
 
 impl Curator {
     /// Opens and locks the database in the state directory of `session`, without connecting.
-    pub fn open(session: Session, intake: Intake) -> Result<Self, CuratorError> {
+    pub fn open(session: Session, mut intake: Intake) -> Result<Self, CuratorError> {
         session.get_key()?;
         let state_directory = session.get_state_path("");
         create_directory(&state_directory, Access::OwnerOnly)
             .map_err(attach_path(&state_directory))?;
         let store = Store::open(&session.get_state_path("curator.redb"))?;
+        intake.schemas = store.add_schemas(&intake.schemas)?;
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;
         Ok(Self {
@@ -212,8 +213,8 @@ impl Curator {
             if holdout.schema_digest == schema_digest && self.session.get_next_round() == round {
                 holdout.announcement_round = round.max(holdout.announcement_round);
                 self.store.update_holdout(&holdout)?;
-                let digest = holdout.digest;
-                let body = Body::Announcement(Announcement { digest, schema_digest });
+                let Holdout { digest, sequence_number, .. } = holdout;
+                let body = Body::Announcement(Announcement { digest, schema_digest, sequence_number });
                 self.send_body(&holdout, round, "announcement", body).await?;
                 self.unreported_events.push(Event::Announced {
                     file_name: holdout.file_name,

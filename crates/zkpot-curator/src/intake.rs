@@ -71,8 +71,10 @@ impl Intake {
             }
         };
         let (digest, row_count) = (benchmark.get_digest().into(), benchmark.get_row_count());
+        let later_numbers = store.list_holdouts()?.into_iter().map(|h| h.sequence_number + 1);
+        let sequence_number = later_numbers.max().unwrap_or(0);
         let holdout =
-            Holdout { file_name, digest, schema_digest, announcement_round: 0, is_exposed: false };
+            Holdout { file_name, digest, schema_digest, sequence_number, announcement_round: 0, is_exposed: false };
         store.insert_holdout(&holdout, &benchmark)?;
         self.archive_accepted_files(store)?;
         Ok(Some(Event::Accepted {
@@ -289,6 +291,20 @@ mod tests {
             fixture.store.load_benchmark(&fixture.store.list_holdouts().unwrap()[1]).unwrap();
         assert_eq!((second.is_salted(), second.get_features()[0]), (true, 1100));
         assert_eq!(fixture.count_files(), [0, 2, 3]);
+    }
+
+    #[test]
+    fn recognizes_rows_under_a_schema_that_a_later_start_omits() {
+        let mut fixture = Fixture::new();
+        let Fixture { intake, store, .. } = &mut fixture;
+        let [old_digest, new_digest] = [0, 1].map(|i| intake.schemas[i].get_digest().into());
+        store.add_schemas(&intake.schemas[..1]).unwrap();
+        intake.schemas = store.add_schemas(&intake.schemas[1..]).unwrap();
+        let events = [("a", old_digest), ("b", new_digest)].map(|(name, digest)| {
+            fixture.write_rows(name, 0..100);
+            fixture.intake.process_next_file(&fixture.store, digest).unwrap().unwrap()
+        });
+        assert!(matches!(events, [Event::Accepted { .. }, Event::Refused { .. }]));
     }
 
     #[test]

@@ -6,15 +6,17 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use redb::{Database, Error, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use sha2::{Digest as _, Sha256};
 use zkpot_ledger::{BenchmarkDigest, Digest, Round};
-use zkpot_model::Benchmark;
+use zkpot_model::{Benchmark, FeatureSchema};
 
 /// Each [`Holdout`] by file name.
 const HOLDOUTS: TableDefinition<&str, &[u8]> = TableDefinition::new("holdouts");
 /// Each holdout's [`Benchmark`] by file name.
 const BENCHMARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("benchmarks");
+/// Each [`FeatureSchema`] under which rows may have been hashed, by digest.
+const SCHEMAS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("schemas");
 const ROW_HASHES: TableDefinition<u64, ()> = TableDefinition::new("row_hashes");
 const CACHE_LENGTH: usize = 64 << 20;
 
@@ -25,6 +27,8 @@ pub(crate) struct Holdout {
     pub file_name: String,
     pub digest: BenchmarkDigest,
     pub schema_digest: Digest,
+    /// Higher than that of each holdout that was stored when this one was accepted.
+    pub sequence_number: u64,
     /// The last round for which an announcement was signed, or 0. It may become the cut-off round,
     /// so the rows stay secret until it is final.
     pub announcement_round: Round,
@@ -55,10 +59,21 @@ impl Store {
         Ok(store)
     }
 
+    /// Stores `schemas`, and returns them together with those of all earlier calls.
+    pub fn add_schemas(&self, schemas: &[FeatureSchema]) -> Result<Vec<FeatureSchema>, Error> {
+        self.commit_update(|transaction| {
+            let mut table = transaction.open_table(SCHEMAS)?;
+            for schema in schemas {
+                table.insert(schema.get_digest(), &*borsh::to_vec(schema)?)?;
+            }
+            Ok(())
+        })?;
+        self.list_values(SCHEMAS)
+    }
+
     /// Returns the holdouts in order of file name.
     pub fn list_holdouts(&self) -> Result<Vec<Holdout>, Error> {
-        let table = self.0.begin_read()?.open_table(HOLDOUTS)?;
-        table.iter()?.map(|entry| Ok(borsh::from_slice(entry?.1.value())?)).collect()
+        self.list_values(HOLDOUTS)
     }
 
     pub fn load_benchmark(&self, holdout: &Holdout) -> Result<Benchmark, Error> {
@@ -107,6 +122,14 @@ impl Store {
             transaction.open_table(HOLDOUTS)?.remove(&*holdout.file_name)?;
             Ok(())
         })
+    }
+
+    fn list_values<K: Key, V: BorshDeserialize>(
+        &self,
+        definition: TableDefinition<K, &[u8]>,
+    ) -> Result<Vec<V>, Error> {
+        let table = self.0.begin_read()?.open_table(definition)?;
+        table.iter()?.map(|entry| Ok(borsh::from_slice(entry?.1.value())?)).collect()
     }
 
     fn commit_update(

@@ -3,6 +3,8 @@
 //! The round that records an announcement is the holdout's cut-off round. Its release is admitted
 //! from two rounds later, and it is used from two rounds after that.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,6 +27,8 @@ pub struct Announcement {
     pub digest: BenchmarkDigest,
     /// Its feature schema, which must be that of the transaction's round.
     pub schema_digest: Digest,
+    /// Orders the announcements of one round.
+    pub sequence_number: u64,
 }
 
 /// A curator's request to use an announced holdout. A validator votes for it only if it holds the
@@ -102,9 +106,13 @@ impl HoldoutQueue {
     ) -> Vec<TransactionId> {
         let mut effective_ids = self.apply_releases(round, headers);
         self.remove_obsolete_holdouts(configuration, round);
-        for (&id, header) in headers {
-            let Body::Announcement(Announcement { digest, .. }) = header.body else { continue };
-            let curator = header.sender;
+        let announcements = headers.iter().filter_map(|(&id, header)| match header.body {
+            Body::Announcement(body) => {
+                Some(((body.sequence_number, id), (body.digest, header.sender)))
+            }
+            _ => None,
+        });
+        for ((_, id), (digest, curator)) in BTreeMap::from_iter(announcements) {
             let is_pending = |holdout: &&AnnouncedHoldout| {
                 holdout.curator == curator && holdout.first_round.is_none_or(|first| first > round)
             };

@@ -33,7 +33,8 @@ fn create_ledger() -> TestLedger {
 impl TestLedger {
     fn sign_announcement(&self, curator_index: usize, digest_byte: u8) -> Transaction {
         let schema_digest = self.state.get_configuration().get_schema_digest(self.get_open_round());
-        let body = Announcement { digest: [digest_byte; 32].into(), schema_digest };
+        let (digest, sequence_number) = ([digest_byte; 32].into(), digest_byte.into());
+ let body = Announcement { digest, schema_digest, sequence_number };
         self.sign_body(&get_curator_key(curator_index), Body::Announcement(body))
     }
 
@@ -98,12 +99,21 @@ fn released_holdouts_get_a_round_each_and_overtake_an_unreleased_one() {
 }
 
 #[test]
+fn the_holdouts_of_one_round_are_used_in_order_of_sequence_number() {
+    let (mut ledger, digest_bytes) = (create_ledger(), [10, 11, 12, 13, 14, 15]);
+    ledger.settle_round(&digest_bytes.map(|byte| ledger.sign_announcement(0, byte)));
+    ledger.settle_round(&[]);
+    ledger.settle_round(&digest_bytes.map(|byte| ledger.sign_release(0, byte)));
+    assert_eq!(ledger.list_benchmarks(), [PUBLIC, 10, 11, 12, 13, 14, 15]);
+}
+
+#[test]
 fn only_a_curator_announces_and_only_the_announcer_releases() {
     let mut ledger = create_ledger();
     let result = ledger.check_admission(&ledger.sign_announcement(2, 10));
     assert_eq!(result, Err(HeaderError::UnknownCurator(get_curator_key(2).get_public_key())));
     let body =
-        Body::Announcement(Announcement { digest: [10; 32].into(), schema_digest: NEW_SCHEMA });
+        Body::Announcement(Announcement { digest: [10; 32].into(), schema_digest: NEW_SCHEMA, sequence_number: 0 });
     let result = ledger.check_admission(&ledger.sign_body(&get_curator_key(0), body));
     assert!(matches!(result, Err(HeaderError::WrongSchema { .. })), "{result:?}");
     ledger.settle_round(&[ledger.sign_announcement(0, 10)]);
