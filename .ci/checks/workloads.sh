@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs every kind of fault on 31 validator processes, and checks the history. At the same time it
-# runs a small workload as two hosts and two load generators would, on loopback.
+# runs rolling holdouts, and a small workload as two hosts and two load generators would.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -13,6 +13,7 @@ trap 'kill "${host_process_ids[@]}"; wait; rm -r "$directory"' EXIT
 cluster=(workloads/smoke.toml --hosts 127.0.0.2,127.0.0.3 --first-port 15000)
 $bench prepare workloads/smoke.toml
 $bench prepare workloads/all-faults.toml
+$bench prepare workloads/rolling.toml
 cluster+=(--start-time $(($(date +%s) + 10)))
 for index in 0 1; do
   $bench host "${cluster[@]}" --host-index $index --listen-address 127.0.0.$((index + 2)) \
@@ -23,9 +24,12 @@ cluster+=(--generator-count 2 --generator-directory "$directory")
 $bench run "${cluster[@]}" --generator-index 1 &
 $bench run "${cluster[@]}" >"$directory/summary" &
 cluster_process_id=$!
+$bench run workloads/rolling.toml --require-receipts >"$directory/rolling" &
+rolling_process_id=$!
 
 status=0
 $bench run workloads/all-faults.toml --require-receipts || status=$?
 wait $cluster_process_id || status=$?
-cat "$directory/summary"
+wait $rolling_process_id || status=$?
+cat "$directory/summary" "$directory/rolling"
 exit $status

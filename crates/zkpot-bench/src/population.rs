@@ -1,7 +1,7 @@
 //! The rows of a scenario: generated from its seed, or read from the workload's CSV files.
 
 use anyhow::ensure;
-use rand::RngExt;
+use rand::{Rng, RngExt};
 use zkpot_model::Benchmark;
 use zkpot_train::table::{TableOptions, read_dataset, read_quantized_dataset};
 use zkpot_train::{
@@ -43,22 +43,29 @@ impl Population {
         Ok(Self::Files { benchmark, training_rows, seed })
     }
 
-    /// Returns the public benchmark, or with `holdout_salt` one of other rows.
-    pub fn create_benchmark(&self, holdout_salt: Option<[u8; 32]>) -> anyhow::Result<Benchmark> {
+    pub fn create_public_benchmark(&self) -> anyhow::Result<Benchmark> {
         match self {
             Self::Synthetic { population, row_count } => {
-                let salt = holdout_salt.unwrap_or(Benchmark::PUBLIC_SALT);
-                Ok(population.generate_benchmark(
-                    holdout_salt.is_some().into(),
-                    *row_count,
-                    salt,
-                )?)
+                Ok(population.generate_benchmark(0, *row_count, Benchmark::PUBLIC_SALT)?)
+            }
+            Self::Files { benchmark, .. } => Ok(benchmark.clone()),
+        }
+    }
+
+    /// Returns newly generated rows, or rows of the benchmark file drawn with replacement.
+    pub fn create_holdout(&self, index: u32, mut rng: impl Rng) -> anyhow::Result<Benchmark> {
+        let salt = rng.random();
+        Ok(match self {
+            Self::Synthetic { population, row_count } => {
+                population.generate_benchmark(index + 1, *row_count, salt)?
             }
             Self::Files { benchmark, .. } => {
-                ensure!(holdout_salt.is_none(), "[holdout] needs generated rows; remove [data]");
-                Ok(benchmark.clone())
+                let rows = Vec::from_iter(benchmark.iter_rows().zip(benchmark.get_labels()));
+                let draws = (0..rows.len()).map(|_| rows[rng.random_range(0..rows.len())]);
+                let (features, labels): (Vec<_>, Vec<bool>) = draws.unzip();
+                Benchmark::new(benchmark.get_schema().clone(), salt, features.concat(), labels)?
             }
-        }
+        })
     }
 
     /// Trains a model on the private rows of `bank`. Each `variant` has other weights.
@@ -106,7 +113,7 @@ mod tests {
         workload.data = Some(DataFiles { benchmark, training, label_column: rows.label_name });
 
         let population = Population::new(&workload).unwrap();
-        assert_eq!(population.create_benchmark(None).unwrap().get_labels(), rows.labels);
+        assert_eq!(population.create_public_benchmark().unwrap().get_labels(), rows.labels);
         let train = |bank| {
             population.train_model(bank, &[4], 0).unwrap().into_private_model().model.clone()
         };

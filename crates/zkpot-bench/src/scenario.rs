@@ -1,5 +1,6 @@
 //! The keys, benchmarks and models that a workload's seed determines.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use zkpot_model::{Architecture, Benchmark, ModelShape, PrivateModel};
 use zkpot_proof::ProofContext;
 
 use crate::population::Population;
-use crate::workload::Workload;
+use crate::workload::{Holdout, Workload};
 
 /// Returns the generator for one `purpose`, so that a new table in a workload leaves the draws of
 /// the other tables unchanged.
@@ -60,7 +61,8 @@ pub struct Scenario {
     /// The genesis keys and settings, without addresses or a start time.
     pub consortium: Consortium,
     pub public_benchmark: Arc<Benchmark>,
-    pub holdout_benchmark: Option<Arc<Benchmark>>,
+    /// The holdouts by first round.
+    pub holdouts: BTreeMap<Round, Arc<Benchmark>>,
     /// Each bank's home validator, which decides only the targets of `select = "busiest"`.
     pub gateways: Vec<ValidatorIndex>,
     /// Each bank's index in `workload.models`.
@@ -72,7 +74,7 @@ impl Scenario {
     pub fn new(workload: Workload) -> anyhow::Result<Self> {
         let Workload { seed, validator_count, bank_count, .. } = workload;
         let population = Population::new(&workload)?;
-        let public_benchmark = Arc::new(population.create_benchmark(None)?);
+        let public_benchmark = Arc::new(population.create_public_benchmark()?);
         let mut consortium = Consortium::generate(
             KeySource::Seed(seed),
             validator_count,
@@ -90,16 +92,19 @@ impl Scenario {
                 consortium.settings.model_limit = ModelLimit::MaxVerificationCost(cost);
             }
         }
-        let mut holdout_benchmark = None;
-        if let Some(holdout) = workload.holdout {
-            let salt = create_rng(seed, "salt", 0).random();
-            let benchmark = population.create_benchmark(Some(salt))?;
-            consortium.schedule_holdout(
-                &benchmark,
-                holdout.first_round,
-                holdout.get_cutoff_round(),
-            );
-            holdout_benchmark = Some(Arc::new(benchmark));
+        let mut holdouts = BTreeMap::new();
+        if let Some(holdout @ Holdout { first_round, is_rolling, .. }) = workload.holdout {
+            let last_round = if is_rolling { workload.last_round } else { first_round };
+            for (index, round) in (0..).zip(first_round..=last_round) {
+                let rng = create_rng(seed, "salt", index.into());
+                holdouts.insert(round, Arc::new(population.create_holdout(index, rng)?));
+            }
+            if is_rolling {
+                consortium.appoint_curator();
+            } else {
+                let cutoff_round = holdout.get_cutoff_round();
+                consortium.schedule_holdout(&holdouts[&first_round], first_round, cutoff_round);
+            }
         }
 
         let rank_rng = create_rng(seed, "gateway ranks", 0);
@@ -114,7 +119,7 @@ impl Scenario {
             workload,
             consortium,
             public_benchmark,
-            holdout_benchmark,
+            holdouts,
             gateways,
             model_indexes,
             population,
@@ -122,8 +127,8 @@ impl Scenario {
     }
 
     pub fn get_benchmark(&self, round: Round) -> &Arc<Benchmark> {
-        let is_holdout = self.workload.holdout.is_some_and(|holdout| holdout.first_round <= round);
-        self.holdout_benchmark.as_ref().filter(|_| is_holdout).unwrap_or(&self.public_benchmark)
+        let holdout = self.holdouts.range(..=round).next_back();
+        holdout.map_or(&self.public_benchmark, |(_, benchmark)| benchmark)
     }
 
     pub fn get_validator_keys(&self, process_index: usize) -> ValidatorKeys {

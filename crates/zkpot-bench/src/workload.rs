@@ -184,13 +184,23 @@ pub enum ClientBehavior {
 #[serde(deny_unknown_fields)]
 pub struct Holdout {
     pub first_round: Round,
-    /// Relative to the deadline of `first_round`.
+    /// Relative to the deadline of `first_round`, or with `rolling` to those of the rounds that
+    /// record each announcement and release.
     pub release_at: f64,
+    /// Whether a curator supplies other rows for each round from `first_round` on.
+    #[serde(default, rename = "rolling")]
+    pub is_rolling: bool,
 }
 
 impl Holdout {
+    /// Returns the number of rounds from a holdout's cut-off round to its first round.
+    pub fn get_cutoff_distance(&self) -> Round {
+        ACTIVATION_DELAY * if self.is_rolling { 2 } else { 1 }
+    }
+
+    /// Returns the first cut-off round, in which banks register.
     pub fn get_cutoff_round(&self) -> Round {
-        self.first_round - ACTIVATION_DELAY
+        self.first_round - self.get_cutoff_distance()
     }
 }
 
@@ -276,13 +286,11 @@ impl Workload {
         check_entries("arrivals", &self.arrivals, |entry| check_window(entry.from, entry.to))?;
         check_entries("traffic", &self.traffic, |traffic| self.validate_traffic(traffic))?;
         check_entries("faults", &self.faults, |fault| self.validate_fault(fault))?;
-        if let Some(Holdout { first_round, release_at }) = self.holdout {
-            check_range(
-                "holdout.first_round",
-                first_round,
-                ACTIVATION_DELAY + 1..=self.last_round,
-            )?;
-            check_range("holdout.release_at", release_at, -2.0 * self.round_seconds..0.0)?;
+        if let Some(holdout @ Holdout { first_round, release_at, is_rolling }) = self.holdout {
+            let first_rounds = holdout.get_cutoff_distance() + 1..=self.last_round;
+            check_range("holdout.first_round", first_round, first_rounds)?;
+            let earliest = -self.round_seconds * if is_rolling { 1.0 } else { 2.0 };
+            check_range("holdout.release_at", release_at, earliest..0.0)?;
         }
         let mut first_round = 1;
         check_entries("changes", &self.changes, |change| {

@@ -214,7 +214,8 @@ impl Curator {
                 holdout.announcement_round = round.max(holdout.announcement_round);
                 self.store.update_holdout(&holdout)?;
                 let Holdout { digest, sequence_number, .. } = holdout;
-                let body = Body::Announcement(Announcement { digest, schema_digest, sequence_number });
+                let body =
+                    Body::Announcement(Announcement { digest, schema_digest, sequence_number });
                 self.send_body(&holdout, round, "announcement", body).await?;
                 self.unreported_events.push(Event::Announced {
                     file_name: holdout.file_name,

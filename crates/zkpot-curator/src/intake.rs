@@ -73,8 +73,14 @@ impl Intake {
         let (digest, row_count) = (benchmark.get_digest().into(), benchmark.get_row_count());
         let later_numbers = store.list_holdouts()?.into_iter().map(|h| h.sequence_number + 1);
         let sequence_number = later_numbers.max().unwrap_or(0);
-        let holdout =
-            Holdout { file_name, digest, schema_digest, sequence_number, announcement_round: 0, is_exposed: false };
+        let holdout = Holdout {
+            file_name,
+            digest,
+            schema_digest,
+            sequence_number,
+            announcement_round: 0,
+            is_exposed: false,
+        };
         store.insert_holdout(&holdout, &benchmark)?;
         self.archive_accepted_files(store)?;
         Ok(Some(Event::Accepted {

@@ -6,7 +6,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use redb::{Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{
+    Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+};
 use sha2::{Digest as _, Sha256};
 use zkpot_ledger::{BenchmarkDigest, Digest, Round};
 use zkpot_model::{Benchmark, FeatureSchema};

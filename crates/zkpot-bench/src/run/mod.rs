@@ -1,6 +1,7 @@
 //! One run of a workload: load, faults and observation at once, then the final reads.
 
 mod governance;
+mod holdouts;
 mod load;
 mod observer;
 mod session;
@@ -132,7 +133,7 @@ async fn drive_clients(
     };
     let (measurements, download_ms, changes, ()) = tokio::join!(
         load::send_requests(session, requests),
-        governance::distribute_holdout(session),
+        holdouts::distribute_holdouts(session),
         governance::submit_changes(session),
         heal,
     );
@@ -141,5 +142,5 @@ async fn drive_clients(
     let recovery = observer::wait_for_last_round(session, observer::Coverage::All);
     let _ = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
     observer::read_whole_ledger(session).await?;
-    Ok((measurements?, download_ms))
+    Ok((measurements?, download_ms?))
 }

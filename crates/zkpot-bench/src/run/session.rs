@@ -1,8 +1,10 @@
 //! What all client tasks of a run share.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{OnceCell, watch};
 use zkpot_client::admission::SubmissionMachine;
 use zkpot_client::{
@@ -12,7 +14,7 @@ use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
     SubmissionOutcome, TimeRange,
 };
-use zkpot_ledger::{Configuration, RecordHash, Round, SecretKey, Transaction, Validator};
+use zkpot_ledger::{Body, Configuration, RecordHash, Round, SecretKey, Transaction, Validator};
 
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
 use crate::network::BankLink;
@@ -47,7 +49,8 @@ pub struct Session {
     /// The highest round that each validator has shown.
     pub shown_rounds: watch::Sender<Vec<Round>>,
     history: Mutex<History>,
-    cutoff_record_hash: OnceCell<Option<RecordHash>>,
+    /// By the first round of each holdout.
+    cutoff_record_hashes: BTreeMap<Round, OnceCell<Option<RecordHash>>>,
 }
 
 impl Session {
@@ -67,7 +70,11 @@ impl Session {
             auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),
             shown_rounds: watch::Sender::new(vec![0; validators.len()]),
             history: Mutex::new(history),
-            cutoff_record_hash: OnceCell::new(),
+            cutoff_record_hashes: scenario
+                .holdouts
+                .keys()
+                .map(|&round| (round, OnceCell::new()))
+                .collect(),
             scenario,
             genesis,
             validators,
@@ -78,13 +85,12 @@ impl Session {
     /// Returns the record hash that submissions to `round` sign. It is read once for all banks,
     /// because a bank reads it before it proves, outside the measured wait.
     pub async fn fetch_cutoff_record_hash(&self, round: Round) -> Option<RecordHash> {
-        let holdout =
-            self.scenario.workload.holdout.filter(|holdout| holdout.first_round <= round)?;
+        let (&first_round, cell) = self.cutoff_record_hashes.range(..=round).next_back()?;
         let fetch_hash = || async {
-            let result = self.auditor.fetch_round_benchmark(holdout.first_round).await;
+            let result = self.auditor.fetch_round_benchmark(first_round).await;
             result.map(|benchmark| benchmark?.cutoff_record_hash)
         };
-        *self.cutoff_record_hash.get_or_try_init(fetch_hash).await.ok()?
+        *cell.get_or_try_init(fetch_hash).await.ok()?
     }
 
     pub fn lock_history(&self) -> MutexGuard<'_, History> {
@@ -205,6 +211,25 @@ impl Session {
             end_us,
             submission_index: submissions.len() - 1,
         })
+    }
+
+    /// Submits an operator's or curator's `body`. It is a failure of the run if that is not saved.
+    pub async fn send_governance(
+        &self,
+        key: &SecretKey,
+        round: Round,
+        name: &str,
+        body: Body,
+    ) -> anyhow::Result<()> {
+        let transaction = Transaction::sign(key, self.genesis.chain_id, round, body, Bytes::new());
+        let (client, options) = (self.create_client(key), SubmitOptions::default());
+        let SubmitResult { outcome, .. } =
+            self.submit_transaction(&client, key, &transaction, &options, true, |_| false).await?;
+        if !matches!(outcome, SubmitOutcome::Saved(_)) {
+            let failure = format!("the {name} of round {round} was not saved: {outcome:?}");
+            self.lock_history().failures.push(failure);
+        }
+        Ok(())
     }
 
     /// Reads a round, or the latest one, from one validator without verifying the answer, and

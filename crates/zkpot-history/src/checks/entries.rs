@@ -81,7 +81,7 @@ fn has_version_2_rules(ledger: &Ledger, round: Round) -> bool {
 
 /// Returns the record hash that the submissions of `round` must sign.
 pub(super) fn find_cutoff_record_hash(ledger: &Ledger, round: Round) -> Option<RecordHash> {
-    let benchmark = ledger.get_committee(round).get_configuration().get_benchmark(round)?;
+    let benchmark = ledger.find_benchmark(round)?;
     let cutoff_round =
         benchmark.get_cutoff_round().filter(|round| has_version_2_rules(ledger, *round))?;
     ledger.records.get(&cutoff_round).map(|record| record.header.compute_hash())
@@ -89,7 +89,7 @@ pub(super) fn find_cutoff_record_hash(ledger: &Ledger, round: Round) -> Option<R
 
 fn check_registrations(ledger: &Ledger, record: &Record, violations: &mut Violations) {
     let round = record.header.round;
-    let benchmark = ledger.get_committee(round).get_configuration().get_benchmark(round);
+    let benchmark = ledger.find_benchmark(round);
     let Some(cutoff_round) = benchmark.and_then(|entry| entry.get_cutoff_round()) else { return };
     let registrations = collect_registrations(ledger, cutoff_round);
     let cutoff_record_hash = find_cutoff_record_hash(ledger, round);
@@ -116,7 +116,8 @@ fn check_registrations(ledger: &Ledger, record: &Record, violations: &mut Violat
 fn check_releases(history: &History, ledger: &Ledger, violations: &mut Violations) {
     for release in &history.releases {
         let schedule = ledger.configurations.iter().flat_map(|entry| &entry.schedule);
-        let mut entries = schedule.filter(|entry| entry.digest == release.digest);
+        let mut entries =
+            schedule.chain(&ledger.rolling_holdouts).filter(|entry| entry.digest == release.digest);
         if let Some(cutoff_round) = entries.find_map(|entry| entry.get_cutoff_round())
             && release.time.end_us + history.clock_tolerance_us
                 < history.get_deadline_us(cutoff_round)

@@ -1,6 +1,7 @@
 //! The checks, grouped by the evidence that they read.
 
 mod admission;
+mod benchmarks;
 mod entries;
 mod reads;
 mod records;
@@ -13,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zkpot_ledger::{
-    Committee, Configuration, Ed25519, Record, Round, TransactionId, ValidatorSignature,
+    Committee, Configuration, Ed25519, Record, Round, ScheduledBenchmark, TransactionId,
+    ValidatorSignature,
 };
 
 use self::transaction_facts::TransactionFacts;
@@ -70,6 +72,8 @@ struct Ledger {
     recorded_ids: BTreeSet<TransactionId>,
     /// The configurations that those records activated.
     configurations: Vec<Arc<Configuration>>,
+    /// The holdouts that those records released.
+    rolling_holdouts: Vec<ScheduledBenchmark>,
 }
 
 impl Ledger {

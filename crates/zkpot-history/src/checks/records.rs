@@ -12,8 +12,9 @@ pub(super) fn reconstruct_ledger(history: &History, violations: &mut Violations)
     let records = collect_records(history, violations);
     let entries = records.values().flat_map(|record| &record.entries);
     let recorded_ids = entries.map(|entry| entry.header.compute_id()).collect();
-    let mut ledger =
-        Ledger { records, recorded_ids, configurations: vec![history.genesis.clone()] };
+    let rolling_holdouts = super::benchmarks::list_rolling_holdouts(&records);
+    let configurations = vec![history.genesis.clone()];
+    let mut ledger = Ledger { records, recorded_ids, configurations, rolling_holdouts };
     replay_records(history, &mut ledger, violations);
     check_headers(history, &ledger, violations);
     ledger

@@ -59,7 +59,7 @@ impl TransactionFacts<'_> {
             ErrorCode::UnknownBank => self.is_sender_member(attempt),
             ErrorCode::WrongChain => header.chain_id == configuration.chain_id,
             ErrorCode::WrongBenchmark => {
-                let scheduled = configuration.get_benchmark(header.round);
+                let scheduled = self.ledger.find_benchmark(header.round);
                 scheduled.map(|entry| entry.digest) == submission.map(|s| s.benchmark_digest)
                     && find_cutoff_record_hash(self.ledger, header.round)
                         == submission.and_then(|s| s.cutoff_record_hash)
@@ -93,7 +93,7 @@ impl TransactionFacts<'_> {
     /// Returns whether the round is public, or the model was registered by its cut-off.
     fn is_eligible(&self, submission: &Submission) -> bool {
         let (header, configuration) = (&self.calls[0].header, self.committee.get_configuration());
-        let benchmark = configuration.get_benchmark(header.round);
+        let benchmark = self.ledger.find_benchmark(header.round);
         benchmark.and_then(|entry| entry.get_cutoff_round()).is_none_or(|cutoff_round| {
             let registrations = collect_registrations(self.ledger, cutoff_round);
             let bank = configuration.find_bank_id(&header.sender);

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zkpot_ledger::{
-    BankId, Body, Configuration, Entry, Metric, Outcome, Record, RewardRule, Submission,
+    BankId, Body, Configuration, Entry, Metric, Outcome, Record, RewardRule, ScheduledBenchmark,
+    Submission,
 };
 
 use super::{Ledger, Violations};
@@ -15,7 +16,11 @@ type Merit = num_rational::BigRational;
 
 pub(super) fn check_rewards(history: &History, ledger: &Ledger, violations: &mut Violations) {
     for (&round, record) in &ledger.records {
-        let mut findings = audit_record(record, ledger.get_committee(round).get_configuration());
+        let mut findings = audit_record(
+            record,
+            ledger.get_committee(round).get_configuration(),
+            ledger.find_benchmark(round),
+        );
         if !is_proposer_order_correct(record, ledger.get_committee(round + 1).get_configuration()) {
             findings.push("the proposers are not in the order of their banks' scores".to_owned());
         }
@@ -123,11 +128,15 @@ fn is_proposer_order_correct(record: &Record, next_configuration: &Configuration
 }
 
 /// Returns what is wrong with the terms, ranks and rewards of `record`.
-fn audit_record(record: &Record, configuration: &Configuration) -> Vec<String> {
+fn audit_record(
+    record: &Record,
+    configuration: &Configuration,
+    benchmark: Option<ScheduledBenchmark>,
+) -> Vec<String> {
     let (header, rule) = (&record.header, &configuration.reward_rule);
     let mut findings = Vec::new();
     let actual = (header.metric, header.reward_pool, header.benchmark);
-    let expected = (rule.metric, rule.reward_pool, configuration.get_benchmark(header.round));
+    let expected = (rule.metric, rule.reward_pool, benchmark);
     if actual != expected {
         findings.push(format!("the terms are {actual:?}, expected {expected:?}"));
     }
@@ -208,7 +217,7 @@ mod tests {
         let (record, _) =
             LedgerState::from_genesis(genesis.clone()).build_record(&headers).unwrap();
         assert!(is_proposer_order_correct(&record, &genesis), "{metric} {class_counts:?}");
-        audit_record(&record, &genesis)
+        audit_record(&record, &genesis, genesis.get_benchmark(1))
     }
 
     /// Small benchmarks get every possible score. On the large ones, neighbouring scores differ by

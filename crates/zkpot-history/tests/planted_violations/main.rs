@@ -1,6 +1,7 @@
 //! Each test plants one violation in a correct history, and expects the checker to name its promise.
 
 mod direct_admission;
+mod rolling;
 
 use std::collections::BTreeSet;
 
@@ -115,7 +116,7 @@ impl Fixture {
     /// Returns the records of all transactions so far, whatever their outcomes.
     fn build_records(&self) -> Vec<Record> {
         let mut state = LedgerState::from_genesis(self.history.genesis.clone());
-        let records = (1..=3).map(|round| {
+        let records = (1..=self.history.last_round).map(|round| {
             let headers = self.history.submissions.iter().map(|call| &call.header);
             let (record, next) = state.build_record(headers.filter(|h| h.round == round)).unwrap();
             state = next;

@@ -34,7 +34,7 @@ impl TestLedger {
     fn sign_announcement(&self, curator_index: usize, digest_byte: u8) -> Transaction {
         let schema_digest = self.state.get_configuration().get_schema_digest(self.get_open_round());
         let (digest, sequence_number) = ([digest_byte; 32].into(), digest_byte.into());
- let body = Announcement { digest, schema_digest, sequence_number };
+        let body = Announcement { digest, schema_digest, sequence_number };
         self.sign_body(&get_curator_key(curator_index), Body::Announcement(body))
     }
 
@@ -112,8 +112,11 @@ fn only_a_curator_announces_and_only_the_announcer_releases() {
     let mut ledger = create_ledger();
     let result = ledger.check_admission(&ledger.sign_announcement(2, 10));
     assert_eq!(result, Err(HeaderError::UnknownCurator(get_curator_key(2).get_public_key())));
-    let body =
-        Body::Announcement(Announcement { digest: [10; 32].into(), schema_digest: NEW_SCHEMA, sequence_number: 0 });
+    let body = Body::Announcement(Announcement {
+        digest: [10; 32].into(),
+        schema_digest: NEW_SCHEMA,
+        sequence_number: 0,
+    });
     let result = ledger.check_admission(&ledger.sign_body(&get_curator_key(0), body));
     assert!(matches!(result, Err(HeaderError::WrongSchema { .. })), "{result:?}");
     ledger.settle_round(&[ledger.sign_announcement(0, 10)]);

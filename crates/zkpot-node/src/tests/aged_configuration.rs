@@ -33,7 +33,10 @@ fn create_transactions(cluster: &TestCluster, state: &LedgerState) -> Vec<Transa
     let mut bodies = Vec::new();
     if configuration.has_curators() {
         let (digest, schema_digest) = (derive_digest(round), configuration.schema_digest);
-        bodies.push((&curator_key, Body::Announcement(Announcement { digest, schema_digest, sequence_number: 0 })));
+        bodies.push((
+            &curator_key,
+            Body::Announcement(Announcement { digest, schema_digest, sequence_number: 0 }),
+        ));
         let release = (round > 2).then(|| Release { digest: derive_digest(round - 2) });
         bodies.extend(release.map(|release| (&curator_key, Body::Release(release))));
     }

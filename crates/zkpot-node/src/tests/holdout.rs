@@ -154,7 +154,13 @@ fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
     let sign_body =
         |round, body| Transaction::sign(curator, chain_id, round, body, Default::default());
     cluster
-        .submit_to(0, &sign_body(1, Body::Announcement(Announcement { digest, schema_digest, sequence_number: 0 })))
+        .submit_to(
+            0,
+            &sign_body(
+                1,
+                Body::Announcement(Announcement { digest, schema_digest, sequence_number: 0 }),
+            ),
+        )
         .unwrap();
     assert_eq!(
         cluster.expect_code(fixture.release_file(curator, holdout)),

@@ -53,7 +53,8 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
     if plan.is_holdout {
         eprintln!("Round {CUTOFF_ROUND}: the curator announces a holdout, and the banks register");
         let (key, digest) = (&consortium.curator_key, banks.get_benchmark().get_digest().into());
-        let announcement = Announcement { digest, schema_digest: genesis.schema_digest, sequence_number: 0 };
+        let announcement =
+            Announcement { digest, schema_digest: genesis.schema_digest, sequence_number: 0 };
         sender.send_body(key, CUTOFF_ROUND, Body::Announcement(announcement)).await?;
         sender.settle_round(CUTOFF_ROUND, banks.sign_registrations(CUTOFF_ROUND), true).await?;
         eprintln!("Round {CUTOFF_ROUND} is final: the curator uploads the rows");
