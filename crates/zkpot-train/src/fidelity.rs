@@ -7,7 +7,7 @@ use ndarray::{Array1, Array2, ArrayView1, Axis};
 use zkpot_model::{Benchmark, FeatureColumn, MAX_FEATURE_MAGNITUDE};
 
 use crate::original_values::OriginalRows;
-use crate::{Evaluation, OriginalValues, SourceModel, view_features};
+use crate::{Evaluation, OriginalValues, SourceNetwork, view_features};
 
 /// A model is refused if it changes more than this many rows, and more than one in
 /// [`FLAGGED_ROWS_PER_CHANGE`] of the rows that either model predicts positive.
@@ -46,7 +46,7 @@ enum Cause {
 
 /// Checks the `evaluation` of `source` on `benchmark` and `original_values`.
 pub fn check_fidelity(
-    source: &SourceModel,
+    source: &SourceNetwork,
     evaluation: &Evaluation,
     benchmark: &Benchmark,
     original_values: Option<&OriginalValues>,
@@ -80,7 +80,7 @@ fn exceeds_tolerance(changed_row_count: usize, flagged_row_count: usize) -> bool
 
 /// Measures how far the logits move if only one cause acts, on only one column.
 fn measure_losses(
-    source: &SourceModel,
+    source: &SourceNetwork,
     benchmark: &Benchmark,
     values: &Array2<f64>,
     features: &Array2<i16>,

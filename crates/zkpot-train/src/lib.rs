@@ -1,7 +1,7 @@
 //! From a bank's data or ONNX model to a provable integer model.
 //!
 //! [`table`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] produces a
-//! [`FloatModel`], and [`onnx::import_model`] a [`SourceModel`]. [`ModelFile`] quantizes and blinds
+//! [`FloatModel`], and [`onnx::import_model`] a [`SourceNetwork`]. [`ModelFile`] quantizes and blinds
 //! either, and [`check_fidelity`] compares the result with its source. [`SyntheticPopulation`]
 //! generates a benchmark and a private data set per bank from a seed.
 
@@ -13,7 +13,7 @@ mod names;
 pub mod onnx;
 mod original_values;
 mod quantizer;
-mod source_model;
+mod source_network;
 mod synthetic;
 pub mod table;
 mod threshold;
@@ -25,8 +25,8 @@ pub use float_model::{FloatLayer, FloatModel, FloatModelError};
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
 pub use original_values::OriginalValues;
 pub use quantizer::quantize_model;
-pub use source_model::SourceModel;
-use source_model::{InputType, SourceInput};
+pub use source_network::SourceNetwork;
+use source_network::{InputType, SourceInput};
 pub use synthetic::SyntheticPopulation;
 pub use threshold::{Threshold, ThresholdError};
 pub use trainer::{ClassWeight, TrainError, TrainingOptions, parse_hidden_widths, train_model};

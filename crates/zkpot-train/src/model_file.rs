@@ -11,7 +11,7 @@ use zkpot_model::{Benchmark, ConfusionMatrix, FeatureSchema, IntegerModel, Priva
 use crate::quantizer::quantize_with_logit_step;
 use crate::threshold::choose_min_logit;
 use crate::{
-    FloatLayer, FloatModel, FloatModelError, OriginalValues, SourceInput, SourceModel,
+    FloatLayer, FloatModel, FloatModelError, OriginalValues, SourceInput, SourceNetwork,
     ThresholdError, generate_secret, quantize_model,
 };
 
@@ -27,7 +27,7 @@ pub struct SchemaMismatch;
 #[derive(Clone, Debug, PartialEq)]
 pub struct ModelFile {
     private_model: PrivateModel,
-    source_model: SourceModel,
+    source_model: SourceNetwork,
 }
 
 /// The predictions of both forms of a model on a benchmark.
@@ -48,13 +48,13 @@ pub struct Evaluation {
 impl ModelFile {
     /// Quantizes a trained `float_model` with [`quantize_model`] and draws a fresh blinding seed.
     pub fn create(float_model: FloatModel, schema: &FeatureSchema) -> Self {
-        Self::from_source(SourceModel::from_trained(float_model), schema)
+        Self::from_source(SourceNetwork::from_trained(float_model), schema)
             .expect("a trained network is already in the units of the schema")
     }
 
     /// Quantizes `source_model` with [`quantize_model`] and draws a fresh blinding seed.
     pub fn from_source(
-        source_model: SourceModel,
+        source_model: SourceNetwork,
         schema: &FeatureSchema,
     ) -> Result<Self, FloatModelError> {
         let private_model = PrivateModel {
@@ -66,7 +66,7 @@ impl ModelFile {
     }
 
     /// Returns the model that was quantized.
-    pub fn get_source_model(&self) -> &SourceModel {
+    pub fn get_source_model(&self) -> &SourceNetwork {
         &self.source_model
     }
 
@@ -193,7 +193,7 @@ impl BorshDeserialize for Version1 {
                 .push(FloatLayer { weights, biases: read_parameters(shape.output_count)?.into() });
         }
         let network = FloatModel::new(layers).map_err(io::Error::other)?;
-        Ok(Self(ModelFile { private_model, source_model: SourceModel::from_trained(network) }))
+        Ok(Self(ModelFile { private_model, source_model: SourceNetwork::from_trained(network) }))
     }
 }
 

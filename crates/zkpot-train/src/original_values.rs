@@ -12,7 +12,7 @@ use zkpot_model::{
     Benchmark, FeatureColumn, MAX_FEATURE_COUNT, MAX_FEATURE_MAGNITUDE, MAX_ROW_COUNT,
 };
 
-use crate::{SourceModel, view_features};
+use crate::{SourceNetwork, view_features};
 
 /// The unrounded features of one benchmark. No digest covers them, and no validator receives them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -72,7 +72,7 @@ impl<'a> OriginalRows<'a> {
     pub fn new(
         benchmark: &'a Benchmark,
         values: Option<&'a OriginalValues>,
-        model: &SourceModel,
+        model: &SourceNetwork,
     ) -> Self {
         let source = values.map(RowSource::Stored).unwrap_or_else(|| {
             let columns = benchmark.get_schema().get_columns().par_iter().enumerate();

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::onnx::{ImportOptions, NodeError, OnnxError, import_model};
 use zkpot_train::table::{TableOptions, read_dataset};
-use zkpot_train::{ModelFile, OriginalValues, SourceModel};
+use zkpot_train::{ModelFile, OriginalValues, SourceNetwork};
 
 static ROWS: LazyLock<(Benchmark, OriginalValues)> = LazyLock::new(|| {
     let (dataset, _) =
@@ -27,7 +27,7 @@ fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
-fn import_fixture(name: &str, options: &ImportOptions) -> Result<SourceModel, OnnxError> {
+fn import_fixture(name: &str, options: &ImportOptions) -> Result<SourceNetwork, OnnxError> {
     import_model(&get_fixture_path(&format!("{name}.onnx")), get_schema(), options)
 }
 
@@ -131,7 +131,7 @@ fn input_columns_select_and_order_the_features() {
 fn import_with_external_location(
     directory: &Path,
     location: &str,
-) -> Result<SourceModel, OnnxError> {
+) -> Result<SourceNetwork, OnnxError> {
     let original = b"torch_float64_wide.onnx.data";
     // A location of the same length leaves the Protocol Buffers framing valid.
     let location = format!("{location:_<width$}", width = original.len());

@@ -33,6 +33,9 @@ pub enum SplitTest {
     AtMost(u16),
     /// These, which are strictly ascending and at most [`OTHER_CATEGORY_CODE`].
     InSet(Vec<u16>),
+    /// Those that an odd number of these operands are at least: every other range, from the last
+    /// one down. The operands are strictly ascending and below [`MISSING_CODE`]; there are 2 or more.
+    InRanges(Vec<u16>),
 }
 
 /// The test of one quantized feature.
@@ -54,6 +57,9 @@ impl Split {
             _ if code == MISSING_CODE => self.is_missing_left,
             SplitTest::AtMost(operand) => code <= *operand,
             SplitTest::InSet(codes) => codes.binary_search(&code).is_ok(),
+            SplitTest::InRanges(operands) => {
+                (operands.len() - operands.partition_point(|&operand| operand < code)) % 2 == 1
+            }
         }
     }
 
@@ -61,6 +67,10 @@ impl Split {
         usize::from(self.feature_index) < feature_count
             && match &self.test {
                 SplitTest::AtMost(operand) => *operand < MISSING_CODE,
+                SplitTest::InRanges(operands) => {
+                    operands.is_sorted_by(|first, second| first < second)
+                        && matches!(operands[..], [_, .., ..MISSING_CODE])
+                }
                 SplitTest::InSet(codes) => {
                     codes.is_sorted_by(|first, second| first < second)
                         && codes.last().is_none_or(|&code| code <= OTHER_CATEGORY_CODE)
@@ -184,6 +194,16 @@ mod tests {
     }
 
     #[test]
+    fn ranges_alternate_from_the_last_operand_down() {
+        let test = SplitTest::InRanges(vec![1, 3, 4]);
+        let split = Split { feature_index: 0, test, is_missing_left: false };
+        assert_eq!(
+            Vec::from_iter((0..=MISSING_CODE).filter(|&code| split.is_left(code))),
+            [0, 1, 4]
+        );
+    }
+
+    #[test]
     fn every_margin_must_be_within_the_range() {
         let max_bias = (1 << MARGIN_BITS) - 321;
         assert!(build_forest(-max_bias).is_ok());
@@ -196,6 +216,9 @@ mod tests {
             (2, SplitTest::AtMost(0)),
             (0, SplitTest::AtMost(MISSING_CODE)),
             (0, SplitTest::InSet(vec![3, 3])),
+            (0, SplitTest::InRanges(vec![3])),
+            (0, SplitTest::InRanges(vec![4, 3])),
+            (0, SplitTest::InRanges(vec![3, MISSING_CODE])),
             (0, SplitTest::InSet(vec![OTHER_CATEGORY_CODE + 1])),
         ] {
             let result = Forest::new(2, vec![build_stump(feature_index, test, [0, 1])], 0);

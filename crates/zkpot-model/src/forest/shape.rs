@@ -133,6 +133,7 @@ fn count_slots(tree: &Tree) -> usize {
     });
     let slot_counts = BTreeSet::from_iter(splits).into_iter().map(|(_, split)| match &split.test {
         SplitTest::AtMost(_) => 1,
+        SplitTest::InRanges(operands) => operands.len(),
         SplitTest::InSet(codes) => codes
             .chunk_by(|a, b| a / CATEGORY_BLOCK_LENGTH == b / CATEGORY_BLOCK_LENGTH)
             .count()

@@ -31,7 +31,7 @@ pub use self::error::{NodeError, OnnxError};
 use self::form::list_layers;
 use self::interpreter::Interpreter;
 use self::proto::{GraphProto, ModelProto};
-use crate::{FloatModel, SourceModel, Threshold};
+use crate::{FloatModel, SourceNetwork, Threshold};
 
 /// The largest supported network takes 0.4 MB in float64.
 const MAX_FILE_LENGTH: u64 = 8 << 20;
@@ -54,7 +54,7 @@ pub fn import_model(
     path: &Path,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceModel, OnnxError> {
+) -> Result<SourceNetwork, OnnxError> {
     let mut bytes = Vec::new();
     if File::open(path)?.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_LENGTH
     {
@@ -73,7 +73,7 @@ fn fold_graph(
     directory: &Path,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceModel, OnnxError> {
+) -> Result<SourceNetwork, OnnxError> {
     let node_count = graph.nodes.len() + graph.inputs.len() + graph.outputs.len();
     if node_count > MAX_NODE_COUNT {
         return Err(OnnxError::NodeCount { actual: node_count, max: MAX_NODE_COUNT });
@@ -85,5 +85,5 @@ fn fold_graph(
     }
     let condition = outputs::find_positive_condition(&mut interpreter, graph, options)?;
     let network = FloatModel::new(list_layers(&[condition.form]))?;
-    Ok(SourceModel::from_imported(network, interpreter.inputs, condition.boundary))
+    Ok(SourceNetwork::from_imported(network, interpreter.inputs, condition.boundary))
 }

@@ -45,14 +45,14 @@ fn parse_node(text: &str) -> NodeProto {
 fn fold_nodes(
     nodes: Vec<NodeProto>,
     initializers: Vec<TensorProto>,
-) -> Result<SourceModel, OnnxError> {
+) -> Result<SourceNetwork, OnnxError> {
     let declare = |name: &str| vec![ValueInfoProto { name: name.into(), value_type: None }];
     let outputs = declare(&nodes.last().unwrap().outputs[0]);
     let graph = GraphProto { nodes, initializers, inputs: declare("x"), outputs };
     fold_graph(&graph, Path::new("."), &create_schema(), &ImportOptions::default())
 }
 
-fn fold_text(nodes: &[&str]) -> Result<SourceModel, OnnxError> {
+fn fold_text(nodes: &[&str]) -> Result<SourceNetwork, OnnxError> {
     let initializers = vec![
         create_constant("w", &[2, 1], &[3.0, -1.0]),
         create_constant("wide", &[2, 129], &[1.0; 258]),

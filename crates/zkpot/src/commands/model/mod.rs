@@ -17,7 +17,7 @@ use zkpot_model::Architecture;
 use zkpot_output::Output;
 use zkpot_train::onnx::{ImportOptions, import_model};
 use zkpot_train::table::read_quantized_dataset;
-use zkpot_train::{ClassWeight, SourceModel, TrainingOptions, parse_hidden_widths, train_model};
+use zkpot_train::{ClassWeight, SourceNetwork, TrainingOptions, parse_hidden_widths, train_model};
 
 use self::create::CreateArguments;
 
@@ -83,7 +83,7 @@ impl TrainArguments {
             epoch_count: self.epochs,
             seed: self.seed,
         };
-        let model = SourceModel::from_trained(train_model(&rows, &options)?)
+        let model = SourceNetwork::from_trained(train_model(&rows, &options)?)
             .with_min_logit(self.create.threshold.unwrap_or_default().to_logit());
         let training_data = Some(TableReport::new(rows.features.iter(), &rows.labels, summary));
         Ok(ModelReport { training_data, ..self.create.save_model(model, Origin::Trained, inputs)? })

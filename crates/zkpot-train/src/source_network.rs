@@ -44,7 +44,7 @@ pub(crate) struct SourceInput {
 
 /// A network with its input conversions and its decision rule.
 #[derive(Clone, PartialEq)]
-pub struct SourceModel {
+pub struct SourceNetwork {
     /// Takes original units if `inputs` is present, and otherwise the schema's units.
     pub(crate) network: FloatModel,
     pub(crate) inputs: Option<Vec<SourceInput>>,
@@ -52,7 +52,7 @@ pub struct SourceModel {
     pub(crate) min_logit: f64,
 }
 
-impl SourceModel {
+impl SourceNetwork {
     /// Wraps a `network` that takes features in the units of the schema.
     pub fn from_trained(network: FloatModel) -> Self {
         Self { network, inputs: None, min_logit: 0.0 }
@@ -135,8 +135,8 @@ fn scale_without_rounding(column: &FeatureColumn, value: f64) -> f64 {
 }
 
 /// Omits the parameters, which are secret.
-impl std::fmt::Debug for SourceModel {
+impl std::fmt::Debug for SourceNetwork {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "SourceModel({})", self.network.get_architecture())
+        write!(formatter, "SourceNetwork({})", self.network.get_architecture())
     }
 }
