@@ -118,6 +118,18 @@ impl Client {
         configuration.validators.iter().map(|validator| self.get_endpoint(validator)).collect()
     }
 
+    /// Adds the proxy to an `error` of a connection that was abandoned before it could fail.
+    pub(crate) fn name_proxy(&self, mut error: RequestError) -> RequestError {
+        let configuration = self.get_configuration(self.get_open_round());
+        let proxy = configuration.validators.iter().find_map(|v| self.connector.describe_proxy(v));
+        if let RequestError::NotSent(cause) | RequestError::Unanswered(cause) = &mut error
+            && let Some(proxy) = proxy.filter(|proxy| !cause.contains(proxy))
+        {
+            *cause += &format!(" (through {proxy})");
+        }
+        error
+    }
+
     /// Returns whether more than f validators have announced the newest configuration of `chain`.
     /// Approvals name no round, so retired keys can show an approved change in another round.
     pub(crate) fn is_chain_confirmed(&self, chain: &ConfigurationChain) -> bool {

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zkpot_files::{FileError, FormatVersion, read_toml};
+use zkpot_files::{FileError, FileErrorKind, FormatVersion, read_toml};
+
+use crate::ProxyUrl;
 
 /// Where a participant keeps its files. In the file, paths are relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,11 @@ pub struct ClientConfig {
     /// Local benchmark files, which then need no download.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub benchmarks: Vec<PathBuf>,
+    /// The HTTP CONNECT proxy. Without it, `HTTPS_PROXY` and `NO_PROXY` apply.
+    pub proxy: Option<ProxyUrl>,
+    /// The domains, IP addresses and CIDR blocks that are reached without a proxy.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub no_proxy: Vec<String>,
     /// Ignored. Files of release 0.1 may name a first-choice gateway.
     pub gateway: Option<String>,
 }
@@ -35,13 +42,15 @@ impl ClientConfig {
             key,
             state_directory: get_default_state_directory(),
             benchmarks: Vec::new(),
+            proxy: None,
+            no_proxy: Vec::new(),
             gateway: None,
         }
     }
 
     /// Reads the file at `path`, and resolves the paths in it.
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = read_toml(path)?;
+        let mut config: Self = read_toml(path).map_err(remove_credentials)?;
         let directory = get_directory(path);
         let Self { genesis, key, state_directory, benchmarks, .. } = &mut config;
         for path in [genesis, state_directory].into_iter().chain(key).chain(benchmarks) {
@@ -49,6 +58,16 @@ impl ClientConfig {
         }
         Ok(config)
     }
+}
+
+/// Removes the line that a TOML error quotes, if it may hold credentials.
+fn remove_credentials(mut error: FileError) -> FileError {
+    if let FileErrorKind::Toml(cause) = &mut error.kind
+        && ["@", "proxy", "pin-value"].iter().any(|marker| cause.to_string().contains(marker))
+    {
+        cause.set_input(None);
+    }
+    error
 }
 
 fn get_default_state_directory() -> PathBuf {
@@ -85,6 +104,14 @@ mod tests {
     fn rejects_unknown_key() {
         let error = read_text("genesis = 'g'\ngatewy = 'a'").1.unwrap_err();
         assert!(error.to_string().contains("unknown field `gatewy`"), "{error}");
+    }
+
+    #[test]
+    fn an_error_quotes_no_credentials() {
+        for line in ["proxy = 'ftp://user:secret@host'", "prox = 'http://user:secret@host'"] {
+            let message = read_text(&format!("genesis = 'g'\n{line}")).1.unwrap_err().to_string();
+            assert!(message.contains("prox") && !message.contains("secret"), "{message}");
+        }
     }
 
     #[test]

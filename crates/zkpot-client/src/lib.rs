@@ -35,7 +35,7 @@ pub mod treasury;
 pub use admission::{Answer, AttemptRecord, Route, SubmitOptions};
 pub use client::{Client, get_time_ms};
 pub use config::ClientConfig;
-pub use connection::{ByteStream, Connector, TcpConnector};
+pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector};
 pub use endpoint::{Endpoint, RequestError, RoundSelector};
 pub use files::prepare_output_path;
 pub use proving::{SubmissionError, prove_submission, verify_submission};

@@ -19,6 +19,7 @@ use zkpot_ledger::{
 };
 use zkpot_model::Benchmark;
 
+use crate::connection::ProxyConnector;
 use crate::files::create_directory;
 use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog, SubmitError};
 
@@ -96,7 +97,8 @@ impl Session {
     fn from_config(config: ClientConfig) -> Result<Self, SessionError> {
         let trusted = Arc::new(Configuration::read_file(&config.genesis)?);
         let key = config.key.as_deref().map(SecretKey::read_file).transpose()?;
-        let client = Client::new(trusted, key.as_ref());
+        let connector = ProxyConnector::new(config.proxy.as_ref(), &config.no_proxy);
+        let client = Client::new(trusted, key.as_ref()).with_connector(Arc::new(connector));
         client.links.attach_file(config.state_directory.join("records.zkh"));
         let session = Self { config, key, client, stored_revision: Mutex::default() };
         // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.

@@ -20,6 +20,11 @@ pub trait Connector: fmt::Debug + Send + Sync {
         validator: &'a Validator,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>>;
+
+    /// Names the proxy on the route to `validator`, for error messages.
+    fn describe_proxy(&self, _validator: &Validator) -> Option<String> {
+        None
+    }
 }
 
 /// The default [`Connector`]: [`connect_tcp`]. It ignores proxy settings.

@@ -3,6 +3,7 @@
 mod connector;
 mod corked;
 mod pool;
+mod proxy;
 
 use std::error::Error;
 use std::time::Duration;
@@ -21,6 +22,8 @@ use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
 
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
+pub(crate) use self::proxy::ProxyConnector;
+pub use self::proxy::ProxyUrl;
 use crate::RequestError;
 use crate::endpoint::sanitize_text;
 

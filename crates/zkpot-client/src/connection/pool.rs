@@ -103,9 +103,14 @@ impl ConnectionPool {
         };
         // The TLS state would otherwise enlarge the future of every request.
         let connect = Box::pin(connect);
-        let report_timeout = |_| RequestError::NotSent(format!("timeout of {CONNECT_TIMEOUT:?}"));
+        let append_proxy = |cause| match self.connector.describe_proxy(&self.validator) {
+            Some(proxy) => format!("{cause} (through {proxy})"),
+            None => cause,
+        };
+        let report_timeout =
+            |_| RequestError::NotSent(append_proxy(format!("timeout of {CONNECT_TIMEOUT:?}")));
         timeout(CONNECT_TIMEOUT, connect).await.map_err(report_timeout)?.map_err(|error| {
-            let cause = describe_root_cause(&error);
+            let cause = append_proxy(describe_root_cause(&error));
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(_)) => RequestError::WrongKey(cause),
                 _ => RequestError::NotSent(cause),

@@ -44,6 +44,7 @@ impl Client {
             SubmitOutcome::Saved(_) if self.check_retired_admission(header).await.is_err() => {
                 SubmitOutcome::Unknown { refusal: None }
             }
+            SubmitOutcome::Unreachable(error) => SubmitOutcome::Unreachable(self.name_proxy(error)),
             outcome => outcome,
         };
         let (report, delivery) = (driver.build_report(outcome), self.deliveries.subscribe());

@@ -114,14 +114,23 @@ impl Workspace {
 
     /// Starts `zkpot --json` with whitespace-separated `arguments`.
     pub fn spawn_command(&self, arguments: impl Into<String>) -> Process {
+        self.spawn_with_environment(arguments, &[])
+    }
+
+    pub fn spawn_with_environment(
+        &self,
+        arguments: impl Into<String>,
+        variables: &[(&str, &str)],
+    ) -> Process {
         let (arguments, output_file) = (arguments.into(), tempfile::NamedTempFile::new().unwrap());
         let mut command = Command::new(PROGRAM);
         command.arg("--json").args(arguments.split_whitespace()).current_dir(self.0.path());
-        // A client that honoured this invalid proxy would reach no validator.
+        // A client that honoured this invalid proxy on loopback would reach no validator.
         command
-            .env("ALL_PROXY", "http://127.0.0.1:0")
+            .env("HTTPS_PROXY", "http://127.0.0.1:0")
             .env_remove("NO_PROXY")
-            .env_remove("no_proxy");
+            .env_remove("no_proxy")
+            .envs(variables.iter().copied());
         let child =
             command.stdout(output_file.reopen().unwrap()).stderr(Stdio::null()).spawn().unwrap();
         Process { child, arguments, output_file }
