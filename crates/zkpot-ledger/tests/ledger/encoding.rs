@@ -2,8 +2,10 @@
 
 use sha2::{Digest as _, Sha256};
 use zkpot_files::FileFormat;
+use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    Digest, Domain, Edit, FinalRecord, RecordError, SecretKey, Signer, compute_hash,
+    Attempt, Body, Claim, Digest, Domain, Edit, FinalRecord, Nonce, RecordError, Registration,
+    SecretKey, Signer, Token, Transaction, compute_hash,
 };
 
 use crate::support::TestLedger;
@@ -12,6 +14,31 @@ use crate::support::TestLedger;
 fn a_hash_covers_the_version_the_domain_and_the_encoding() {
     let expected = Sha256::digest(b"zkpot/1\x03\x02\x00\x00\x00hi");
     assert_eq!(compute_hash::<Digest>(Domain::Proof, &b"hi"[..]).0[..], expected[..]);
+}
+
+#[test]
+fn the_manual_has_the_right_test_vectors() {
+    let key = SecretKey::from_seed([1; 32]);
+    let body = Body::Registration(Registration { sequence_number: 1, commitment: [3; 32].into() });
+    let transaction = Transaction::sign(&key, [2; 32].into(), 7, body, Default::default());
+    let (id, signature) =
+        (transaction.get_header().compute_id(), transaction.signed_header.signature);
+    let attempt = Attempt::new_standby(id, key.get_public_key(), &Token([4; 32]), Nonce([5; 16]));
+    let ack: Digest = compute_hash(Ack::DOMAIN, &([6u8; 32], 7u64, Ack { transaction_id: id }));
+    let mut ledger = TestLedger::new(4, 1);
+    let committee = ledger.get_committee();
+    let signed =
+        committee.sign_claim(&ledger.consortium.validator_keys[0], Ack { transaction_id: id });
+    let fields = (committee.get_configuration().get_hash(), committee.get_round(), id);
+    let digest = committee.extract_signature(&signed.unwrap()).unwrap().digest;
+    assert_eq!(digest, compute_hash(Domain::Ack, &fields));
+    let empty_root = ledger.settle_round(&[]).record.header.entries_root;
+    let table = format!(
+        "| transaction id | `{id}` |\n| its signature | `{signature}` |\n| attempt id | `{}` |\n\
+         | hash of the `Ack` | `{ack}` |\n| root of no entries | `{empty_root}` |\n",
+        attempt.compute_id()
+    );
+    assert!(include_str!("../../../../docs/encoding.md").ends_with(&table), "expected\n{table}");
 }
 
 #[test]
