@@ -245,7 +245,8 @@ class HistoryCheck:
         is_refused = all(call["outcome"] in ("refused", "absent") for call in calls)
         is_excused = gateways & self.find_faulty(start_us, end_us, "byzantine", "stopped")
         is_explicit = not is_recorded and (is_refused or is_excused)
-        if start_us > cutoff_us:
+        notice_us = min(call["notice_us"] for call in calls)
+        if min(start_us, notice_us + self.history["bank_round_trip_us"] // 2) > cutoff_us:
             self.require_condition("late_is_refused", is_explicit, case)
         for fault in self.history["faults"]:
             targets, time = set(fault["validators"]), fault["time"]

@@ -25,3 +25,7 @@ pub const BORSH_MEDIA_TYPE: &str = "application/octet-stream";
 /// The header of every response, failures included, that has the hexadecimal hash of the newest
 /// configuration that the validator knows. Release 0.1 does not send it.
 pub const CONFIGURATION_HEADER: &str = "zkpot-configuration";
+/// The request header that has a hexadecimal [`Notice`](zkpot_ledger::Notice).
+pub const NOTICE_HEADER: &str = "zkpot-notice";
+/// Precedes the hexadecimal notice in an ALPN entry of a ClientHello. No validator selects it.
+pub const NOTICE_ALPN_PREFIX: &str = "zkpot-notice/";

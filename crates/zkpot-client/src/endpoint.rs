@@ -116,9 +116,11 @@ pub struct Endpoint {
     response_time: Mutex<Option<Duration>>,
     /// When the validator last answered, unless a request has failed since.
     answer_time: Mutex<Option<tokio::time::Instant>>,
-    /// Held while a connection is prepared or probed, so that a submission waits for it instead
-    /// of opening a second one.
-    probe_lock: tokio::sync::Mutex<()>,
+    /// Held while a connection is prepared, so that a submission waits for it instead of opening a
+    /// second one.
+    preparation_lock: tokio::sync::Mutex<()>,
+    /// Cancels that preparation.
+    preparation_abandoned: tokio::sync::Notify,
 }
 
 impl Endpoint {
@@ -138,7 +140,8 @@ impl Endpoint {
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             response_time: Mutex::new(None),
             answer_time: Mutex::new(None),
-            probe_lock: Default::default(),
+            preparation_lock: Default::default(),
+            preparation_abandoned: Default::default(),
         }
     }
 

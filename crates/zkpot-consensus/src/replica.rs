@@ -93,9 +93,14 @@ impl Replica {
         self.run_enabled_steps(arrival);
     }
 
-    /// Sets the arrival time of the oldest client request that the host has yet to pass.
+    /// Sets a lower bound on the arrival times of the client requests that the host has yet to pass.
     pub fn set_request_backlog(&mut self, oldest_arrival: Option<Timestamp>) {
         self.context.request_backlog = oldest_arrival;
+    }
+
+    /// Returns whether a round whose deadline has passed would wait for a request of time `arrival`.
+    pub fn is_awaiting_request(&self, arrival: Timestamp) -> bool {
+        self.rounds.iter().any(|round| round.is_awaiting_request(arrival, &self.context))
     }
 
     /// Handles the passing of time. The host first passes the events that arrived before `now`.

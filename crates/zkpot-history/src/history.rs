@@ -53,6 +53,8 @@ pub struct SubmissionEvent {
     pub refusal: Option<ErrorCode>,
     /// When the call began, before it connected. `None` if it could use only some validators.
     pub start_us: Option<u64>,
+    /// When the client began to send its notices, from which on the transaction is fixed.
+    pub notice_us: Option<u64>,
     /// When the client first held an admission certificate.
     pub certificate_us: Option<u64>,
 }

@@ -16,6 +16,16 @@ define_byte_array! {
     /// A random secret that a sender draws for one request to one validator. Validators never
     /// forward it, so a peer that receives the attempt cannot repeat the request.
     Token[32];
+    /// A commitment to a transaction, which a sender can transmit before it may send the attempt.
+    /// It differs for each validator, and tells an eavesdropper nothing, because it covers the nonce.
+    Notice[32];
+}
+
+impl Notice {
+    /// Returns the notice that precedes the attempts with these fields.
+    pub fn compute(transaction_id: TransactionId, gateway: PublicKey, nonce: Nonce) -> Self {
+        compute_hash(Domain::Notice, &(transaction_id, gateway, nonce))
+    }
 }
 
 impl Token {
@@ -68,6 +78,11 @@ impl Attempt {
     /// Returns the attempt's id, which is also the digest that the sender signs.
     pub fn compute_id(&self) -> AttemptId {
         compute_hash(Domain::Attempt, self)
+    }
+
+    /// Returns the notice that may precede the attempt.
+    pub fn compute_notice(&self) -> Notice {
+        Notice::compute(self.transaction_id, self.gateway, self.nonce)
     }
 
     /// Signs the attempt.

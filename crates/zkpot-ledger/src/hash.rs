@@ -44,6 +44,7 @@ pub enum Domain {
     Balances = 8,
     BenchmarkRelease = 9,
     ManifestContent = 10,
+    Notice = 30,
     Token = 31,
     Vote = 32,
     Ack = 33,

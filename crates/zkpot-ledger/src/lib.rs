@@ -43,7 +43,7 @@ pub mod testing;
 mod transaction;
 mod verified;
 
-pub use attempt::{Attempt, BootId, Nonce, SignedAttempt, Token};
+pub use attempt::{Attempt, BootId, Nonce, Notice, SignedAttempt, Token};
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};

@@ -16,6 +16,7 @@ use zkpot_ledger::{Balances, PublicKey, Round, UnsupportedRules, Validator};
 
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
+use crate::intake::IntakeWatermark;
 use crate::metrics::Metrics;
 use crate::requests::{ClientRequest, RequestBacklog};
 use crate::storage::StorageService;
@@ -39,6 +40,7 @@ pub(crate) struct Services {
     pub tables: TableService,
     pub benchmarks: Arc<BenchmarkStore>,
     pub requests: RequestBacklog,
+    pub watermark: IntakeWatermark,
     pub view: Arc<View>,
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
@@ -55,6 +57,8 @@ pub(crate) struct Driver {
     /// The submissions in the current write that may earn a reward.
     candidates: Vec<Candidate>,
     last_publication: Instant,
+    /// Whether the watermark has advanced since the replica last got it.
+    has_new_watermark: bool,
 }
 
 impl Driver {
@@ -69,6 +73,7 @@ impl Driver {
             responders: BTreeMap::new(),
             candidates: Vec::new(),
             last_publication: Instant::now(),
+            has_new_watermark: false,
         }
     }
 
@@ -81,6 +86,9 @@ impl Driver {
             }
             if let Err(error) = self.check_rules_supported() {
                 return supervisor.report_failure(error.into());
+            }
+            if self.is_awaiting_intake() {
+                self.has_new_watermark |= self.services.watermark.try_advance();
             }
             // The two queues take turns, so that neither peers nor clients can starve the others.
             let request = envelopes.try_receive_request();
@@ -108,20 +116,36 @@ impl Driver {
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.publish_state();
         let now = self.inbox.get_clock().get_timestamp().monotonic;
-        envelopes.wait_for_urgent(self.replica.poll_timeout().saturating_sub(now))
+        envelopes.wait_for_urgent(self.get_wake_time().saturating_sub(now))
+    }
+
+    fn is_awaiting_intake(&self) -> bool {
+        self.replica.is_awaiting_request(self.services.watermark.get_time())
+    }
+
+    fn get_wake_time(&self) -> Duration {
+        if self.has_new_watermark {
+            Duration::ZERO
+        } else if self.is_awaiting_intake() {
+            self.replica.poll_timeout().min(self.services.watermark.get_next_pass_time())
+        } else {
+            self.replica.poll_timeout()
+        }
     }
 
     /// It is called only while no envelope waits, so no peer is suspected because of a backlog.
     fn handle_due_timeout(&mut self) {
         let now = self.inbox.get_clock().get_timestamp();
-        if now.monotonic >= self.replica.poll_timeout() {
+        if self.has_new_watermark || now.monotonic >= self.replica.poll_timeout() {
             self.update_request_backlog();
             self.replica.handle_timeout(now);
         }
     }
 
     fn update_request_backlog(&mut self) {
-        self.replica.set_request_backlog(self.services.requests.get_oldest_arrival());
+        let Services { requests, watermark, .. } = &self.services;
+        self.replica.set_request_backlog(Some(requests.get_oldest_arrival(watermark.get_time())));
+        self.has_new_watermark = false;
     }
 
     fn handle_request(&mut self, (event, request): CheckedRequest) {

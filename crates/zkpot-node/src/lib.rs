@@ -20,6 +20,7 @@ mod environment;
 mod error;
 mod fair_queue;
 mod inbox;
+mod intake;
 mod lease;
 mod listener;
 mod logging;

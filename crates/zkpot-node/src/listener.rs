@@ -2,10 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::intake::{ClientSocket, Intake};
 
 /// Every bank may connect at the same moment. Linux lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -33,16 +36,17 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
 
 /// Like [`accept_connection`], but it blocks, and returns `None` once `stop_pipe` is closed.
 pub(crate) fn accept_until_stopped(
-    listener: &std::net::TcpListener,
+    intake: &Intake,
     stop_pipe: &io::PipeReader,
-) -> Option<(std::net::TcpStream, SocketAddr)> {
+) -> Option<(Arc<ClientSocket>, SocketAddr)> {
+    let listener = intake.get_listener();
     loop {
         let mut descriptors =
             [PollFd::new(stop_pipe, PollFlags::IN), PollFd::new(listener, PollFlags::IN)];
         if poll(&mut descriptors, None).is_ok() && !descriptors[0].revents().is_empty() {
             return None;
         }
-        match listener.accept() {
+        match intake.accept_socket() {
             Ok(connection) => return Some(connection),
             Err(error)
                 if matches!(

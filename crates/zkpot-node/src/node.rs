@@ -17,6 +17,7 @@ use crate::api::{self, ApiSettings};
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
 use crate::inbox::{Clock, Inbox, Input};
+use crate::intake::IntakeWatermark;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
@@ -52,7 +53,7 @@ pub fn run_validator(config: &ValidatorConfig, environment: Environment) -> Resu
 
 /// A running validator. It must be started and stopped outside a Tokio runtime.
 pub struct Node {
-    runtimes: Vec<Runtime>,
+    pub(crate) runtimes: Vec<Runtime>,
     pub(crate) inbox: Inbox,
     pub(crate) requests: RequestBacklog,
     pub(crate) metrics: Arc<Metrics>,
@@ -181,6 +182,8 @@ impl Node {
             config.api_listen_address,
             api::ApiListener::bind,
         )?;
+        let (intake, clock) = (Arc::clone(&api_listener.intake), inbox.get_clock().clone());
+        let watermark = IntakeWatermark::new(intake, clock, parameters.seal_delay);
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
         let settings = TransportSettings {
@@ -247,6 +250,7 @@ impl Node {
             transport,
             benchmarks,
             requests: self.requests.clone(),
+            watermark,
             view,
             metrics,
         };

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zkpot_consensus::{RequestId, Response, Timestamp};
 
 use crate::api::Quota;
-use crate::inbox::Clock;
 
 /// The requests that have arrived but have not reached the replica. The replica does not close a
 /// round while one of them precedes its deadline.
@@ -17,7 +17,8 @@ pub(crate) struct RequestBacklog(Arc<Mutex<BacklogState>>);
 
 #[derive(Default)]
 struct BacklogState {
-    arrival_times: BTreeMap<RequestId, Timestamp>,
+    /// By monotonic time of arrival.
+    wall_times_ms: BTreeMap<(Duration, RequestId), u64>,
     last_request_id: RequestId,
 }
 
@@ -40,22 +41,27 @@ pub(crate) struct ClientRequest {
 }
 
 impl RequestBacklog {
-    pub fn stamp_arrival(&self, clock: &Clock) -> Arrival {
+    pub fn insert_arrival(&self, time: Timestamp) -> Arrival {
         let mut state = self.0.lock();
         state.last_request_id += 1;
-        // The clock is read under the lock, so a reader misses no arrival before its own last time.
-        let (request_id, time) = (state.last_request_id, clock.get_timestamp());
-        state.arrival_times.insert(request_id, time);
+        let request_id = state.last_request_id;
+        state.wall_times_ms.insert((time.monotonic, request_id), time.wall_ms);
         Arrival { request_id, time, backlog: self.clone() }
     }
 
-    pub fn get_oldest_arrival(&self) -> Option<Timestamp> {
-        self.0.lock().arrival_times.values().next().copied()
+    /// Returns the earliest of the arrivals and `watermark`.
+    pub fn get_oldest_arrival(&self, watermark: Timestamp) -> Timestamp {
+        match self.0.lock().wall_times_ms.first_key_value() {
+            Some((&(monotonic, _), &wall_ms)) if monotonic < watermark.monotonic => {
+                Timestamp { monotonic, wall_ms }
+            }
+            _ => watermark,
+        }
     }
 }
 
 impl Drop for Arrival {
     fn drop(&mut self) {
-        self.backlog.0.lock().arrival_times.remove(&self.request_id);
+        self.backlog.0.lock().wall_times_ms.remove(&(self.time.monotonic, self.request_id));
     }
 }

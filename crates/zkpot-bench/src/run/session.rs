@@ -202,6 +202,7 @@ impl Session {
             outcome,
             refusal,
             start_us,
+            notice_us: Some(convert_offset(Duration::ZERO)),
             certificate_us: report.certificate_time.map(convert_offset),
         };
         let submissions = &mut self.lock_history().submissions;

@@ -15,7 +15,7 @@ mod tests;
 
 use std::time::Duration;
 
-use zkpot_ledger::{DirectRequest, DirectResponse, PublicKey};
+use zkpot_ledger::{DirectRequest, DirectResponse, Notice, PublicKey};
 
 pub use self::attempts::{Answer, AttemptRecord};
 pub use self::machine::SubmissionMachine;
@@ -54,8 +54,9 @@ pub enum Action {
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum Request {
     /// Obtain any answer: a TLS handshake or `GET /health`. One precedes each attempt, so that an
-    /// unreachable validator holds none, and cannot leave the outcome unknown (rule B1).
-    Probe,
+    /// unreachable validator holds none, and cannot leave the outcome unknown (rule B1). It carries
+    /// the notice, whose arrival time the next attempt on the same connection gets.
+    Probe(Notice),
     /// `POST /v1/direct`.
     Direct(DirectRequest),
 }

@@ -64,6 +64,12 @@ impl Schedule {
         time + ON_TIME_MARGIN <= self.deadline
     }
 
+    /// Returns whether a probe that starts at `start_time` may be on time, and its repetition after a
+    /// timeout at `timeout_time` may not.
+    pub fn is_last_probe(&self, start_time: Duration, timeout_time: Duration) -> bool {
+        start_time < self.deadline && !self.is_on_time_at(timeout_time + MAX_REQUEST_INTERVAL)
+    }
+
     /// Returns when to contact a validator again after its failure number `failure_count`, from 1.
     /// The delay is at most half the time left, so that a last retry precedes the deadline.
     pub fn get_retry_time(&self, failure_count: u32, now: Duration) -> Duration {

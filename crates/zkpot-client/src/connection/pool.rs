@@ -10,8 +10,8 @@ use hyper::{Method, Request};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use zkpot_api::BORSH_MEDIA_TYPE;
-use zkpot_ledger::Validator;
+use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX};
+use zkpot_ledger::{Notice, Validator};
 use zkpot_tls::rustls::pki_types::ServerName;
 use zkpot_tls::{Identity, create_client_config, get_server_name, rustls};
 
@@ -91,26 +91,29 @@ impl ConnectionPool {
     }
 
     pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
+        let report_timeout =
+            |_| RequestError::NotSent(self.append_proxy(format!("timeout of {CONNECT_TIMEOUT:?}")));
+        timeout(CONNECT_TIMEOUT, self.connect_with_notice(None)).await.map_err(report_timeout)?
+    }
+
+    /// Opens a connection without a timeout. The ClientHello, if there is one, carries `notice`.
+    pub(crate) async fn connect_with_notice(
+        &self,
+        notice: Option<Notice>,
+    ) -> Result<Connection, RequestError> {
         let url = self.get_url()?;
         let connect = async {
             let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
             let address = format!("{host}:{}", port.unwrap_or_default());
             let mut stream = self.connector.connect(&self.validator, &address).await?;
             if self.is_encrypted() {
-                stream = self.complete_handshake(url, stream).await?;
+                stream = self.complete_handshake(url, stream, notice).await?;
             }
             Connection::new(stream).await.map_err(std::io::Error::other)
         };
         // The TLS state would otherwise enlarge the future of every request.
-        let connect = Box::pin(connect);
-        let append_proxy = |cause| match self.connector.describe_proxy(&self.validator) {
-            Some(proxy) => format!("{cause} (through {proxy})"),
-            None => cause,
-        };
-        let report_timeout =
-            |_| RequestError::NotSent(append_proxy(format!("timeout of {CONNECT_TIMEOUT:?}")));
-        timeout(CONNECT_TIMEOUT, connect).await.map_err(report_timeout)?.map_err(|error| {
-            let cause = append_proxy(describe_root_cause(&error));
+        Box::pin(connect).await.map_err(|error| {
+            let cause = self.append_proxy(describe_root_cause(&error));
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(_)) => RequestError::WrongKey(cause),
                 _ => RequestError::NotSent(cause),
@@ -118,15 +121,27 @@ impl ConnectionPool {
         })
     }
 
+    fn append_proxy(&self, cause: String) -> String {
+        match self.connector.describe_proxy(&self.validator) {
+            Some(proxy) => format!("{cause} (through {proxy})"),
+            None => cause,
+        }
+    }
+
     /// Only the pinned key identifies the server. A load balancer may route by the server name.
     async fn complete_handshake(
         &self,
         url: &Url,
         stream: Box<dyn ByteStream>,
+        notice: Option<Notice>,
     ) -> std::io::Result<Box<dyn ByteStream>> {
         let name = url.domain().and_then(|domain| ServerName::try_from(domain.to_owned()).ok());
         let name = name.unwrap_or_else(get_server_name);
-        let mut stream = self.tls_connector.connect(name, CorkedStream::new(stream)).await?;
+        let entries =
+            notice.map(|notice| ["http/1.1".into(), format!("{NOTICE_ALPN_PREFIX}{notice}")]);
+        let entries = entries.into_iter().flatten().map(String::into_bytes).collect();
+        let connector = self.tls_connector.with_alpn(entries);
+        let mut stream = connector.connect(name, CorkedStream::new(stream)).await?;
         stream.get_mut().0.uncork();
         Ok(Box::new(stream))
     }

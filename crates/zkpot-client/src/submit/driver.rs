@@ -12,12 +12,14 @@ use zkpot_ledger::{
 };
 
 use crate::admission::{Action, POLL_INTERVAL, Reply, Request, SubmissionMachine, is_invalid};
+use crate::connection::Connection;
 use crate::{Answer, Client, Endpoint, RequestError, SubmitOutcome, SubmitReport};
 
 /// The result of one task.
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 enum Completion {
-    Reply(PublicKey, Result<Reply, RequestError>),
+    /// A successful probe also yields its connection.
+    Reply(PublicKey, Result<Reply, RequestError>, Option<Connection>),
     Record(Option<Box<InclusionProof>>),
 }
 
@@ -32,6 +34,9 @@ pub(super) struct Driver {
     tasks: JoinSet<Completion>,
     /// The task of each validator's request in flight.
     requests: HashMap<PublicKey, AbortHandle>,
+    /// The connection that has each validator's notice, until the next request. It is never pooled
+    /// with an unused notice, for whose attempt the validator would wait.
+    probed_connections: HashMap<PublicKey, Connection>,
     is_settled_by_record: bool,
 }
 
@@ -49,6 +54,7 @@ impl Driver {
             start_time: Instant::now(),
             tasks: JoinSet::new(),
             requests: HashMap::new(),
+            probed_connections: HashMap::new(),
             is_settled_by_record: false,
         }
     }
@@ -114,16 +120,22 @@ impl Driver {
         let index = committee.find_index(&validator).expect("requests go to members");
         let endpoint =
             self.client.get_endpoint(&committee.get_configuration().validators[usize::from(index)]);
+        let connection = self.probed_connections.remove(&validator);
+        let deadline = self.start_time + self.machine.get_deadline();
         let task = match request {
-            Request::Probe => self.tasks.spawn(async move {
-                let result = endpoint.check_reachability().await;
-                Completion::Reply(validator, result.map(|()| Reply::Reachable))
+            Request::Probe(notice) => self.tasks.spawn(async move {
+                match endpoint.probe_connection(notice, deadline).await {
+                    Ok(connection) => {
+                        Completion::Reply(validator, Ok(Reply::Reachable), Some(connection))
+                    }
+                    Err(error) => Completion::Reply(validator, Err(error), None),
+                }
             }),
             Request::Direct(request) => {
                 let client = self.client.clone();
                 self.tasks.spawn(async move {
-                    let result = send_request(&client, &endpoint, &request).await;
-                    Completion::Reply(validator, result.map(Reply::Direct))
+                    let result = send_request(&client, &endpoint, &request, connection).await;
+                    Completion::Reply(validator, result.map(Reply::Direct), None)
                 })
             }
         };
@@ -139,9 +151,10 @@ impl Driver {
         let now = self.start_time.elapsed();
         match result {
             // A task can complete just before it is cancelled.
-            Ok((id, Completion::Reply(validator, _)))
+            Ok((id, Completion::Reply(validator, ..)))
                 if self.requests.get(&validator).is_none_or(|task| task.id() != id) => {}
-            Ok((_, Completion::Reply(validator, result))) => {
+            Ok((_, Completion::Reply(validator, result, connection))) => {
+                self.probed_connections.extend(connection.map(|value| (validator, value)));
                 self.requests.remove(&validator);
                 self.update_committee();
                 self.machine.handle_reply(validator, result, now);
@@ -177,8 +190,9 @@ async fn send_request(
     client: &Client,
     endpoint: &Endpoint,
     request: &DirectRequest,
+    connection: Option<Connection>,
 ) -> Result<DirectResponse, RequestError> {
-    let (result, newest_hash) = endpoint.send_direct_request(request).await;
+    let (result, newest_hash) = endpoint.send_after_probe(request, connection).await;
     let round = request.get_round();
     if let Some(hash) = result.as_ref().map_or(newest_hash, find_signed_configuration)
         && !client.is_known_configuration(hash)

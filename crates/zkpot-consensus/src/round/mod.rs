@@ -68,6 +68,10 @@ impl OpenRound {
         self.scope.can_sign(context) && !self.decider.ballots.is_decided()
     }
 
+    pub fn is_awaiting_request(&self, arrival: Timestamp, context: &Context) -> bool {
+        self.sealer.is_closing() && self.sealer.is_on_time(arrival, &self.scope, context)
+    }
+
     pub fn get_status(&self, ledger: &LedgerState) -> RoundStatus {
         let Self { scope, decider, .. } = self;
         let expected = scope.get_quorum_size();

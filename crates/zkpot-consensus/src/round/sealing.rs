@@ -17,7 +17,7 @@ use super::store::RoundStore;
 use crate::checker::SealingInput;
 use crate::clock::convert_to_ms;
 use crate::context::{Context, InvalidMessage};
-use crate::{IdSet, JournalEntry, Phase, RoundMessage};
+use crate::{IdSet, JournalEntry, Phase, RoundMessage, Timestamp};
 
 /// How far the round's attempts are from their end.
 #[derive(Debug)]
@@ -88,6 +88,17 @@ impl Sealer {
     /// Returns whether an attempt that arrived at `arrival` is late whatever the own clock says.
     pub fn is_closed_at(&self, arrival: Duration) -> bool {
         self.closed_by_peers_at.is_some_and(|time| time <= arrival)
+    }
+
+    /// Returns whether a request that the host stamped with `arrival` precedes the deadline.
+    pub fn is_on_time(&self, arrival: Timestamp, scope: &RoundScope, context: &Context) -> bool {
+        context.clock.remove_jump(arrival).wall_ms < scope.get_deadline_ms()
+            && !self.is_closed_at(arrival.monotonic)
+    }
+
+    /// Returns whether the host may yet pass a request that arrived in time for this round.
+    pub fn has_request_backlog(&self, scope: &RoundScope, context: &Context) -> bool {
+        context.request_backlog.is_some_and(|arrival| self.is_on_time(arrival, scope, context))
     }
 
     /// Returns whether a peer may have given a direct vote after its `Closed`, so that nobody waits

@@ -118,9 +118,11 @@ impl TransactionFacts<'_> {
     }
 
     fn check_lateness(&self, violations: &mut Violations) {
-        let Some(first_send_us) = self.attempts.iter().map(|a| a.time.start_us).min() else {
-            return;
-        };
+        // A notice arrives half a round trip after its call began, at the earliest.
+        let notice_times = self.calls.iter().filter_map(|call| call.notice_us);
+        let notice_times = notice_times.map(|time| time + self.history.bank_round_trip_us / 2);
+        let write_times = self.attempts.iter().map(|attempt| attempt.time.start_us);
+        let Some(first_send_us) = write_times.chain(notice_times).min() else { return };
         let mut cutoff_us = self.history.get_deadline_us(self.committee.get_round())
             + self.history.clock_tolerance_us;
         let has_faulty_gateway = self.attempts.iter().any(|attempt| {

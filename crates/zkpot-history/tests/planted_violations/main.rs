@@ -109,6 +109,7 @@ impl Fixture {
             outcome,
             refusal: None,
             start_us: None,
+            notice_us: None,
             certificate_us: None,
         })
     }
@@ -506,6 +507,17 @@ fn detects_a_late_submission_in_the_record() {
     let mut fixture = Fixture::new();
     fixture.submit(2, 1, 61, AttemptAnswer::Saved);
     fixture.finalize_rounds().assert_broken(&[Promise::LateIsRefused]);
+}
+
+#[test]
+fn accepts_a_late_attempt_only_if_its_notice_can_have_arrived_before_the_deadline() {
+    for (lead_ms, expected) in [(41, &[][..]), (40, &[Promise::LateIsRefused])] {
+        let mut fixture = Fixture::new();
+        (fixture.history.bank_round_trip_us, fixture.history.clock_tolerance_us) = (80_000, 0);
+        let call = fixture.submit(2, 1, 61, AttemptAnswer::Saved);
+        call.notice_us = Some(60 * SECOND_US - lead_ms * 1000);
+        fixture.finalize_rounds().assert_broken(expected);
+    }
 }
 
 #[test]

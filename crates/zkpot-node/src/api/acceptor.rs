@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,20 +9,24 @@ use axum::Router;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::net::TcpStream;
+use rustix::event::PollFlags;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_ledger::PublicKey;
+use zkpot_api::NOTICE_ALPN_PREFIX;
+use zkpot_ledger::{Notice, PublicKey};
 use zkpot_tls::ClientPolicy;
+use zkpot_tls::rustls::ServerConfig;
+use zkpot_tls::rustls::server::ClientHello;
 
 use super::Api;
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::quota::Quota;
 use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_requests};
+use crate::inbox::Clock;
+use crate::intake::{ClientSocket, ClientStream};
 use crate::lease::{Holder, Lease};
 use crate::listener::accept_until_stopped;
 use crate::{ApiAccess, ByteStream};
@@ -34,7 +37,7 @@ pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
 const CONNECTIONS_PER_BANK: usize = 3;
 /// The descriptors of peers, their handshakes, storage, downloads and background connections.
 const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
-/// One in this many of the other descriptors is for the connections that await a handshake.
+/// At least one in this many of the other descriptors is for the connections that await a handshake.
 const QUEUE_SHARE_DIVISOR: usize = 8;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 #[cfg(target_os = "linux")]
@@ -43,30 +46,31 @@ const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
 const CLOSED_FLAG: PollFlags = PollFlags::HUP;
 
 /// An accepted connection that no runtime polls yet, and its source.
-type Incoming = (std::net::TcpStream, IpAddr);
+type Incoming = (Arc<ClientSocket>, IpAddr);
 
 struct Acceptor {
     api: Arc<Api>,
     router: Router,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls_config: Option<Arc<ServerConfig>>,
     foreground_runtime: Handle,
     queue: Mutex<HandshakeQueue<Incoming>>,
     /// Indexed by [`Priority`].
     connection_queued: [Notify; 2],
-    max_connection_count: usize,
+    /// The file descriptors for open and for waiting connections.
+    descriptor_count: usize,
 }
 
 /// Accepts on a thread of its own, so that a backlog of handshakes cannot fill the listen queue, and
 /// a connection that is refused costs no thread that serves requests any time.
 pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiListener) {
-    let ApiListener { socket, stop_reader, stop_writer: _closed_on_drop } = listener;
+    let ApiListener { intake, stop_reader, stop_writer: _closed_on_drop } = listener;
     let acceptor = Arc::new(Acceptor::new(api, router));
     for priority in [Priority::Foreground, Priority::Background] {
         acceptor.get_runtime(priority).spawn(Arc::clone(&acceptor).serve_queue(priority));
     }
     let accept_all = move || {
-        while let Some((stream, address)) = accept_until_stopped(&socket, &stop_reader) {
-            acceptor.place_connection((stream, Holder::compute_source(address.ip())));
+        while let Some((socket, address)) = accept_until_stopped(&intake, &stop_reader) {
+            acceptor.place_connection((socket, Holder::compute_source(address.ip())));
         }
     };
     let result = tokio::task::spawn_blocking(accept_all).await;
@@ -75,28 +79,40 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
 
 impl Acceptor {
     fn new(api: Arc<Api>, router: Router) -> Self {
-        let tls_acceptor = (api.access != ApiAccess::Plaintext).then(|| {
-            let tls_config = zkpot_tls::create_server_config(&api.identity, ClientPolicy::Optional);
-            TlsAcceptor::from(Arc::new(tls_config))
+        let tls_config = (api.access != ApiAccess::Plaintext).then(|| {
+            Arc::new(zkpot_tls::create_server_config(&api.identity, ClientPolicy::Optional))
         });
         let limit = api.file_descriptor_limit;
         let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
-        let queue_capacity = descriptor_count / QUEUE_SHARE_DIVISOR;
         api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
         Self {
             api,
             router,
-            tls_acceptor,
+            tls_config,
             foreground_runtime: Handle::current(),
-            queue: Mutex::new(HandshakeQueue::new(queue_capacity)),
+            queue: Mutex::new(HandshakeQueue::new(0)),
             connection_queued: Default::default(),
-            max_connection_count: descriptor_count - queue_capacity,
+            descriptor_count,
         }
     }
 
+    /// Returns the limits on the open and on the waiting connections. As far as the descriptors
+    /// allow, all banks can wait at once without an eviction.
+    fn compute_capacities(&self) -> (usize, usize) {
+        let (bank_count, total) = (self.api.view.count_banks(), self.descriptor_count);
+        let (bank_share, min_waiting) =
+            (CONNECTIONS_PER_BANK * bank_count, total / QUEUE_SHARE_DIVISOR);
+        let open_count = (MIN_CONNECTION_LIMIT + bank_share).min(total - min_waiting);
+        (open_count, bank_share.clamp(min_waiting, total - open_count))
+    }
+
     fn place_connection(self: &Arc<Self>, incoming: Incoming) {
-        let placement = match self.tls_acceptor {
-            Some(_) => self.queue.lock().push_connection(incoming.1, incoming),
+        let placement = match self.tls_config {
+            Some(_) => {
+                let ((_, capacity), mut queue) = (self.compute_capacities(), self.queue.lock());
+                queue.set_capacity(capacity);
+                queue.push_connection(incoming.1, incoming)
+            }
             None => Placement::Foreground(incoming),
         };
         match placement {
@@ -154,12 +170,11 @@ impl Acceptor {
     }
 
     fn acquire_lease(&self, holder: &Holder, priority: Priority) -> Lease {
-        let Self { api, max_connection_count, .. } = self;
+        let api = &self.api;
         if priority == Priority::Background {
             return api.background_connections.acquire_lease(holder, 1);
         }
-        let needed_count = MIN_CONNECTION_LIMIT + CONNECTIONS_PER_BANK * api.view.count_banks();
-        api.connections.set_capacity(needed_count.min(*max_connection_count));
+        api.connections.set_capacity(self.compute_capacities().0);
         api.connections.acquire_lease(holder, 1)
     }
 
@@ -169,7 +184,7 @@ impl Acceptor {
 
     fn create_handshake(
         self: &Arc<Self>,
-        (stream, source): Incoming,
+        (socket, source): Incoming,
         priority: Priority,
     ) -> impl Future<Output = ()> + use<> {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
@@ -183,13 +198,8 @@ impl Acceptor {
                 Priority::Background => _ = metrics.background_handshakes.inc(),
             }
             let evicted = holder.evicted.clone();
-            let client = Client {
-                public_key: None,
-                holder,
-                quota: Arc::default(),
-                demoted: Default::default(),
-            };
-            let opening = Box::pin(acceptor.open_connection(stream, client, lease, priority));
+            let client = Client { public_key: None, holder, quota: Arc::default(), socket };
+            let opening = Box::pin(acceptor.open_connection(client, lease, priority));
             if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
                 tracing::debug!(%source, %error, "a client's handshake failed");
             }
@@ -199,20 +209,19 @@ impl Acceptor {
     /// Authenticates the client, and starts to serve it: a member within its quota in the foreground.
     async fn open_connection(
         self: &Arc<Self>,
-        stream: std::net::TcpStream,
         mut client: Client,
         mut lease: Lease,
         mut priority: Priority,
     ) -> io::Result<()> {
-        stream.set_nonblocking(true)?;
-        let stream = TcpStream::from_std(stream)?;
-        let Some(tls_acceptor) = &self.tls_acceptor else {
+        let Some(tls_config) = &self.tls_config else {
+            let stream = ClientStream::new(Arc::clone(&client.socket))?;
             self.start_serving(Box::new(stream), client, lease, priority);
             return Ok(());
         };
-        let handshake = accept_unless_closed(tls_acceptor, stream);
+        let handshake =
+            accept_unless_closed(tls_config, &client.socket, self.api.inbox.get_clock());
         let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
-        let (socket, session) = stream.get_mut();
+        let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
         client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);
         let handshake_priority = std::mem::replace(&mut priority, Priority::Background);
@@ -224,9 +233,8 @@ impl Acceptor {
         }
         if priority != handshake_priority {
             lease = self.acquire_lease(&client.holder, priority);
-            // A socket gets its readiness events from the runtime that registered it.
             let _guard = self.get_runtime(priority).enter();
-            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+            *transport = ClientStream::new(Arc::clone(&client.socket))?;
         }
         self.start_serving(Box::new(stream), client, lease, priority);
         Ok(())
@@ -249,7 +257,8 @@ impl Acceptor {
         priority: Priority,
     ) {
         let (api, router) = (Arc::clone(&self.api), self.router.clone());
-        let (Holder { source, evicted }, demoted) = (client.holder.clone(), client.demoted.clone());
+        let Holder { source, evicted } = client.holder.clone();
+        let demoted = client.socket.demoted.clone();
         if priority == Priority::Background {
             demoted.cancel();
         }
@@ -270,32 +279,42 @@ impl Acceptor {
 /// After a pause, the listen queue holds thousands of connections whose clients have given up. A
 /// handshake with each would delay the clients behind them by seconds.
 async fn accept_unless_closed(
-    acceptor: &TlsAcceptor,
-    stream: TcpStream,
-) -> std::io::Result<TlsStream<TcpStream>> {
-    // Tokio's cached readiness does not yet include the close, so this asks the kernel.
-    let mut descriptors = [PollFd::new(&stream, CLOSED_FLAG)];
-    if poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0) {
-        return Err(std::io::ErrorKind::ConnectionAborted.into());
+    config: &Arc<ServerConfig>,
+    socket: &Arc<ClientSocket>,
+    clock: &Clock,
+) -> io::Result<TlsStream<ClientStream>> {
+    if socket.is_ready(CLOSED_FLAG) {
+        return Err(io::ErrorKind::ConnectionAborted.into());
     }
-    acceptor.accept(stream).await
+    let stream = ClientStream::new(Arc::clone(socket))?;
+    let handshake = LazyConfigAcceptor::new(Default::default(), stream).await?;
+    socket.set_notice(find_notice(&handshake.client_hello()), clock);
+    handshake.into_stream(Arc::clone(config)).await
+}
+
+fn find_notice(client_hello: &ClientHello) -> Option<Notice> {
+    let mut entries = client_hello.alpn()?;
+    let digits = entries.find_map(|entry| entry.strip_prefix(NOTICE_ALPN_PREFIX.as_bytes()))?;
+    str::from_utf8(digits).ok()?.parse().ok()
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::io::{ErrorKind, Write};
+    use std::net::TcpListener;
 
-    use tokio::net::TcpListener;
     use zkpot_tls::Identity;
 
     use super::*;
+    use crate::intake::Intake;
 
     #[tokio::test]
     async fn starts_no_handshake_with_a_client_that_has_closed() {
         let config =
             zkpot_tls::create_server_config(&Identity::from_seed(&[1; 32]), ClientPolicy::Optional);
-        let acceptor = TlsAcceptor::from(Arc::new(config));
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (config, clock) = (Arc::new(config), Clock::new(Arc::new(crate::SystemClock)));
+        let intake = Intake::new(TcpListener::bind("127.0.0.1:0").unwrap());
+        let listener = intake.get_listener();
         // A handshake reads the bytes, and finds that they are not TLS.
         for (is_closed, expected) in
             [(false, ErrorKind::InvalidData), (true, ErrorKind::ConnectionAborted)]
@@ -303,8 +322,8 @@ mod tests {
             let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             client.write_all(b"not a handshake").unwrap();
             let _open_client = (!is_closed).then_some(client);
-            let (stream, _) = listener.accept().await.unwrap();
-            let error = accept_unless_closed(&acceptor, stream).await.unwrap_err();
+            let (socket, _) = intake.accept_socket().unwrap();
+            let error = accept_unless_closed(&config, &socket, &clock).await.err().unwrap();
             assert_eq!(error.kind(), expected);
         }
     }

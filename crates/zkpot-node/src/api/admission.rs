@@ -7,13 +7,14 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response as HttpResponse;
 use borsh::BorshDeserialize;
-use futures::future::ready;
+use futures::future::{poll_fn, ready};
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use zkpot_api::{AdmissionProof, ApiError, AttemptRequest, ErrorCode, paths};
 use zkpot_consensus::{Event, Response};
 use zkpot_ledger::{
-    DirectRequest, DirectResponse, InclusionProof, Progress, Receipt, Round, TransactionId,
+    Attempt, DirectRequest, DirectResponse, InclusionProof, Progress, Receipt, Round, TransactionId,
 };
 
 use super::request::{read_body, refuse_malformed};
@@ -31,6 +32,29 @@ struct Reception {
     arrival: Arrival,
     length: u32,
     lease: Lease,
+}
+
+/// The body of a request that the replica answers.
+trait RequestBody: BorshDeserialize {
+    const MAX_LENGTH: usize;
+
+    fn get_attempt(&self) -> Option<&Attempt>;
+}
+
+impl RequestBody for AttemptRequest {
+    const MAX_LENGTH: usize = Self::MAX_ENCODED_LENGTH;
+
+    fn get_attempt(&self) -> Option<&Attempt> {
+        Some(&self.attempt.attempt)
+    }
+}
+
+impl RequestBody for DirectRequest {
+    const MAX_LENGTH: usize = Self::MAX_ENCODED_LENGTH;
+
+    fn get_attempt(&self) -> Option<&Attempt> {
+        if let Self::Attempt { attempt, .. } = self { Some(&attempt.attempt) } else { None }
+    }
 }
 
 /// Admits a transaction, and answers once it is saved or refused.
@@ -81,7 +105,7 @@ pub(super) async fn post_direct(
 async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<AdmissionProof> {
     api.check_member(client, ErrorCode::UnknownBank)?;
     let (AttemptRequest { attempt, transaction }, reception) =
-        read_request(api, client, body, AttemptRequest::MAX_ENCODED_LENGTH).await?;
+        read_request(api, client, body).await?;
     // A refusal before the body is read would close the connection, and a new one costs more.
     client.quota.charge_attempt()?;
     let header = transaction.get_header().clone();
@@ -105,19 +129,26 @@ async fn receive_direct(api: &Arc<Api>, client: &Client, body: Body) -> ApiResul
         ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
         _ => error,
     })?;
-    let (request, reception): (DirectRequest, _) =
-        read_request(api, client, body, DirectRequest::MAX_ENCODED_LENGTH).await?;
+    let (request, reception): (DirectRequest, _) = read_request(api, client, body).await?;
     let Some(decorator) = &api.response_decorator else {
         return answer_direct(api, client, request, reception).await;
     };
     // A request that the decorator withholds has not arrived, so it does not delay sealing.
     let Reception { arrival, length, lease } = reception;
-    drop(arrival);
+    let arrival = &Mutex::new(Some(arrival));
     let response = ready(request.clone()).then(move |request| {
-        let arrival = api.requests.stamp_arrival(api.inbox.get_clock());
+        let stamp_now = || api.requests.insert_arrival(api.inbox.get_clock().get_timestamp());
+        let arrival = arrival.lock().take().unwrap_or_else(stamp_now);
         answer_direct(api, client, request, Reception { arrival, length, lease })
     });
-    Ok(decorator.decorate_response(request, response.map_err(|failure| failure.0).boxed()).await?)
+    let mut response =
+        decorator.decorate_response(request, response.map_err(|failure| failure.0).boxed());
+    let poll_response = poll_fn(|context| {
+        let result = response.poll_unpin(context);
+        arrival.lock().take();
+        result
+    });
+    Ok(poll_response.await?)
 }
 
 async fn answer_direct(
@@ -142,25 +173,31 @@ async fn answer_direct(
     }
 }
 
-/// Reads and decodes a body, and stamps its arrival before any queue (rule A1).
-async fn read_request<T: BorshDeserialize>(
+/// Reads and decodes a body, and stamps it with the time at which the kernel received it or its
+/// notice (rule A1).
+async fn read_request<T: RequestBody>(
     api: &Api,
     client: &Client,
     body: Body,
-    max_length: usize,
 ) -> ApiResult<(T, Reception)> {
     api.attempt_bytes.set_capacity(ATTEMPT_BUDGET * (1 + api.view.count_banks() / 2_048));
-    let (bytes, lease) = read_body(body, max_length, &api.attempt_bytes, client).await?;
-    let arrival = api.requests.stamp_arrival(api.inbox.get_clock());
-    let request = borsh::from_slice(&bytes)
+    let (bytes, lease) = read_body(body, T::MAX_LENGTH, &api.attempt_bytes, client).await?;
+    let request: T = borsh::from_slice(&bytes)
         .map_err(|error| refuse_malformed(format!("the body cannot be decoded: {error}")))?;
+    let (socket, clock) = (&client.socket, api.inbox.get_clock());
+    // The checker refuses an attempt that names another transaction than the request's.
+    let is_named = |notice| request.get_attempt().map(Attempt::compute_notice) == Some(notice);
+    let arrival = api.requests.insert_arrival(socket.get_arrival_time(is_named, clock));
+    // In this order, the intake or the backlog accounts for the request at all times.
+    socket.set_notice(None, clock);
+    socket.start_serving();
     Ok((request, Reception { arrival, length: bytes.len() as u32, lease }))
 }
 
 async fn query_replica(api: &Api, client: &Client, reception: Reception, event: Event) -> Response {
     let Reception { arrival, length, lease } = reception;
     let arrival_time = arrival.time.monotonic;
-    let (quota, is_demoted) = (Arc::clone(&client.quota), client.demoted.is_cancelled());
+    let (quota, is_demoted) = (Arc::clone(&client.quota), client.socket.demoted.is_cancelled());
     let queue_slot = quota.acquire_queue_slot().await;
     let queue_bytes = Arc::clone(&api.queued_request_bytes[usize::from(is_demoted)]);
     let queue_bytes = queue_bytes.acquire_many_owned(length).await.expect("it is never closed");

@@ -62,6 +62,11 @@ impl<T> HandshakeQueue<T> {
         }
     }
 
+    /// Changes the capacity for the next connection.
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+    }
+
     pub fn push_connection(&mut self, source: IpAddr, connection: T) -> Placement<T> {
         let balance = self.get_balance_mut(source);
         if *balance > 0 {

@@ -227,7 +227,7 @@ impl Api {
         client: &Client,
         read: impl FnOnce(&Arc<Self>) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let is_demoted = client.demoted.is_cancelled();
+        let is_demoted = client.socket.demoted.is_cancelled();
         let slots = if is_demoted { &self.background_read_slots } else { &self.read_slots };
         let slot = Arc::clone(slots).acquire_owned().await;
         let (api, quota) = (Arc::clone(self), Arc::clone(&client.quota));

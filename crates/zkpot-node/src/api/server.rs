@@ -1,12 +1,13 @@
 //! HTTP/1.1 on one connection, and its limits.
 
 use std::io::{PipeReader, PipeWriter};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use futures::{FutureExt, TryFutureExt};
+use hyper::Method;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -14,13 +15,13 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
-use zkpot_api::CONFIGURATION_HEADER;
+use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER};
 use zkpot_ledger::PublicKey;
 
 use super::Api;
 use super::quota::Quota;
 use crate::ByteStream;
+use crate::intake::{ClientSocket, Intake};
 use crate::lease::{Holder, Lease};
 use crate::listener::bind_listener;
 
@@ -40,14 +41,28 @@ pub(super) struct Client {
     pub public_key: Option<PublicKey>,
     pub holder: Holder,
     pub quota: Arc<Quota>,
-    /// Cancelled by the first request past the quota. The connection then moves to the background
-    /// runtime until it closes.
-    pub demoted: CancellationToken,
+    pub socket: Arc<ClientSocket>,
+}
+
+impl Client {
+    /// Tells the intake about a request whose header has been read. Only a `POST` can be an attempt,
+    /// and so use an earlier notice. Its handler reports when it is stamped.
+    fn record_request<B>(&self, request: &hyper::Request<B>, api: &Api) {
+        let is_post = request.method() == Method::POST;
+        if !(is_post && self.socket.has_notice()) {
+            let notice = request.headers().get(NOTICE_HEADER);
+            let notice = notice.and_then(|value| value.to_str().ok()?.parse().ok());
+            self.socket.set_notice(notice, api.inbox.get_clock());
+        }
+        if !is_post {
+            self.socket.start_serving();
+        }
+    }
 }
 
 /// A non-blocking listener, with the pipe whose closing stops its thread.
 pub(crate) struct ApiListener {
-    pub socket: TcpListener,
+    pub intake: Arc<Intake>,
     pub stop_reader: PipeReader,
     pub stop_writer: PipeWriter,
 }
@@ -69,7 +84,7 @@ impl ApiListener {
         #[cfg(target_os = "linux")]
         options.set_tcp_quickack(false)?;
         let (stop_reader, stop_writer) = std::io::pipe()?;
-        Ok(Self { socket, stop_reader, stop_writer })
+        Ok(Self { intake: Arc::new(Intake::new(socket)), stop_reader, stop_writer })
     }
 }
 
@@ -84,8 +99,9 @@ pub(super) async fn serve_requests(
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if !client.quota.charge_request() {
             api.metrics.requests_past_quota.inc();
-            client.demoted.cancel();
+            client.socket.demoted.cancel();
         }
+        client.record_request(&request, api);
         // Idle connections are evicted before those that wait for a receipt.
         lease.lock().renew();
         request.extensions_mut().insert(client.clone());

@@ -38,7 +38,7 @@ impl TestCluster {
     }
 
     /// Returns a new connection on which a request has been answered, or `None` if it was refused.
-    fn open_served_stream(&self, key: Option<&SecretKey>) -> Option<Box<dyn BlockingStream>> {
+    pub fn open_served_stream(&self, key: Option<&SecretKey>) -> Option<Box<dyn BlockingStream>> {
         let mut stream = self.open_stream(0, key);
         stream.write_all(b"GET /health HTTP/1.1\r\nhost: a\r\n\r\n").ok()?;
         stream.read_exact(&mut [0]).ok().map(|()| stream)
@@ -84,7 +84,8 @@ fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_n
 fn the_kernel_buffers_little_for_a_client_that_never_reads() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _guard = runtime.enter();
-    let listener = crate::api::ApiListener::bind(([127, 0, 0, 1], 0).into()).unwrap().socket;
+    let intake = crate::api::ApiListener::bind(([127, 0, 0, 1], 0).into()).unwrap().intake;
+    let listener = intake.get_listener();
     listener.set_nonblocking(false).unwrap();
     let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let mut stream = listener.accept().unwrap().0;

@@ -186,7 +186,7 @@ fn does_not_close_a_round_while_an_earlier_request_is_queued() {
     cluster.consortium.settings.timing.round_duration_ms = 5_000;
     cluster.start_node(0);
     let node = cluster.nodes[0].as_ref().unwrap();
-    let arrival = node.requests.stamp_arrival(node.inbox.get_clock());
+    let arrival = node.requests.insert_arrival(node.inbox.get_clock().get_timestamp());
     let expected = "round 1: waiting for on-time attempts to end";
     super::wait_until(|| cluster.fetch_json("/v1/status").1["stall_reason"] == expected);
     assert_eq!(cluster.fetch_json("/v1/records/1?wait_ms=600").1["code"], "not_final");

@@ -1,6 +1,6 @@
 //! Validators in one process, on loopback TCP, with real proofs.
 //!
-//! Rounds last an hour and end when a test moves the validators' wall clock, so no test depends on
+//! Most rounds last an hour and end when a test moves the validators' wall clock, independently of
 //! the speed of the machine.
 
 mod access;
@@ -13,6 +13,7 @@ mod faults;
 mod holdout;
 mod limits;
 mod reads;
+mod saturation;
 mod uploads;
 
 use std::time::Duration;

@@ -255,7 +255,7 @@ impl Cluster {
             match request {
                 _ if self.random.random() => {}
                 Request::Direct(_) => self.reset_connection(host, caller),
-                Request::Probe => {
+                Request::Probe(_) => {
                     let error = RequestError::NotSent("connection refused".to_owned());
                     self.send_reply(host, caller, Err(error));
                 }
@@ -263,7 +263,9 @@ impl Cluster {
             return Ok(());
         }
         match request {
-            Request::Probe => self.deliver(host, self.hosts[host].boot_count, Input::Probe(caller)),
+            Request::Probe(_) => {
+                self.deliver(host, self.hosts[host].boot_count, Input::Probe(caller))
+            }
             // The request is in the validator's socket, and a retry can overtake it.
             Request::Direct(_)
                 if self.hosts[host].has_unstable_bank_links && self.random.random() =>

@@ -143,6 +143,11 @@ impl SubmissionMachine {
         &self.committee
     }
 
+    /// Returns the round's deadline by the local clock, or zero if it had passed at the start.
+    pub fn get_deadline(&self) -> Duration {
+        self.schedule.deadline
+    }
+
     /// Returns every attempt, in the order of sending.
     pub fn get_attempts(&self) -> &[AttemptRecord] {
         &self.attempts

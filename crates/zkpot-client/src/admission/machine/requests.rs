@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_ledger::{Admission, Attempt, Certificate, DirectRequest, Goal, Signer, Token};
+use zkpot_ledger::{Admission, Attempt, Certificate, DirectRequest, Goal, Notice, Signer, Token};
 
 use super::SubmissionMachine;
 use crate::RequestError;
@@ -48,7 +48,10 @@ impl SubmissionMachine {
         let is_accepted =
             |(_, index): &(_, usize)| self.attempts[*index].answer == Answer::Accepted;
         let request = match (kind, self.recipients[position].attempt.filter(is_accepted)) {
-            (RequestKind::Probe, _) => Request::Probe,
+            (RequestKind::Probe, _) => {
+                let gateway = self.recipients[position].key;
+                Request::Probe(Notice::compute(self.transaction_id, gateway, self.nonce))
+            }
             (RequestKind::Admission, _) => self.build_admission(),
             (RequestKind::Poll(goal), Some((token, _))) => {
                 let (round, transaction_id) = (self.committee.get_round(), self.transaction_id);
@@ -77,7 +80,12 @@ impl SubmissionMachine {
         now: Duration,
     ) -> Action {
         let recipient = &mut self.recipients[position];
-        (recipient.in_flight, recipient.timer) = (Some(kind), now + recipient.request_timeout);
+        let mut timer = now + recipient.request_timeout;
+        // Rule B1 [M]: a queued probe holds the arrival time, which no repetition could obtain.
+        if kind == RequestKind::Probe && self.schedule.is_last_probe(now, timer) {
+            timer = timer.max(self.schedule.record_time);
+        }
+        (recipient.in_flight, recipient.timer) = (Some(kind), timer);
         Action::Send { validator: recipient.key, request }
     }
 

@@ -50,7 +50,7 @@ impl Call<'_> {
 
     /// Answers a probe, and anything else with `result`.
     pub fn answer_with(&self, result: CallResult) -> CallResult {
-        if *self.request == Request::Probe { self.answer_correctly() } else { result }
+        if matches!(self.request, Request::Probe(_)) { self.answer_correctly() } else { result }
     }
 
     pub fn answer_correctly(&self) -> CallResult {
@@ -162,7 +162,7 @@ impl Network {
                     let call = Call { network: self, index, request: &request, time: now };
                     let delay = match (&request, index) {
                         // A new connection takes one round trip for TCP and one for TLS.
-                        (Request::Probe, _) => 2 * ROUND_TRIP,
+                        (Request::Probe(_), _) => 2 * ROUND_TRIP,
                         (_, 30) => ROUND_TRIP + self.backlog,
                         _ => ROUND_TRIP,
                     };

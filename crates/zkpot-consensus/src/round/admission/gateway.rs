@@ -37,6 +37,8 @@ pub(super) struct OwnAttempt {
     /// When its delay as a standby began.
     scheduled_at: Option<Duration>,
     is_forwarded: bool,
+    /// Whether a `Pending` has named it.
+    is_announced: bool,
     votes: QuorumCollector<Vote>,
     declines: Declines,
 }
@@ -116,6 +118,14 @@ impl Gateway {
         self.attempts.keys().copied().collect()
     }
 
+    /// Returns the ids that no earlier call has returned (rule A12).
+    pub fn take_unannounced_ids(&mut self) -> Vec<TransactionId> {
+        let attempts = self.attempts.iter_mut();
+        attempts
+            .filter_map(|(id, held)| (!mem::replace(&mut held.is_announced, true)).then_some(*id))
+            .collect()
+    }
+
     pub fn insert_attempt(
         &mut self,
         AttemptRequest { goal, signed, .. }: AttemptRequest,
@@ -140,6 +150,7 @@ impl Gateway {
             priority,
             scheduled_at: None,
             is_forwarded: false,
+            is_announced: false,
             votes: QuorumCollector::default(),
             declines: Declines::default(),
         };

@@ -226,12 +226,15 @@ impl Admitter {
         let has_backlog = round
             .sealer
             .is_deadline_passed()
-            .then(|| has_request_backlog(round.sealer, round.scope, round.context));
+            .then(|| round.sealer.has_request_backlog(round.scope, round.context));
         if mem::replace(&mut self.pending_sent_with_backlog, has_backlog) != has_backlog
             && has_backlog.is_some()
         {
-            let ids = self.gateway.list_ids();
+            let ids = self.gateway.take_unannounced_ids();
             split_ids(&ids).for_each(|ids| round.send_to_unsuspected(RoundMessage::Pending(ids)));
+        }
+        if has_backlog != Some(true) || round.sealer.is_sealed() {
+            self.voter.decline_deferred_attempts(round);
         }
         let is_near = is_deadline_near(round);
         if !mem::replace(&mut self.was_deadline_near, is_near) && is_near {
@@ -267,7 +270,7 @@ impl Admitter {
                 && !sealer.is_drained(gateway)
                 && !context.peers.is_suspected(gateway)
         };
-        let has_requests = has_request_backlog(sealer, scope, context);
+        let has_requests = sealer.has_request_backlog(scope, context);
         DrainStatus {
             // Rule S2 [M]: a standby counts whether or not it has been forwarded.
             has_own_attempts: has_requests || self.gateway.get_attempt_count() > 0,
@@ -497,12 +500,4 @@ fn is_deadline_near(round: &mut AdmissionContext) -> bool {
     let skew_ms = convert_to_ms(parameters.max_clock_skew);
     round.sealer.is_deadline_passed()
         || clock.has_reached_wall_time(round.scope.get_deadline_ms().saturating_sub(skew_ms))
-}
-
-/// Returns whether the host has yet to pass a request that arrived in time for this round.
-fn has_request_backlog(sealer: &Sealer, scope: &RoundScope, context: &Context) -> bool {
-    context.request_backlog.is_some_and(|arrival| {
-        context.clock.remove_jump(arrival).wall_ms < scope.get_deadline_ms()
-            && !sealer.is_closed_at(arrival.monotonic)
-    })
 }

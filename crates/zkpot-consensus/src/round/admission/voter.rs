@@ -64,6 +64,8 @@ pub(super) struct Voter {
     on_time_counts: BTreeMap<PublicKey, usize>,
     /// For each gateway, the transactions of its attempts that are neither admitted nor invalid.
     unresolved_ids: BTreeMap<PublicKey, BTreeSet<TransactionId>>,
+    /// For each gateway, the attempts that are late unless the host's backlog has their transactions.
+    deferred_attempts: BTreeMap<PublicKey, BTreeMap<TransactionId, AttemptId>>,
     /// The queued proofs that are neither demoted nor admitted.
     backlog_ids: BTreeSet<TransactionId>,
     last_progress_at: Duration,
@@ -92,7 +94,8 @@ impl Voter {
 
     pub fn count_buffered_items(&self) -> usize {
         let attempt_counts = self.transactions.values().map(|examined| 1 + examined.attempts.len());
-        attempt_counts.sum::<usize>() + self.on_time_ids.len()
+        let deferred_counts = self.deferred_attempts.values().map(BTreeMap::len);
+        attempt_counts.chain(deferred_counts).sum::<usize>() + self.on_time_ids.len()
     }
 
     /// Notes that a source named the transactions `ids` at `arrival` (rule A4).
@@ -180,6 +183,9 @@ impl Voter {
             || self.transactions.contains_key(&id)
             || self.on_time_ids.contains_key(&id)
             || round.store.stored_transactions.contains(&id);
+        if !is_on_time && self.defer_attempt((gateway, attempt_id), id, round) {
+            return;
+        }
         let result = if is_on_time && !round.sealer.is_sealed() {
             self.examine_transaction(id, transaction, round)
         } else {
@@ -189,6 +195,16 @@ impl Voter {
             Ok(_) => self.add_attempt(id, (gateway, attempt_id), round),
             Err(reason) => {
                 round.send_message(&[gateway], RoundMessage::Decline(id, attempt_id, reason))
+            }
+        }
+    }
+
+    /// Ends the wait of the attempts whose transactions were not in the host's backlog.
+    pub fn decline_deferred_attempts(&mut self, round: &mut AdmissionContext) {
+        for (gateway, attempts) in std::mem::take(&mut self.deferred_attempts) {
+            for (id, attempt_id) in attempts {
+                let decline = RoundMessage::Decline(id, attempt_id, DeclineReason::Late);
+                round.send_message(&[gateway], decline);
             }
         }
     }
@@ -229,6 +245,11 @@ impl Voter {
             ExaminedTransaction { sender: sender_key, examination, attempts: Vec::new() };
         self.transactions.insert(id, examined);
         self.record_progress(&id, round);
+        let deferred = self.deferred_attempts.iter_mut();
+        let deferred = deferred.filter_map(|(gateway, ids)| Some((*gateway, ids.remove(&id)?)));
+        for attempt in deferred.collect::<Vec<_>>() {
+            self.add_attempt(id, attempt, round);
+        }
         Ok(examination)
     }
 
@@ -306,6 +327,25 @@ impl Voter {
         if round.context.verifications.is_pending(&id) {
             round.context.effects.emit_effect(Effect::DeferVerification(id));
         }
+    }
+
+    /// Rule A4 [M]: keeps `attempt_id` and returns true, if the host may yet pass an on-time request
+    /// for the transaction `id`. A decline would make the gateway give up.
+    fn defer_attempt(
+        &mut self,
+        (gateway, attempt_id): (PublicKey, AttemptId),
+        id: TransactionId,
+        round: &AdmissionContext,
+    ) -> bool {
+        if !round.sealer.has_request_backlog(round.scope, round.context) {
+            return false;
+        }
+        let attempts = self.deferred_attempts.entry(gateway).or_default();
+        let has_capacity = attempts.len() < round.store.id_sets.get_max_id_count();
+        if has_capacity {
+            attempts.insert(id, attempt_id);
+        }
+        has_capacity
     }
 
     fn resolve_attempts(&mut self, id: &TransactionId) {

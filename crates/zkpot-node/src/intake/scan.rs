@@ -1,0 +1,99 @@
+//! Establishes that every attempt that arrived before some time has been stamped.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use zkpot_consensus::Timestamp;
+
+use super::socket::PendingInput;
+use super::{ClientSocket, Intake};
+use crate::inbox::Clock;
+
+/// A scan pauses for this long between two passes, and as long again for each 100 sockets that
+/// remain, so that it takes about a tenth of its thread.
+const PASS_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A time before which no further attempt can be stamped, except on a demoted connection, or after a
+/// notice whose client has exceeded `max_client_delay`.
+pub(crate) struct IntakeWatermark {
+    intake: Arc<Intake>,
+    clock: Clock,
+    /// How long a client may take in all to follow its notice with the attempt. Time in which the
+    /// validator has work on the connection does not count.
+    max_client_delay: Duration,
+    time: Timestamp,
+    scan: Option<IntakeScan>,
+}
+
+/// Ends when no socket has pending input from before `start_time`.
+struct IntakeScan {
+    start_time: Timestamp,
+    /// The connections that the kernel had completed by then.
+    connection_count: u64,
+    /// `None` until those have been accepted. Each socket has the delay that its client has caused.
+    sockets: Option<Vec<(Weak<ClientSocket>, Duration)>>,
+    last_pass_at: Duration,
+    next_pass_at: Duration,
+}
+
+impl IntakeWatermark {
+    pub fn new(intake: Arc<Intake>, clock: Clock, max_client_delay: Duration) -> Self {
+        Self { intake, time: clock.get_timestamp(), clock, max_client_delay, scan: None }
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Returns the monotonic time at which [`Self::try_advance`] can continue its scan.
+    pub fn get_next_pass_time(&self) -> Duration {
+        self.scan.as_ref().map_or(Duration::ZERO, |scan| scan.next_pass_at)
+    }
+
+    /// Starts or continues a scan, and returns whether that has moved the watermark to its start.
+    pub fn try_advance(&mut self) -> bool {
+        let now = self.clock.get_timestamp();
+        let scan = self.scan.get_or_insert_with(|| IntakeScan {
+            start_time: now,
+            connection_count: self.intake.count_connections(),
+            sockets: None,
+            last_pass_at: Duration::ZERO,
+            next_pass_at: Duration::ZERO,
+        });
+        let is_complete = now.monotonic >= scan.next_pass_at
+            && scan.run_pass(&self.intake, &self.clock, self.max_client_delay);
+        if is_complete {
+            (self.time, self.scan) = (scan.start_time, None);
+        }
+        is_complete
+    }
+}
+
+impl IntakeScan {
+    /// Removes the sockets that have no pending input, and returns whether none is left.
+    fn run_pass(&mut self, intake: &Intake, clock: &Clock, max_client_delay: Duration) -> bool {
+        let now = clock.get_timestamp().monotonic;
+        self.next_pass_at = now + PASS_INTERVAL;
+        if self.sockets.is_none() {
+            let sockets = intake.list_sockets(self.connection_count);
+            self.sockets =
+                sockets.map(|list| list.into_iter().map(|s| (s, Duration::ZERO)).collect());
+        }
+        let Some(sockets) = &mut self.sockets else { return false };
+        let interval = now - std::mem::replace(&mut self.last_pass_at, now);
+        sockets.retain_mut(|(socket, client_delay)| {
+            let socket = socket.upgrade();
+            match socket.and_then(|s| s.find_pending_input(self.start_time.monotonic, clock)) {
+                None => false,
+                Some(PendingInput::Unprocessed) => true,
+                Some(PendingInput::AwaitingClient(silence)) => {
+                    // The first pass counts the silence before the scan. Later ones sample.
+                    *client_delay += if interval == now { silence } else { interval };
+                    *client_delay < max_client_delay
+                }
+            }
+        });
+        self.next_pass_at += PASS_INTERVAL * (sockets.len() / 100) as u32;
+        sockets.is_empty()
+    }
+}

@@ -1,0 +1,99 @@
+//! Asynchronous I/O on a [`ClientSocket`], which records whether its task is blocked.
+
+use std::io::{self, IoSlice, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use rustix::event::PollFlags;
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::socket::{Activity, ClientSocket};
+
+pub(crate) struct ClientStream(AsyncFd<Arc<ClientSocket>>);
+
+impl ClientStream {
+    /// Registers `socket` with the current runtime, which then delivers its readiness events.
+    pub fn new(socket: Arc<ClientSocket>) -> io::Result<Self> {
+        rustix::io::ioctl_fionbio(&socket, true)?;
+        #[allow(unsafe_code, reason = "Tokio's own TcpStream cannot share its socket")]
+        // SAFETY: `socket` owns its descriptor, and never replaces or closes it before its drop.
+        Ok(Self(unsafe { AsyncFd::register(socket) }?))
+    }
+
+    /// Runs `transfer`, which reads or writes up to `max_length` bytes, once `direction` is ready.
+    fn poll_transfer(
+        &self,
+        context: &mut Context<'_>,
+        direction: PollFlags,
+        max_length: usize,
+        mut transfer: impl FnMut(&TcpStream) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        let socket = self.0.get_ref();
+        loop {
+            let readiness = match direction {
+                PollFlags::IN => self.0.poll_read_ready(context),
+                _ => self.0.poll_write_ready(context),
+            };
+            let Poll::Ready(mut guard) = readiness? else {
+                socket.set_activity(Activity::Blocked(direction));
+                return Poll::Pending;
+            };
+            socket.set_activity(Activity::Processing);
+            let Ok(result) = guard.try_io(|_| transfer(&socket.stream)) else { continue };
+            // A short transfer has exhausted the socket's buffer, which spares a system call.
+            if result.as_ref().is_ok_and(|length| (1..max_length).contains(length)) {
+                guard.clear_ready();
+            }
+            return Poll::Ready(result);
+        }
+    }
+}
+
+impl AsyncRead for ClientStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.poll_transfer(context, PollFlags::IN, buffer.remaining(), |mut stream| {
+            stream.read(buffer.initialize_unfilled())
+        })
+        .map_ok(|length| buffer.advance(length))
+    }
+}
+
+impl AsyncWrite for ClientStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let length = slices.iter().map(|slice| slice.len()).sum();
+        self.poll_transfer(context, PollFlags::OUT, length, |mut stream| {
+            stream.write_vectored(slices)
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.0.get_ref().stream.shutdown(Shutdown::Write))
+    }
+}

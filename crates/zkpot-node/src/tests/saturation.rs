@@ -1,0 +1,129 @@
+//! A validator whose API threads are blocked across a deadline, in real time (rule A1).
+
+use std::io::{Read, Write};
+use std::num::NonZeroUsize;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use zkpot_api::ErrorCode;
+use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{FinalRecord, Transaction};
+
+use super::TIMEOUT;
+use super::cluster::{TestCluster, assert_recorded};
+use crate::{ApiAccess, Environment, Node};
+
+const BANK_COUNT: usize = 7;
+const ROUND_DURATION_MS: u64 = 60_000;
+/// The time from the start of the validator until the deadline.
+const LEAD_MS: u64 = 9_000;
+
+impl TestCluster {
+    fn start_in_real_time(access: ApiAccess) -> Self {
+        let mut cluster = Self::new(1, access);
+        let TestConsortium { settings, bank_keys, .. } = TestConsortium::new(1, 1, BANK_COUNT);
+        (cluster.consortium.settings.banks, cluster.consortium.bank_keys) =
+            (settings.banks, bank_keys);
+        let timing = &mut cluster.consortium.settings.timing;
+        timing.round_duration_ms = ROUND_DURATION_MS;
+        timing.start_time_ms = get_time_ms() + LEAD_MS - ROUND_DURATION_MS;
+        cluster.configs[0].api_threads = Some(NonZeroUsize::MIN);
+        cluster.prepare_start();
+        cluster.nodes[0] = Some(Node::start(&cluster.configs[0], Environment::default()).unwrap());
+        cluster.start_nodes([0]);
+        cluster
+    }
+
+    fn get_deadline_offset_ms(&self) -> i64 {
+        get_time_ms() as i64 - self.consortium.settings.timing.get_deadline_ms(1) as i64
+    }
+
+    /// Sleeps until `offset_ms` after the deadline.
+    async fn sleep_until_offset(&self, offset_ms: i64) {
+        let remaining_ms = (offset_ms - self.get_deadline_offset_ms()).max(0);
+        sleep(Duration::from_millis(remaining_ms as u64)).await;
+    }
+
+    /// Blocks the threads that run handshakes and read requests, until the result is dropped.
+    fn block_api_threads(&self) -> [mpsc::Sender<()>; 2] {
+        [1, 2].map(|index| {
+            let (sender, receiver) = mpsc::channel();
+            self.nodes[0].as_ref().unwrap().runtimes[index].spawn(async move { receiver.recv() });
+            sender
+        })
+    }
+
+    /// Connects at `connect_ms`, if given, and submits at `submit_ms` after the deadline.
+    async fn submit_at(
+        &self,
+        bank: usize,
+        transaction: &Transaction,
+        (connect_ms, submit_ms): (Option<i64>, i64),
+    ) -> Result<(), ErrorCode> {
+        let (key, options) = (&self.consortium.bank_keys[bank], SubmitOptions::default());
+        let client = Client::new(self.consortium.build_genesis(), Some(key));
+        if let Some(offset_ms) = connect_ms {
+            self.sleep_until_offset(offset_ms).await;
+            client.open_connections(1, &options);
+        }
+        self.sleep_until_offset(submit_ms).await;
+        match client.submit(key, transaction, &options).await.unwrap().outcome {
+            SubmitOutcome::Saved(_) => Ok(()),
+            SubmitOutcome::Refused(error) => Err(error.code),
+            outcome => panic!("bank {bank}: {outcome:?}"),
+        }
+    }
+
+    fn fetch_first_record(&self) -> FinalRecord {
+        let endpoint = self.connect_to(0);
+        self.runtime.block_on(endpoint.fetch_record(RoundSelector::Number(1), TIMEOUT)).unwrap()
+    }
+}
+
+fn check_blocked_api(access: ApiAccess) {
+    let cluster = TestCluster::start_in_real_time(access);
+    let transactions: Vec<_> = (0..BANK_COUNT).map(|bank| cluster.prove_score(bank, 1)).collect();
+    let cases = [
+        ("a new connection", (None, -1_500), Ok(())),
+        ("an idle connection", (Some(-6_000), -1_500), Ok(())),
+        ("a recent connection", (Some(-3_000), -1_500), Ok(())),
+        ("a queued handshake", (Some(-1_800), -1_500), Ok(())),
+        ("late on a new connection", (None, 100), Err(ErrorCode::Late)),
+        ("late on a queued handshake", (Some(-1_800), 100), Err(ErrorCode::Late)),
+    ];
+    // A client of release 0.1 sends no notice, and uses a connection that is open.
+    let request = borsh::to_vec(&cluster.sign_attempt(0, &transactions[6])).unwrap();
+    let mut stream = cluster.open_served_stream(Some(&cluster.consortium.bank_keys[6])).unwrap();
+    let block_api = async {
+        cluster.sleep_until_offset(-2_000).await;
+        let _senders = cluster.block_api_threads();
+        cluster.sleep_until_offset(-1_500).await;
+        let head =
+            format!("POST /v1/attempts HTTP/1.0\r\ncontent-length: {}\r\n\r\n", request.len());
+        stream.write_all(&[head.as_bytes(), &request].concat()).unwrap();
+        cluster.sleep_until_offset(3_000).await;
+    };
+    let submissions = (cases.iter().enumerate())
+        .map(|(bank, (_, times, _))| cluster.submit_at(bank, &transactions[bank], *times));
+    let (results, ()) =
+        cluster.runtime.block_on(async { tokio::join!(join_all(submissions), block_api) });
+    let actual: Vec<_> = cases.iter().map(|case| case.0).zip(results).collect();
+    assert_eq!(actual, cases.map(|(name, _, expected)| (name, expected)));
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.contains("HTTP/1.0 200"), "{response}");
+    assert_recorded(&cluster.fetch_first_record(), &[0, 1, 2, 3, 6].map(|i| &transactions[i]));
+}
+
+#[test]
+fn blocked_api_threads_make_no_submission_late_on_tls() {
+    check_blocked_api(ApiAccess::Members);
+}
+
+#[test]
+fn blocked_api_threads_make_no_submission_late_on_plaintext() {
+    check_blocked_api(ApiAccess::Plaintext);
+}
