@@ -40,6 +40,7 @@ accepted_by_dalek='^ +right: Ok\(\(\)\)$'
 failed='^test result: FAILED'
 zero='crate::field::ZERO'
 reduction=verifier/reduction.rs
+sumcheck=verifier/sumcheck.rs
 vector=verifier/backend/vector.rs
 simd=../../zkpot-simd/src
 no_self_test=("$vector" '&& run_self_test().is_ok()' '')
@@ -66,17 +67,17 @@ run_case class-totals rejects_false_counts_of_negative '^Ok\(\(\)\)$' verifier/m
 
 # The recorded equations.
 for case in \
-  'round-equation rejects_error_in_each_round self.relation.require_equal(sum' \
-  'factor-equation rejects_false_masked_factors self.relation.require_equal(masked_factor' \
-  'range-equation rejects_false_range_value self.relation.require_equal(evaluate_polynomial(range' \
-  'gate-equation rejects_false_sum_of_products self.relation.require_equal(evaluate_polynomial(&gate' \
-  'last-equation rejects_error_in_the_last_equation relation.require_equal(claim'; do
-  read -r name test_name call <<<"$case"
-  run_case "$name" "$test_name" "$accepted" "$reduction" "$call" "(|_, _| ())(${call#*(}"
+  "round-equation rejects_error_in_each_round $sumcheck self.relation.require_equal(sum" \
+  "factor-equation rejects_false_masked_factors $sumcheck self.relation.require_equal(masked_value" \
+  "range-equation rejects_false_range_value $reduction self.relation.require_equal(evaluate_polynomial(range" \
+  "gate-equation rejects_false_sum_of_products $reduction self.relation.require_equal(evaluate_polynomial(&gate" \
+  "last-equation rejects_error_in_the_last_equation $sumcheck self.relation.require_equal(claim"; do
+  read -r name test_name file call <<<"$case"
+  run_case "$name" "$test_name" "$accepted" "$file" "$call" "(|_, _| ())(${call#*(}"
 done
 run_case table-opening rejects_sumcheck_on_another_table "$accepted" \
-  "$reduction" 'digit * -ONE' "digit * $zero" \
-  "$reduction" 'plane_eq[plane] *' "$zero * plane_eq[plane] *"
+  "$sumcheck" 'digit * -ONE' "digit * $zero" \
+  matrix.rs 'plane_eq[plane] *' "$zero * plane_eq[plane] *"
 
 # The challenges.
 run_case beta rejects_false_gate_weights "$accepted" \
@@ -86,7 +87,7 @@ run_case gamma rejects_false_gate_signs "$accepted" \
   "$reduction" 'let gamma = ' "let gamma = $zero * " \
   prover/sample_rounds.rs 'gamma: channel.' "gamma: $zero * channel."
 run_case rho rejects_message_that_changes "$accepted" \
-  "$reduction" 'let (mut coefficients' 'let rho = ONE; let (mut coefficients'
+  "$sumcheck" 'let [message_weights' 'let rho = ONE; let [message_weights'
 run_case xi rejects_cross_term_that_changes "$accepted" \
   verifier/opening.rs 'let mut inverses' 'let xi = ONE; let mut inverses' \
   prover/opening.rs 'let x_inverse' 'let xi = crate::field::ONE; let x_inverse'

@@ -16,8 +16,8 @@ pub use architecture::{Architecture, ArchitectureError, LayerShape};
 pub use benchmark::{Benchmark, BenchmarkError};
 pub use family::{Model, PrivateModel};
 pub use forest::{
-    Forest, ForestError, ForestShape, ForestShapeError, MARGIN_BITS, Node, Split, SplitTest, Tree,
-    TreeError,
+    Forest, ForestError, ForestShape, ForestShapeError, MARGIN_BITS, Node, Predicate, Slot, Split,
+    SplitTest, Tree, TreeError,
 };
 pub use model::{IntegerLayer, IntegerModel, ModelError};
 pub use schema::{

@@ -169,9 +169,7 @@ impl Layout {
 
     /// Splits a point into its lane, sample and plane coordinates.
     pub fn split_point<'a>(&self, point: &'a [Field]) -> (&'a [Field], &'a [Field], &'a [Field]) {
-        let (lane, remainder) = point.split_at(LANE_BITS);
-        let (sample, plane) = remainder.split_at(self.get_sample_bits());
-        (lane, sample, plane)
+        crate::matrix::MatrixLayout::split_point(self, point)
     }
 
     /// Iterates over the committed rows in proof order, as a plane and an index within that plane.

@@ -10,17 +10,19 @@ use crate::format::ProofFormat;
 use crate::layout::Layout;
 
 /// Everything that the prover and the verifier both know before the first message.
-pub(crate) struct Instance<'a> {
+pub(crate) struct Instance<'a, L = Layout> {
     pub benchmark: &'a Benchmark,
     pub statement: &'a Statement,
-    pub layout: &'a Layout,
+    pub layout: &'a L,
 }
 
-impl Instance<'_> {
+impl<L> Instance<'_, L> {
     pub fn get_format(&self) -> ProofFormat {
         ProofFormat::new(self.statement.context.proof_version)
     }
+}
 
+impl Instance<'_> {
     pub fn count_feature_sums(&self) -> usize {
         self.layout.count_feature_sums(self.get_format())
     }

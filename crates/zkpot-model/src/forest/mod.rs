@@ -1,6 +1,7 @@
 //! Tree ensembles on quantized features, and their reference inference.
 
 mod shape;
+mod slots;
 mod tree;
 
 use std::{fmt, io};
@@ -8,6 +9,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::shape::{ForestShape, ForestShapeError};
+pub use self::slots::{Predicate, Slot};
 pub use self::tree::{Node, Tree, TreeError};
 use crate::{MISSING_CODE, OTHER_CATEGORY_CODE, to_decoding_error};
 

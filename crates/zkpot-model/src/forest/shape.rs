@@ -1,20 +1,21 @@
 //! The public dimensions of a forest.
 
-use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Node, SplitTest, Tree};
+use super::Tree;
 use crate::{MAX_FEATURE_COUNT, to_decoding_error};
 
-const TREE_COUNT_CLASSES: &[u16] = &[16, 32, 64, 128, 256, 512, 1024, 2048, 4096];
-const LEAF_COUNT_CLASSES: &[u16] = &[32, 64, 128, 256];
-const SLOT_COUNT_CLASSES: &[u16] = &[8, 32, 64, 128, 256];
-const DEPTH_CLASSES: &[u16] = &[6, 14, 30, 48];
-/// One slot tests membership within a block of this many categories.
-const CATEGORY_BLOCK_LENGTH: u16 = 8;
+// A size class is a power of two in the range of its dimension.
+const TREE_COUNT_CLASSES: RangeInclusive<u16> = 16..=8192;
+const LEAF_COUNT_CLASSES: RangeInclusive<u16> = 16..=256;
+const SLOT_COUNT_CLASSES: RangeInclusive<u16> = 8..=256;
+const DEPTH_CLASSES: RangeInclusive<u16> = 8..=64;
+/// The most leaves, and the most slots, of all padded trees together.
+const MAX_TOTAL_COUNT: usize = 1 << 19;
 
 /// An invalid [`ForestShape`], or trees that fit none.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +40,7 @@ pub struct ForestShape {
     tree_count: u16,
     /// An upper bound on the leaves of a tree.
     leaf_count: u16,
-    /// An upper bound on the distinct predicates of a tree, plus 1.
+    /// An upper bound on the slots of a tree, which are the distinct predicates of each level.
     slot_count: u16,
     /// An upper bound on the splits of a path.
     depth: u16,
@@ -57,20 +58,22 @@ impl ForestShape {
         if !(1..=MAX_FEATURE_COUNT).contains(&feature_count) {
             return Err(ForestShapeError::FeatureCount { actual: feature_count });
         }
-        Ok(Self {
-            feature_count: feature_count as u16,
-            tree_count: find_class(TREE_COUNT_CLASSES, tree_count, "trees")?,
-            depth: find_class(DEPTH_CLASSES, depth, "levels in a tree")?,
-            leaf_count: find_class(LEAF_COUNT_CLASSES, leaf_count, "leaves in a tree")?,
-            slot_count: find_class(SLOT_COUNT_CLASSES, slot_count, "slots in a tree")?,
-        })
+        let depth = find_class(DEPTH_CLASSES, depth, "levels in a tree")?;
+        let leaf_count = find_class(LEAF_COUNT_CLASSES, leaf_count, "leaves in a tree")?;
+        let slot_count = find_class(SLOT_COUNT_CLASSES, slot_count, "slots in a tree")?;
+        let (min_tree_count, max_tree_count) = TREE_COUNT_CLASSES.into_inner();
+        let tree_limit = (MAX_TOTAL_COUNT / usize::from(leaf_count.max(slot_count))) as u16;
+        let tree_classes = min_tree_count..=max_tree_count.min(tree_limit);
+        let tree_count = find_class(tree_classes, tree_count, "trees")?;
+        Ok(Self { feature_count: feature_count as u16, tree_count, leaf_count, slot_count, depth })
     }
 
     /// Returns the smallest shape that contains `trees`.
     pub fn fit_trees(feature_count: usize, trees: &[Tree]) -> Result<Self, ForestShapeError> {
         let find_max = |get_size: fn(&Tree) -> usize| trees.iter().map(get_size).max().unwrap_or(0);
         let [leaf_count, slot_count, depth] =
-            [Tree::get_leaf_count, count_slots, Tree::get_depth].map(find_max);
+            [Tree::get_leaf_count, |tree: &Tree| tree.list_slots().len(), Tree::get_depth]
+                .map(find_max);
         Self::new(feature_count, trees.len(), leaf_count, slot_count, depth)
     }
 
@@ -109,40 +112,25 @@ impl ForestShape {
     pub fn estimate_verification_cost(&self) -> u32 {
         let [trees, leaves, slots, depth] =
             [self.tree_count, self.leaf_count, self.slot_count, self.depth].map(u32::from);
-        let depth = depth.next_power_of_two();
-        let digit_count = trees * (slots * (32 + depth) + leaves * (slots + depth + 16));
-        24 + digit_count.div_ceil(1 << 18)
+        // The margins and the sumchecks cost about as much as 16 units.
+        let digit_count = trees * (leaves * (slots + depth + 15) + slots * (depth + 52));
+        16 + digit_count.div_ceil(1 << 20)
     }
 }
 
 fn find_class(
-    classes: &[u16],
+    classes: RangeInclusive<u16>,
     actual: usize,
     dimension: &'static str,
 ) -> Result<u16, ForestShapeError> {
-    let class = classes.iter().copied().find(|&class| actual <= class.into());
-    class.ok_or(ForestShapeError::TooLarge { dimension, max: classes[classes.len() - 1], actual })
+    let (min, max) = classes.into_inner();
+    if actual > max.into() {
+        return Err(ForestShapeError::TooLarge { dimension, max, actual });
+    }
+    Ok(min.max(actual.next_power_of_two() as u16))
 }
 
-/// Counts the constant slot, and the slots of each level's distinct splits.
-fn count_slots(tree: &Tree) -> usize {
-    let nodes = tree.compute_levels().into_iter().zip(tree.get_nodes());
-    let splits = nodes.filter_map(|(level, node)| match node {
-        Node::Leaf(_) => None,
-        Node::Branch { split, .. } => Some((level, split)),
-    });
-    let slot_counts = BTreeSet::from_iter(splits).into_iter().map(|(_, split)| match &split.test {
-        SplitTest::AtMost(_) => 1,
-        SplitTest::InRanges(operands) => operands.len(),
-        SplitTest::InSet(codes) => codes
-            .chunk_by(|a, b| a / CATEGORY_BLOCK_LENGTH == b / CATEGORY_BLOCK_LENGTH)
-            .count()
-            .max(1),
-    });
-    1 + slot_counts.sum::<usize>()
-}
-
-/// Formats the features, trees, leaves and depth, as in `30-128x32d14`.
+/// Formats the features, trees, leaves and depth, as in `30-128x32d16`.
 impl fmt::Display for ForestShape {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { feature_count, tree_count, leaf_count, depth, .. } = self;
@@ -178,5 +166,45 @@ impl TryFrom<UncheckedForestShape> for ForestShape {
 impl BorshDeserialize for ForestShape {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         UncheckedForestShape::deserialize_reader(reader)?.try_into().map_err(to_decoding_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode_shape(dimensions: [u16; 5]) -> io::Result<ForestShape> {
+        borsh::from_slice(&borsh::to_vec(&dimensions).unwrap())
+    }
+
+    #[test]
+    fn dimensions_are_padded_to_size_classes() {
+        let shapes = [ForestShape::new(30, 100, 31, 30, 14), ForestShape::new(1, 0, 0, 0, 0)];
+        let expected = [[30, 128, 32, 32, 16], [1, 16, 16, 8, 8]].map(decode_shape);
+        assert_eq!(shapes.map(Result::unwrap), expected.map(Result::unwrap));
+    }
+
+    #[test]
+    fn decoding_accepts_only_size_classes_within_the_limits() {
+        assert!(decode_shape([1, 8192, 64, 64, 64]).is_ok());
+        assert!(
+            decode_shape([1, 2048, 256, 256, 64])
+                .is_ok_and(|shape| { shape.estimate_verification_cost() <= 256 })
+        );
+        for dimensions in [
+            [0, 16, 16, 8, 8],
+            [MAX_FEATURE_COUNT as u16 + 1, 16, 16, 8, 8],
+            [1, 100, 16, 8, 8],
+            [1, 8, 16, 8, 8],
+            [1, 16384, 16, 8, 8],
+            [1, 8192, 128, 8, 8],
+            [1, 8192, 16, 128, 8],
+            [1, 16, 512, 8, 8],
+            [1, 16, 16, 512, 8],
+            [1, 16, 16, 8, 0],
+            [1, 16, 16, 8, 128],
+        ] {
+            assert!(decode_shape(dimensions).is_err(), "{dimensions:?}");
+        }
     }
 }

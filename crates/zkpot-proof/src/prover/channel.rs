@@ -28,9 +28,8 @@ pub(crate) struct ProofWriter {
 }
 
 impl ProofWriter {
-    pub fn new(instance: &Instance, rng: StdRng) -> Self {
-        let bytes = Vec::with_capacity(instance.get_proof_length());
-        Self { bytes, openings: Vec::new(), transcript: Transcript::new(instance), rng }
+    pub fn new<L>(instance: &Instance<L>, rng: StdRng) -> Self {
+        Self { bytes: Vec::new(), openings: Vec::new(), transcript: Transcript::new(instance), rng }
     }
 
     fn write_element(&mut self, element: &[u8; ELEMENT_LENGTH]) {

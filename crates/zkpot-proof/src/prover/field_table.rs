@@ -15,7 +15,8 @@ use super::witness::Witness;
 use crate::constraints::{Gate, Lanes, add_scaled};
 use crate::field::{Field, ZERO, iter_digit_weights, to_scalar};
 use crate::generators::{BLINDING_GENERATOR, derive_column_generator};
-use crate::layout::{LANE_COUNT, Layout};
+use crate::layout::LANE_COUNT;
+use crate::matrix::MatrixLayout;
 use crate::multilinear::build_eq_table;
 
 #[derive(Clone)]
@@ -34,12 +35,12 @@ impl From<Witness> for FieldTable {
 }
 
 impl FieldTable {
-    fn list_rows(&self, layout: &Layout) -> Vec<&[Field]> {
-        let column_count = layout.get_column_count();
+    fn list_rows(&self, layout: &dyn MatrixLayout) -> Vec<&[Field]> {
+        let column_count = 1 << layout.get_column_bits();
         let get_row = |(plane, index): (usize, usize)| {
             self.planes[plane].as_flattened().chunks(column_count).nth(index).unwrap_or_default()
         };
-        layout.iter_rows().map(get_row).collect()
+        layout.list_rows().into_iter().map(get_row).collect()
     }
 }
 
@@ -48,8 +49,12 @@ impl DigitTable for FieldTable {
         self.planes[plane][sample]
     }
 
-    fn commit_rows(&self, layout: &Layout, blindings: &[Field]) -> Vec<CompressedRistretto> {
-        let columns = (0..layout.get_column_count()).into_par_iter();
+    fn commit_rows(
+        &self,
+        layout: &dyn MatrixLayout,
+        blindings: &[Field],
+    ) -> Vec<CompressedRistretto> {
+        let columns = (0..1usize << layout.get_column_bits()).into_par_iter();
         let generators: Vec<_> = columns.map(derive_column_generator).collect();
         let commit_row = |(row, &blinding): (&&[Field], &Field)| {
             let scalars = row.iter().copied().map(to_scalar);
@@ -78,7 +83,11 @@ impl DigitTable for FieldTable {
         (0..LANE_COUNT).map(sum_lane).collect()
     }
 
-    fn start_range_rounds(&self, layout: &Layout, tau: &[Field]) -> Box<dyn RangeRounds + '_> {
+    fn start_range_rounds(
+        &self,
+        layout: &dyn MatrixLayout,
+        tau: &[Field],
+    ) -> Box<dyn RangeRounds + '_> {
         let (_, _, tau_plane) = layout.split_point(tau);
         Box::new(DirectRangeRounds {
             table: self,
@@ -87,8 +96,8 @@ impl DigitTable for FieldTable {
         })
     }
 
-    fn combine_rows(&self, layout: &Layout, row_weights: &[Field]) -> Vec<Field> {
-        let mut sums = vec![ZERO; layout.get_column_count()];
+    fn combine_rows(&self, layout: &dyn MatrixLayout, row_weights: &[Field]) -> Vec<Field> {
+        let mut sums = vec![ZERO; 1 << layout.get_column_bits()];
         for (row, &weight) in self.list_rows(layout).into_iter().zip(row_weights) {
             add_scaled(&mut sums, weight, row.iter().copied());
         }
@@ -127,6 +136,7 @@ mod tests {
     use rand::rngs::StdRng;
 
     use super::*;
+    use crate::layout::Layout;
     use crate::prover::channel::ProofWriter;
     use crate::prover::{compute_commitment, derive_model_blindings, prove_table};
     use crate::statement::{Instance, ProofContext, Statement};

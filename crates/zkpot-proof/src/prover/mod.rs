@@ -180,7 +180,8 @@ pub(crate) fn prove_table(
     let lanes = lane_rounds::run_lane_rounds(instance, &constraints, table, channel);
     let samples = sample_rounds::run_sample_rounds(instance, &constraints, lanes, channel);
     plane_rounds::run_plane_rounds(instance, &constraints, samples, channel);
-    opening::prove_opening(instance, table, &row_blindings, channel);
+    let claim = opening::derive_claim(instance, channel);
+    opening::prove_opening(instance, &claim, table, &row_blindings, channel);
 }
 
 /// Draws `tau`, sends the feature sums if the proof has them, and draws `alpha`.

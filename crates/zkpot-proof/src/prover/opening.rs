@@ -1,6 +1,7 @@
 //! The zero-knowledge inner-product argument, which opens the table and the hidden messages.
 
 use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use rayon::prelude::*;
 use zkpot_model::Benchmark;
 
@@ -14,9 +15,12 @@ use crate::constraints::add_scaled;
 use crate::field::{Field, ZERO, compute_inner_product, invert_challenge, to_scalar};
 use crate::format::ProofFormat;
 use crate::generators::VALUE_GENERATOR;
+use crate::matrix::MatrixLayout;
 use crate::statement::Instance;
+use crate::verifier::VerifyError;
 use crate::verifier::reader::ProofReader;
-use crate::verifier::reduction::{OpeningClaim, reduce_to_opening};
+use crate::verifier::reduction::reduce_to_opening;
+use crate::verifier::sumcheck::OpeningClaim;
 
 /// The opening of `<secret, G> + <secret, public> * value_generator + blinding * H`.
 pub(crate) struct InnerProduct {
@@ -28,27 +32,38 @@ pub(crate) struct InnerProduct {
 
 /// Sends the rest of the proof.
 pub(crate) fn prove_opening(
-    instance: &Instance,
+    instance: &Instance<impl MatrixLayout>,
+    claim: &OpeningClaim,
     table: &dyn DigitTable,
     row_blindings: &[Field],
     channel: &mut dyn Channel,
 ) {
-    let claim = derive_claim(instance, channel);
     let row = table.combine_rows(instance.layout, &claim.row_weights);
     let row_blinding = compute_inner_product(row_blindings, &claim.row_weights);
-    let inner_product = merge_openings(&claim, row, row_blinding, channel);
+    let inner_product = merge_openings(claim, row, row_blinding, channel);
     prove_inner_product(inner_product, instance.get_format(), channel);
 }
 
-/// Runs the verifier's reduction on the messages so far, which also draws `lambda` and `rho`.
-pub(crate) fn derive_claim(instance: &Instance, channel: &mut dyn Channel) -> OpeningClaim {
+/// Runs the verifier's `reduce` on the messages so far, which also draws `lambda` and `rho`.
+pub(crate) fn replay_reduction(
+    instance: &Instance<impl MatrixLayout>,
+    channel: &mut dyn Channel,
+    reduce: impl FnOnce(Vec<CompressedRistretto>, &mut ProofReader) -> Result<OpeningClaim, VerifyError>,
+) -> OpeningClaim {
     let writer = channel.get_writer();
     let mut reader = ProofReader::new(instance, &writer.bytes);
-    let rows = reader.read_points(instance.layout.count_rows());
-    let claim = reduce_to_opening(instance, &SentSums(instance.benchmark), rows, &mut reader);
-    let claim = claim.expect("sent scalars are canonical");
+    let rows = reader.read_points(instance.layout.list_rows().len());
+    let claim = reduce(rows, &mut reader).expect("sent scalars are canonical");
     writer.transcript = reader.finish();
     claim
+}
+
+/// Calls [`replay_reduction`] for a network.
+pub(crate) fn derive_claim(instance: &Instance, channel: &mut dyn Channel) -> OpeningClaim {
+    let sums = SentSums(instance.benchmark);
+    replay_reduction(instance, channel, |rows, reader| {
+        reduce_to_opening(instance, &sums, rows, reader)
+    })
 }
 
 /// Accepts the feature sums that the prover itself has sent, instead of computing them again.

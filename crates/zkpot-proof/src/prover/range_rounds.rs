@@ -11,7 +11,8 @@ use super::polynomial::{Polynomial, build_packed_eq_table};
 use super::table::RangeRounds;
 use super::witness::Witness;
 use crate::field::{Field, ONE, ZERO};
-use crate::layout::{LANE_COUNT, Layout};
+use crate::layout::LANE_COUNT;
+use crate::matrix::MatrixLayout;
 use crate::multilinear::build_eq_table;
 
 /// A sample's digits, four to a byte.
@@ -26,7 +27,7 @@ pub(super) struct HistogramRangeRounds {
 }
 
 impl HistogramRangeRounds {
-    pub fn new(witness: &Witness, layout: &Layout, tau: &[Field]) -> Self {
+    pub fn new(witness: &Witness, layout: &dyn MatrixLayout, tau: &[Field]) -> Self {
         let (tau_lane, tau_sample, tau_plane) = layout.split_point(tau);
         let planes = witness.planes.par_iter();
         let planes: Vec<Vec<_>> =

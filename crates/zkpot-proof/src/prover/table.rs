@@ -12,7 +12,8 @@ use super::range_rounds::HistogramRangeRounds;
 use super::witness::Witness;
 use crate::constraints::{Gate, Lanes};
 use crate::field::{Field, ZERO};
-use crate::layout::{LANE_COUNT, Layout};
+use crate::layout::LANE_COUNT;
+use crate::matrix::MatrixLayout;
 
 /// The number of samples, or of columns, that one task sums. Its operands fit the L1 or L2 cache.
 const SAMPLES_PER_TASK: usize = 512;
@@ -27,8 +28,12 @@ pub(crate) trait DigitTable: Sync {
     /// Returns `D(., sample, plane)`.
     fn get_lanes(&self, plane: usize, sample: usize) -> Lanes;
 
-    /// Returns the Pedersen commitments to the rows of [`Layout::iter_rows`].
-    fn commit_rows(&self, layout: &Layout, blindings: &[Field]) -> Vec<CompressedRistretto>;
+    /// Returns the Pedersen commitments to the rows of [`MatrixLayout::list_rows`].
+    fn commit_rows(
+        &self,
+        layout: &dyn MatrixLayout,
+        blindings: &[Field],
+    ) -> Vec<CompressedRistretto>;
 
     /// Returns `sum_i weights[i] V(., i)`, with one weight for each sample.
     fn sum_values(&self, planes: Range<usize>, weights: &[Field]) -> Lanes;
@@ -37,10 +42,14 @@ pub(crate) trait DigitTable: Sync {
     fn sum_gate_products(&self, gate: &Gate, weights: &[Field]) -> Vec<Vec<Field>>;
 
     /// Starts the lane rounds of the range check.
-    fn start_range_rounds(&self, layout: &Layout, tau: &[Field]) -> Box<dyn RangeRounds + '_>;
+    fn start_range_rounds(
+        &self,
+        layout: &dyn MatrixLayout,
+        tau: &[Field],
+    ) -> Box<dyn RangeRounds + '_>;
 
-    /// Returns the sum of the rows of [`Layout::iter_rows`], weighted by `row_weights`.
-    fn combine_rows(&self, layout: &Layout, row_weights: &[Field]) -> Vec<Field>;
+    /// Returns the sum of the rows of [`MatrixLayout::list_rows`], weighted by `row_weights`.
+    fn combine_rows(&self, layout: &dyn MatrixLayout, row_weights: &[Field]) -> Vec<Field>;
 }
 
 /// The range check's part of the four lane rounds.
@@ -53,8 +62,8 @@ pub(crate) trait RangeRounds {
 }
 
 impl Witness {
-    fn list_rows(&self, layout: &Layout) -> Vec<&[u8]> {
-        let column_count = layout.get_column_count();
+    fn list_rows(&self, layout: &dyn MatrixLayout) -> Vec<&[u8]> {
+        let column_count = 1 << layout.get_column_bits();
         self.planes.iter().flat_map(|plane| plane.as_flattened().chunks(column_count)).collect()
     }
 
@@ -102,7 +111,11 @@ impl DigitTable for Witness {
         self.planes[plane][sample].map(|digit| DIGITS[usize::from(digit)])
     }
 
-    fn commit_rows(&self, layout: &Layout, blindings: &[Field]) -> Vec<CompressedRistretto> {
+    fn commit_rows(
+        &self,
+        layout: &dyn MatrixLayout,
+        blindings: &[Field],
+    ) -> Vec<CompressedRistretto> {
         commit_digit_rows(&self.list_rows(layout), blindings)
     }
 
@@ -131,13 +144,17 @@ impl DigitTable for Witness {
         sums.chunks(LANE_COUNT).map(<[_]>::to_vec).collect()
     }
 
-    fn start_range_rounds(&self, layout: &Layout, tau: &[Field]) -> Box<dyn RangeRounds + '_> {
+    fn start_range_rounds(
+        &self,
+        layout: &dyn MatrixLayout,
+        tau: &[Field],
+    ) -> Box<dyn RangeRounds + '_> {
         Box::new(HistogramRangeRounds::new(self, layout, tau))
     }
 
-    fn combine_rows(&self, layout: &Layout, row_weights: &[Field]) -> Vec<Field> {
+    fn combine_rows(&self, layout: &dyn MatrixLayout, row_weights: &[Field]) -> Vec<Field> {
         let rows = self.list_rows(layout);
-        let mut sums = vec![ZERO; layout.get_column_count()];
+        let mut sums = vec![ZERO; 1 << layout.get_column_bits()];
         sums.par_chunks_mut(COLUMNS_PER_TASK).enumerate().for_each(|(task, sums)| {
             let terms = row_weights.iter().zip(&rows);
             let terms: Vec<_> = terms

@@ -19,7 +19,7 @@ use crate::prover::plane_rounds::run_plane_rounds;
 use crate::prover::sample_rounds::{BoundSamples, run_sample_rounds};
 use crate::prover::table::DigitTable;
 use crate::statement::{Instance, Statement, hash_model_rows};
-use crate::verifier::reduction::OpeningClaim;
+use crate::verifier::sumcheck::OpeningClaim;
 use crate::{Verifier, VerifyError};
 
 pub(super) const FORMAT: ProofFormat = ProofFormat::new(CONTEXT.proof_version);
