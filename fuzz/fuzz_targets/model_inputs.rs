@@ -6,9 +6,8 @@ use std::sync::LazyLock;
 use libfuzzer_sys::fuzz_target;
 use tempfile::TempDir;
 use zkpot_model::FeatureSchema;
-use zkpot_train::ModelFile;
+use zkpot_train::{ImportOptions, ModelFile, import_model_file};
 use zkpot_train::table::{TableOptions, read_dataset};
-use zkpot_train::onnx::{ImportOptions, import_model};
 
 const ROWS: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-train/tests/fixtures/rows.csv");
@@ -27,7 +26,7 @@ fuzz_target!(|bytes: &[u8]| {
     {
         dataset.quantize_rows(&fitted_schema);
     }
-    if let Ok(model) = import_model(&path, schema, &ImportOptions::default()) {
+    if let Ok(model) = import_model_file(&path, schema, &ImportOptions::default()) {
         drop(ModelFile::from_source(model, schema));
     }
 });

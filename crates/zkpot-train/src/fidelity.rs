@@ -7,7 +7,7 @@ use ndarray::{Array1, Array2, ArrayView1, Axis};
 use zkpot_model::{Benchmark, FeatureColumn, MAX_FEATURE_MAGNITUDE};
 
 use crate::original_values::OriginalRows;
-use crate::{Evaluation, OriginalValues, SourceNetwork, view_features};
+use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork, view_features};
 
 /// A model is refused if it changes more than this many rows, and more than one in
 /// [`FLAGGED_ROWS_PER_CHANGE`] of the rows that either model predicts positive.
@@ -42,11 +42,14 @@ enum Cause {
     ClampedValue,
     MissingValue,
     RoundedWeight,
+    SplitWithinCode,
+    UnnamedCategory,
+    FilledValue,
 }
 
 /// Checks the `evaluation` of `source` on `benchmark` and `original_values`.
 pub fn check_fidelity(
-    source: &SourceNetwork,
+    source: &SourceModel,
     evaluation: &Evaluation,
     benchmark: &Benchmark,
     original_values: Option<&OriginalValues>,
@@ -58,9 +61,18 @@ pub fn check_fidelity(
     }
     let stride = changed_row_count.div_ceil(SAMPLE_ROW_COUNT);
     let row_indexes = Vec::from_iter(changed_row_indexes.iter().copied().step_by(stride));
-    let values = OriginalRows::new(benchmark, original_values, source).select_rows(&row_indexes);
     let features = view_features(benchmark).select(Axis(0), &row_indexes);
-    let mut losses = measure_losses(source, benchmark, &values, &features);
+    let mut losses = match source {
+        SourceModel::Network(network) => {
+            let rows = OriginalRows::new(benchmark, original_values, Some(network));
+            measure_losses(network, benchmark, &rows.select_rows(&row_indexes), &features)
+        }
+        SourceModel::Forest(forest) => {
+            let rows = OriginalRows::new(benchmark, original_values, None);
+            let effects = forest.measure_cell_effects(benchmark, &rows, &row_indexes);
+            group_forest_losses(benchmark, &rows.select_rows(&row_indexes), &effects)
+        }
+    };
     losses.sort_by(|first, second| second.effect.total_cmp(&first.effect));
     let min_effect = losses[0].effect * MIN_EFFECT_SHARE;
     losses.retain(|loss| loss.effect > min_effect);
@@ -76,6 +88,27 @@ pub fn check_fidelity(
 fn exceeds_tolerance(changed_row_count: usize, flagged_row_count: usize) -> bool {
     changed_row_count > TOLERATED_CHANGE_COUNT
         && changed_row_count * FLAGGED_ROWS_PER_CHANGE > flagged_row_count
+}
+
+/// Sums the `effects` of quantizing the cells with `values`, by column and cause.
+fn group_forest_losses(
+    benchmark: &Benchmark,
+    values: &Array2<f64>,
+    effects: &Array2<f64>,
+) -> Vec<ColumnLoss> {
+    let mut losses = Vec::new();
+    for (index, column) in benchmark.get_schema().get_columns().iter().enumerate() {
+        let is_categorical = column.get_categories().is_some();
+        let present_cause =
+            if is_categorical { Cause::UnnamedCategory } else { Cause::SplitWithinCode };
+        for (cause, is_missing) in [(present_cause, false), (Cause::FilledValue, true)] {
+            let cells = values.column(index).into_iter().zip(effects.column(index));
+            let effect =
+                cells.filter(|(value, _)| value.is_nan() == is_missing).map(|cell| cell.1).sum();
+            losses.push(ColumnLoss { column: column.clone(), cause, effect });
+        }
+    }
+    losses
 }
 
 /// Measures how far the logits move if only one cause acts, on only one column.
@@ -180,6 +213,20 @@ impl fmt::Display for ColumnLoss {
                 formatter,
                 "the benchmark replaces missing values with {centre}, unlike the model's imputer; \
                  train with an imputer that uses that value"
+            ),
+            Cause::SplitWithinCode => write!(
+                formatter,
+                "splits separate values that have one code in the benchmark; train with fewer bins \
+                 or larger leaves, or have the benchmark created again with another encoding"
+            ),
+            Cause::UnnamedCategory => write!(
+                formatter,
+                "splits separate categories that the benchmark does not name; train with those \
+                 categories merged into one"
+            ),
+            Cause::FilledValue => write!(
+                formatter,
+                "the benchmark replaces missing values with {centre}; train on values filled likewise"
             ),
             Cause::RoundedWeight => write!(
                 formatter,

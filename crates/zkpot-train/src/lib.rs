@@ -1,18 +1,21 @@
-//! From a bank's data or ONNX model to a provable integer model.
+//! From a bank's data or saved model to a provable integer model.
 //!
 //! [`table`] reads rows into a [`Dataset`] or a [`QuantizedDataset`]. [`train_model`] produces a
-//! [`FloatModel`], and [`onnx::import_model`] a [`SourceNetwork`]. [`ModelFile`] quantizes and blinds
+//! [`FloatModel`], and [`import_model`] a [`SourceModel`]. [`ModelFile`] quantizes and blinds
 //! either, and [`check_fidelity`] compares the result with its source. [`SyntheticPopulation`]
 //! generates a benchmark and a private data set per bank from a seed.
 
 mod dataset;
 mod fidelity;
 mod float_model;
+mod forest;
+mod import;
 mod model_file;
 mod names;
 pub mod onnx;
 mod original_values;
 mod quantizer;
+mod source_model;
 mod source_network;
 mod synthetic;
 pub mod table;
@@ -22,9 +25,12 @@ mod trainer;
 pub use dataset::{Dataset, QuantizedDataset, view_features};
 pub use fidelity::{FidelityError, check_fidelity};
 pub use float_model::{FloatLayer, FloatModel, FloatModelError};
+pub use forest::{SourceForest, SourceForestError};
+pub use import::{ImportError, ImportOptions, import_model, import_model_file};
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
 pub use original_values::OriginalValues;
 pub use quantizer::quantize_model;
+pub use source_model::{QuantizationError, SourceModel};
 pub use source_network::SourceNetwork;
 use source_network::{InputType, SourceInput};
 pub use synthetic::SyntheticPopulation;

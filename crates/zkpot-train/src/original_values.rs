@@ -72,12 +72,12 @@ impl<'a> OriginalRows<'a> {
     pub fn new(
         benchmark: &'a Benchmark,
         values: Option<&'a OriginalValues>,
-        model: &SourceNetwork,
+        network: Option<&SourceNetwork>,
     ) -> Self {
         let source = values.map(RowSource::Stored).unwrap_or_else(|| {
             let columns = benchmark.get_schema().get_columns().par_iter().enumerate();
             let estimators = columns.map(|(index, column)| {
-                let imputed_value = model.get_imputed_value(index);
+                let imputed_value = network.and_then(|network| network.get_imputed_value(index));
                 ColumnEstimator::new(column, view_features(benchmark).column(index), imputed_value)
             });
             RowSource::Estimated(estimators.collect())

@@ -94,7 +94,7 @@ impl SourceNetwork {
         benchmark: &Benchmark,
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
-        let rows = OriginalRows::new(benchmark, original_values, self);
+        let rows = OriginalRows::new(benchmark, original_values, Some(self));
         let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(BLOCK_ROW_COUNT);
         let logits = blocks.flat_map_iter(|row_indexes| {
             let values = rows.select_rows(&row_indexes);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::str::FromStr;
 
-use zkpot_model::{ConfusionMatrix, ModelError};
+use zkpot_model::{ConfusionMatrix, ForestError, ModelError};
 
 use crate::SchemaMismatch;
 
@@ -19,6 +19,8 @@ pub enum ThresholdError {
     ConstantScore,
     #[error("the best threshold is outside the integer model's range: {0}")]
     Range(#[from] ModelError),
+    #[error("the best threshold is outside the integer model's range: {0}")]
+    ForestRange(#[from] ForestError),
 }
 
 /// The probability from which a row is predicted positive.

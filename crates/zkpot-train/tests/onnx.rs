@@ -8,9 +8,12 @@ use std::sync::LazyLock;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zkpot_model::{Benchmark, FeatureSchema};
-use zkpot_train::onnx::{ImportOptions, NodeError, OnnxError, import_model};
+use zkpot_train::onnx::{NodeError, OnnxError};
 use zkpot_train::table::{TableOptions, read_dataset};
-use zkpot_train::{ModelFile, OriginalValues, SourceNetwork};
+use zkpot_train::{
+    ImportError, ImportOptions, ModelFile, OriginalValues, SourceModel, SourceNetwork,
+    import_model_file,
+};
 
 static ROWS: LazyLock<(Benchmark, OriginalValues)> = LazyLock::new(|| {
     let (dataset, _) =
@@ -25,6 +28,18 @@ fn get_schema() -> &'static FeatureSchema {
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+fn import_model(
+    path: &Path,
+    schema: &FeatureSchema,
+    options: &ImportOptions,
+) -> Result<SourceNetwork, OnnxError> {
+    match import_model_file(path, schema, options) {
+        Ok(SourceModel::Network(network)) => Ok(network),
+        Err(ImportError::Onnx(error)) => Err(error),
+        other => panic!("expected a network or an ONNX error, found {other:?}"),
+    }
 }
 
 fn import_fixture(name: &str, options: &ImportOptions) -> Result<SourceNetwork, OnnxError> {
@@ -185,7 +200,7 @@ fn corrupted_files_import_or_fail_without_a_panic() {
                     [0, 1, 2, 0x7f, 0xff, rng.random()][rng.random_range(0..6)];
             }
             fs::write(&path, bytes).unwrap();
-            let model = import_model(&path, get_schema(), &ImportOptions::default());
+            let model = import_model_file(&path, get_schema(), &ImportOptions::default());
             match model.map(|model| ModelFile::from_source(model, get_schema())) {
                 Ok(Ok(_)) => success_count += 1,
                 _ => failure_count += 1,

@@ -3,7 +3,7 @@
 use zkpot_files::FileError;
 use zkpot_model::{BenchmarkError, SchemaError};
 use zkpot_train::table::TableError;
-use zkpot_train::{FidelityError, FloatModelError, SchemaMismatch, ThresholdError};
+use zkpot_train::{FidelityError, QuantizationError, SchemaMismatch, ThresholdError};
 
 /// Why a benchmark or a model was not created.
 #[derive(Debug, thiserror::Error)]
@@ -20,7 +20,7 @@ pub enum CreationError {
     #[error(transparent)]
     SchemaMismatch(#[from] SchemaMismatch),
     #[error(transparent)]
-    FloatModel(#[from] FloatModelError),
+    Quantization(#[from] QuantizationError),
     #[error(transparent)]
     Threshold(#[from] ThresholdError),
     #[error(transparent)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::table::{TableOptions, read_schema_dataset};
-use zkpot_train::{ModelFile, SourceNetwork};
+use zkpot_train::{ModelFile, SourceModel};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
@@ -59,7 +59,7 @@ impl ModelInputs {
     /// Quantizes `model`, chooses its threshold, and refuses an import that rounding has changed.
     pub fn create_model(
         self,
-        model: SourceNetwork,
+        model: impl Into<SourceModel>,
         origin: Origin,
     ) -> Result<(ModelFile, ModelReport), CreationError> {
         let mut model_file = ModelFile::from_source(model, self.get_schema())?;

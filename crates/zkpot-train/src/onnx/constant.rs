@@ -16,7 +16,10 @@ use super::tensor::{Tensor, count_elements};
 const EXTERNAL_LOCATION: i32 = 1;
 
 /// Decodes a tensor. `directory` is the canonical path of the model's directory.
-pub(super) fn decode_constant(proto: &TensorProto, directory: &Path) -> Result<Tensor, NodeError> {
+pub(super) fn decode_constant(
+    proto: &TensorProto,
+    directory: Option<&Path>,
+) -> Result<Tensor, NodeError> {
     let shape: Result<Vec<usize>, _> =
         proto.dimensions.iter().map(|&length| length.try_into()).collect();
     let shape = shape.map_err(|_| NodeError::Malformed { item: "shape of a constant" })?;
@@ -60,7 +63,7 @@ pub(super) fn decode_constant(proto: &TensorProto, directory: &Path) -> Result<T
 
 struct RawSource<'a> {
     proto: &'a TensorProto,
-    directory: &'a Path,
+    directory: Option<&'a Path>,
     element_count: usize,
 }
 
@@ -100,11 +103,14 @@ impl RawSource<'_> {
         };
         let describe_failure =
             |cause| NodeError::ExternalFile { location: location.to_owned(), cause };
+        let directory = self.directory.ok_or_else(|| {
+            describe_failure(io::Error::other("the model was not read from a file"))
+        })?;
         let is_descendant = |part| matches!(part, Component::Normal(_) | Component::CurDir);
         let path = (Path::new(location).components().all(is_descendant))
-            .then(|| self.directory.join(location).canonicalize().map_err(describe_failure))
+            .then(|| directory.join(location).canonicalize().map_err(describe_failure))
             .transpose()?
-            .filter(|path| path.starts_with(self.directory))
+            .filter(|path| path.starts_with(directory))
             .ok_or_else(|| NodeError::ExternalPath { location: location.to_owned() })?;
         if !path.is_file() {
             return Err(describe_failure(io::Error::other("not a regular file")));

@@ -10,15 +10,6 @@ use crate::FloatModelError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum OnnxError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(
-        "the file exceeds the limit of {max_length} bytes; only logistic regression and small ReLU \
-         networks can be proven"
-    )]
-    TooLarge { max_length: u64 },
-    #[error("not an ONNX model; export one with skl2onnx.to_onnx or torch.onnx.export")]
-    NotOnnx,
     #[error("the graph has {actual} nodes, inputs and outputs, above the limit of {max}")]
     NodeCount { actual: usize, max: usize },
     #[error(

@@ -16,8 +16,8 @@ use crate::SourceInput;
 const MAX_TOTAL_TERM_COUNT: usize = 1 << 24;
 
 pub(super) struct Interpreter<'a> {
-    /// The canonical path of the model's directory.
-    pub directory: &'a Path,
+    /// The canonical path of the model's directory, if the model is a file.
+    pub directory: Option<&'a Path>,
     /// The row count that the graph's inputs declare, if it is fixed.
     pub batch_size: Option<usize>,
     /// The labels of class indexes 0 and 1, if a node declares them.
@@ -34,7 +34,7 @@ pub(super) struct Interpreter<'a> {
 }
 
 impl<'a> Interpreter<'a> {
-    pub fn new(graph: &'a GraphProto, directory: &'a Path, feature_count: usize) -> Self {
+    pub fn new(graph: &'a GraphProto, directory: Option<&'a Path>, feature_count: usize) -> Self {
         Self {
             directory,
             batch_size: None,

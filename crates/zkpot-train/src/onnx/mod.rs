@@ -20,8 +20,6 @@ mod tensor;
 #[cfg(test)]
 mod tests;
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use prost::Message;
@@ -31,46 +29,29 @@ pub use self::error::{NodeError, OnnxError};
 use self::form::list_layers;
 use self::interpreter::Interpreter;
 use self::proto::{GraphProto, ModelProto};
-use crate::{FloatModel, SourceNetwork, Threshold};
+use crate::{FloatModel, ImportOptions, SourceModel, SourceNetwork};
 
-/// The largest supported network takes 0.4 MB in float64.
-const MAX_FILE_LENGTH: u64 = 8 << 20;
 const MAX_NODE_COUNT: usize = 2_000;
 
-/// The parameters of [`import_model`].
-#[derive(Clone, Debug, Default)]
-pub struct ImportOptions {
-    /// The schema's columns that the model takes, in its order. If this is empty, a single input
-    /// takes all columns in the schema's order, and several inputs are matched by name.
-    pub input_columns: Vec<String>,
-    /// The positive class, if the model's classes are not 1 and 0 or Boolean words.
-    pub positive_label: Option<String>,
-    /// Replaces the model's own decision rule.
-    pub threshold: Option<Threshold>,
+/// Returns `None` if `bytes` are not an ONNX model.
+pub(crate) fn decode_graph(bytes: &[u8]) -> Result<Option<GraphProto>, OnnxError> {
+    proto::check_field_count(bytes)?;
+    Ok(ModelProto::decode(bytes).ok().and_then(|model| model.graph))
 }
 
-/// Reads the ONNX file at `path` as a model over the columns of `schema`.
-pub fn import_model(
-    path: &Path,
+/// `directory` is the canonical path of the model's directory, if the model is a file.
+pub(crate) fn import_graph(
+    graph: &GraphProto,
+    directory: Option<&Path>,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceNetwork, OnnxError> {
-    let mut bytes = Vec::new();
-    if File::open(path)?.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_LENGTH
-    {
-        return Err(OnnxError::TooLarge { max_length: MAX_FILE_LENGTH });
-    }
-    let graph = ModelProto::decode(&bytes[..])
-        .ok()
-        .and_then(|model| model.graph)
-        .ok_or(OnnxError::NotOnnx)?;
-    let directory = std::path::absolute(path)?.with_file_name("").canonicalize()?;
-    fold_graph(&graph, &directory, schema, options)
+) -> Result<SourceModel, OnnxError> {
+    Ok(fold_graph(graph, directory, schema, options)?.into())
 }
 
 fn fold_graph(
     graph: &GraphProto,
-    directory: &Path,
+    directory: Option<&Path>,
     schema: &FeatureSchema,
     options: &ImportOptions,
 ) -> Result<SourceNetwork, OnnxError> {

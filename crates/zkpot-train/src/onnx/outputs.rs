@@ -1,6 +1,5 @@
 //! Derives the condition for a positive prediction from the outputs of a graph.
 
-use super::ImportOptions;
 use super::data_type::DataType;
 use super::element::{Choice, Element};
 use super::error::{NodeError, OnnxError, unsupported};
@@ -9,8 +8,8 @@ use super::interpreter::Interpreter;
 use super::link::{Function, is_increasing};
 use super::proto::GraphProto;
 use super::tensor::Tensor;
-use crate::Threshold;
-use crate::table::{is_same_label, parse_binary_label};
+use crate::import::find_positive_class;
+use crate::{ImportOptions, Threshold};
 
 /// The meaning of an output, in the order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,15 +116,7 @@ fn find_positive_index(
     options: &ImportOptions,
 ) -> Result<usize, OnnxError> {
     let classes = classes.each_ref().map(|class| class.to_label().expect("classes are constant"));
-    let is_positive = |class: &String| match &options.positive_label {
-        Some(label) => Some(is_same_label(label, class)),
-        None => parse_binary_label(class),
-    };
-    match classes.each_ref().map(is_positive) {
-        [Some(true), Some(false)] => Ok(0),
-        [Some(false), Some(true)] => Ok(1),
-        _ => Err(OnnxError::PositiveClass { classes }),
-    }
+    find_positive_class(&classes, options).ok_or(OnnxError::PositiveClass { classes })
 }
 
 fn get_choice(element: &Element) -> Result<&Choice, NodeError> {

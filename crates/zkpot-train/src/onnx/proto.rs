@@ -1,15 +1,49 @@
 //! The fields of the ONNX Protocol Buffers schema that the importer reads.
 
 use prost::Message;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+
+use super::OnnxError;
+
+/// The most nodes, tensors, edges and attributes in a file.
+const MAX_FIELD_COUNT: usize = 1 << 17;
+/// The tags that lead from a model to its graph, and from there to a node.
+const NODE_PATH: [u32; 2] = [7, 1];
+
+/// Refuses a file of many empty messages, each of which would take 100 times its size in memory.
+pub(super) fn check_field_count(bytes: &[u8]) -> Result<(), OnnxError> {
+    let mut actual = 0;
+    // An invalid file stops the count where it will stop the decoder.
+    count_fields(bytes, &NODE_PATH, &mut actual);
+    if actual > MAX_FIELD_COUNT {
+        return Err(OnnxError::NodeCount { actual, max: MAX_FIELD_COUNT });
+    }
+    Ok(())
+}
+
+/// Adds the fields of `message`, and of the messages along `path` in it, to `count`.
+fn count_fields(mut message: &[u8], path: &[u32], count: &mut usize) -> Option<()> {
+    while !message.is_empty() {
+        let (tag, wire_type) = decode_key(&mut message).ok()?;
+        *count += 1;
+        if path.first() == Some(&tag) && wire_type == WireType::LengthDelimited {
+            let length = decode_varint(&mut message).ok()?.try_into().ok()?;
+            count_fields(message.split_off(..length)?, &path[1..], count)?;
+        } else {
+            skip_field(wire_type, tag, &mut message, DecodeContext::default()).ok()?;
+        }
+    }
+    Some(())
+}
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct ModelProto {
+pub(crate) struct ModelProto {
     #[prost(message, optional, tag = "7")]
     pub graph: Option<GraphProto>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct GraphProto {
+pub(crate) struct GraphProto {
     #[prost(message, repeated, tag = "1")]
     pub nodes: Vec<NodeProto>,
     #[prost(message, repeated, tag = "5")]
@@ -21,7 +55,7 @@ pub(super) struct GraphProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct NodeProto {
+pub(crate) struct NodeProto {
     #[prost(string, repeated, tag = "1")]
     pub inputs: Vec<String>,
     #[prost(string, repeated, tag = "2")]
@@ -37,7 +71,7 @@ pub(super) struct NodeProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct AttributeProto {
+pub(crate) struct AttributeProto {
     #[prost(string, tag = "1")]
     pub name: String,
     #[prost(float, tag = "2")]
@@ -57,7 +91,7 @@ pub(super) struct AttributeProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct TensorProto {
+pub(crate) struct TensorProto {
     #[prost(int64, repeated, tag = "1")]
     pub dimensions: Vec<i64>,
     #[prost(int32, tag = "2")]
@@ -84,7 +118,7 @@ pub(super) struct TensorProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct StringEntryProto {
+pub(crate) struct StringEntryProto {
     #[prost(string, tag = "1")]
     pub key: String,
     #[prost(string, tag = "2")]
@@ -92,7 +126,7 @@ pub(super) struct StringEntryProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct ValueInfoProto {
+pub(crate) struct ValueInfoProto {
     #[prost(string, tag = "1")]
     pub name: String,
     #[prost(message, optional, tag = "2")]
@@ -116,13 +150,13 @@ impl ValueInfoProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct TypeProto {
+pub(crate) struct TypeProto {
     #[prost(message, optional, tag = "1")]
     pub tensor_type: Option<TensorTypeProto>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct TensorTypeProto {
+pub(crate) struct TensorTypeProto {
     #[prost(int32, tag = "1")]
     pub element_type: i32,
     #[prost(message, optional, tag = "2")]
@@ -130,13 +164,13 @@ pub(super) struct TensorTypeProto {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct TensorShapeProto {
+pub(crate) struct TensorShapeProto {
     #[prost(message, repeated, tag = "1")]
     pub dimensions: Vec<DimensionProto>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct DimensionProto {
+pub(crate) struct DimensionProto {
     #[prost(int64, tag = "1")]
     pub size: i64,
 }

@@ -37,7 +37,8 @@ impl Secrets {
                 secrets.add_values("biases", biases, i64::to_le_bytes);
             }
         }
-        for &weight in model.get_float_model().get_layers().iter().flat_map(|layer| &layer.weights)
+        for &weight in
+            model.get_float_model().unwrap().get_layers().iter().flat_map(|layer| &layer.weights)
         {
             secrets.add_values("float weight", &[weight], f64::to_le_bytes);
         }

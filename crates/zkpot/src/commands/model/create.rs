@@ -8,7 +8,7 @@ use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::Metric;
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
-use zkpot_train::{SourceNetwork, Threshold};
+use zkpot_train::{SourceModel, Threshold};
 
 use crate::arguments::{ConfigArgument, TableArguments};
 use crate::runtime::block_on;
@@ -69,7 +69,7 @@ impl CreateArguments {
 
     pub fn save_model(
         &self,
-        model: SourceNetwork,
+        model: impl Into<SourceModel>,
         origin: Origin,
         inputs: ModelInputs,
     ) -> anyhow::Result<ModelReport> {

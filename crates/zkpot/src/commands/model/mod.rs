@@ -15,9 +15,11 @@ use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_model::Architecture;
 use zkpot_output::Output;
-use zkpot_train::onnx::{ImportOptions, import_model};
 use zkpot_train::table::read_quantized_dataset;
-use zkpot_train::{ClassWeight, SourceNetwork, TrainingOptions, parse_hidden_widths, train_model};
+use zkpot_train::{
+    ClassWeight, ImportOptions, SourceNetwork, TrainingOptions, import_model_file,
+    parse_hidden_widths, train_model,
+};
 
 use self::create::CreateArguments;
 
@@ -28,7 +30,7 @@ const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;
 pub enum Arguments {
     /// Train and quantize a model on a labelled CSV or Parquet file.
     Train(TrainArguments),
-    /// Quantize a linear or ReLU classifier that was exported to ONNX.
+    /// Quantize a classifier from LightGBM, XGBoost, CatBoost or ONNX.
     Import(ImportArguments),
     /// Show the score that a proof of a model would state, next to the float model's score.
     Evaluate(EvaluateArguments),
@@ -92,10 +94,11 @@ impl TrainArguments {
 
 #[derive(Args)]
 pub struct ImportArguments {
-    /// The model, with its preprocessing. It takes the benchmark's columns in their original units.
-    onnx: PathBuf,
-    /// The columns that the model takes, in its order [default: all, in the benchmark's order, or by
-    /// name if the model has one input per column].
+    /// The model as LightGBM text, XGBoost JSON, CatBoost JSON or ONNX, plain or gzipped. It takes
+    /// the benchmark's columns in their original units.
+    model: PathBuf,
+    /// The columns that the model takes, in its order [default: by name if the model has names, or
+    /// else all, in the benchmark's order].
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     input_columns: Vec<String>,
     #[command(flatten)]
@@ -110,8 +113,8 @@ impl ImportArguments {
             positive_label: self.create.table_arguments.positive_label.clone(),
             threshold: self.create.threshold,
         };
-        let model = import_model(&self.onnx, inputs.get_schema(), &options)
-            .with_context(|| self.onnx.display().to_string())?;
+        let model = import_model_file(&self.model, inputs.get_schema(), &options)
+            .with_context(|| self.model.display().to_string())?;
         self.create.save_model(model, Origin::Imported, inputs)
     }
 }

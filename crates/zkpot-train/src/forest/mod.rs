@@ -1,0 +1,198 @@
+//! Tree ensembles as their libraries define them, and their conversion to provable ones.
+
+mod builder;
+pub(crate) mod category_hash;
+mod cutting;
+pub(crate) mod input;
+mod quantizer;
+mod split_quantizer;
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ndarray::{Array2, Zip};
+use rayon::prelude::*;
+use zkpot_model::{Benchmark, Forest, Tree, to_code};
+
+pub(crate) use self::builder::{ForestBuilder, find_text_category};
+use self::input::{CategoryIds, Cell, ForestInput};
+pub use self::quantizer::SourceForestError;
+use crate::OriginalValues;
+use crate::original_values::OriginalRows;
+
+/// A tree with its library's thresholds and leaf values.
+pub(crate) type SourceTree = Tree<SourceSplit, f64>;
+
+/// The values, other than NaN, that go left.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum SourceTest {
+    AtMost(f64),
+    /// In ascending order.
+    InSet(Box<[f64]>),
+}
+
+impl SourceTest {
+    /// Returns the test for equality with one of `members`.
+    pub fn new_set(members: impl IntoIterator<Item = f64>) -> Self {
+        let mut members = Vec::from_iter(members.into_iter().filter(|member| !member.is_nan()));
+        members.sort_by(f64::total_cmp);
+        members.dedup();
+        Self::InSet(members.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SourceSplit {
+    pub input_index: usize,
+    pub test: SourceTest,
+    pub is_missing_left: bool,
+}
+
+impl SourceSplit {
+    #[inline]
+    fn is_left(&self, value: f64) -> bool {
+        match &self.test {
+            _ if value.is_nan() => self.is_missing_left,
+            SourceTest::AtMost(threshold) => value <= *threshold,
+            SourceTest::InSet(members) => {
+                members.get(members.partition_point(|&member| member < value)) == Some(&value)
+            }
+        }
+    }
+}
+
+/// A tree ensemble with its preprocessing and its decision rule, on unrounded values.
+#[derive(Clone, PartialEq, BorshSerialize)]
+pub struct SourceForest {
+    category_ids: CategoryIds,
+    inputs: Vec<ForestInput>,
+    trees: Vec<SourceTree>,
+    /// The least sum of leaf values that is predicted positive.
+    min_sum: f64,
+}
+
+impl SourceForest {
+    /// Reads a forest over `column_count` columns.
+    pub(crate) fn decode_forest(
+        reader: &mut impl io::Read,
+        column_count: usize,
+    ) -> io::Result<Self> {
+        let (category_ids, inputs, trees, min_sum) = BorshDeserialize::deserialize_reader(reader)?;
+        let forest = Self { category_ids, inputs, trees, min_sum };
+        let is_valid = forest.inputs.iter().all(|input| input.column_index < column_count)
+            && forest.iter_splits().all(|split| split.input_index < forest.inputs.len());
+        is_valid.then_some(forest).ok_or_else(|| io::Error::other("an input index is out of range"))
+    }
+
+    fn iter_splits(&self) -> impl Iterator<Item = &SourceSplit> {
+        self.trees.iter().flat_map(Tree::iter_splits)
+    }
+
+    /// Returns the prediction for each row of `benchmark`, from `original_values` or else from an
+    /// estimate of them.
+    pub fn predict_labels(
+        &self,
+        benchmark: &Benchmark,
+        original_values: Option<&OriginalValues>,
+    ) -> Vec<bool> {
+        let rows = OriginalRows::new(benchmark, original_values, None);
+        let converter = InputConverter::new(self, benchmark, &rows);
+        let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(Forest::BLOCK_ROW_COUNT);
+        let sums = blocks.flat_map_iter(|row_indexes| {
+            let inputs = converter.convert_rows(&rows.select_rows(&row_indexes));
+            let input_rows =
+                Vec::from_iter(inputs.rows().into_iter().flat_map(|row| row.to_slice()));
+            let mut sums = vec![0.0; row_indexes.len()];
+            for tree in &self.trees {
+                for (sum, row) in sums.iter_mut().zip(&input_rows) {
+                    *sum += tree.follow_path(|split| split.is_left(row[split.input_index]));
+                }
+            }
+            sums
+        });
+        sums.map(|sum| sum >= self.min_sum).collect()
+    }
+
+    /// Returns how far quantizing each cell of the rows at `row_indexes` moves the row's sum. A tree
+    /// counts towards the column of the first split that the quantized row leaves on the other side.
+    pub(crate) fn measure_cell_effects(
+        &self,
+        benchmark: &Benchmark,
+        rows: &OriginalRows,
+        row_indexes: &[usize],
+    ) -> Array2<f64> {
+        let values = rows.select_rows(row_indexes);
+        let original_inputs = InputConverter::new(self, benchmark, rows).convert_rows(&values);
+        let columns = benchmark.get_schema().get_columns();
+        let (mut effects, mut stack) = (Array2::zeros(values.dim()), Vec::new());
+        for (index, &row_index) in row_indexes.iter().enumerate() {
+            let features = &benchmark.get_features()[row_index * columns.len()..];
+            let quantized_inputs = Vec::from_iter(self.inputs.iter().map(|input| {
+                let code = to_code(features[input.column_index]);
+                let cell = Cell::from_code(&columns[input.column_index], code);
+                input.compute_value(cell, &self.category_ids, &mut stack)
+            }));
+            let is_quantized_left =
+                |split: &SourceSplit| split.is_left(quantized_inputs[split.input_index]);
+            for tree in &self.trees {
+                let mut column_index = None;
+                let value = tree.follow_path(|split| {
+                    let is_left = split.is_left(original_inputs[(index, split.input_index)]);
+                    if is_left != is_quantized_left(split) {
+                        column_index.get_or_insert(self.inputs[split.input_index].column_index);
+                    }
+                    is_left
+                });
+                if let Some(column_index) = column_index {
+                    effects[(index, column_index)] +=
+                        (value - tree.follow_path(is_quantized_left)).abs();
+                }
+            }
+        }
+        effects
+    }
+}
+
+/// Omits the trees, which are secret.
+impl fmt::Debug for SourceForest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SourceForest({} trees)", self.trees.len())
+    }
+}
+
+/// Converts original values to the inputs of a forest.
+struct InputConverter<'a> {
+    forest: &'a SourceForest,
+    /// For each input on a categorical column, its value for each category and then for any other.
+    category_values: Vec<Option<Vec<f64>>>,
+}
+
+impl<'a> InputConverter<'a> {
+    fn new(forest: &'a SourceForest, benchmark: &Benchmark, _rows: &OriginalRows) -> Self {
+        let category_values = forest.inputs.par_iter().map_init(Vec::new, |stack, input| {
+            let categories =
+                benchmark.get_schema().get_columns()[input.column_index].get_categories()?;
+            let cells =
+                categories.iter().map(|name| Cell::Category(name)).chain([Cell::OtherCategory]);
+            Some(cells.map(|cell| input.compute_value(cell, &forest.category_ids, stack)).collect())
+        });
+        Self { forest, category_values: category_values.collect() }
+    }
+
+    fn convert_rows(&self, values: &Array2<f64>) -> Array2<f64> {
+        let SourceForest { inputs, category_ids, .. } = self.forest;
+        let (mut results, mut stack) = (Array2::zeros((values.nrows(), inputs.len())), Vec::new());
+        for (index, (input, category_values)) in
+            inputs.iter().zip(&self.category_values).enumerate()
+        {
+            let cells = Zip::from(results.column_mut(index)).and(values.column(input.column_index));
+            cells.for_each(|result, &value| {
+                *result = match category_values {
+                    Some(table) if !value.is_nan() => table[(value as usize).min(table.len() - 1)],
+                    _ => input.compute_value(Cell::Number(value), category_ids, &mut stack),
+                }
+            });
+        }
+        results
+    }
+}

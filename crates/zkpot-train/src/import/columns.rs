@@ -1,0 +1,97 @@
+//! Binds the features of a tree library's model to the columns of a feature schema.
+
+use zkpot_model::{FeatureColumn, FeatureSchema, OTHER_CATEGORY_CODE};
+
+use super::{ImportError, ImportOptions};
+use crate::forest::input::{Cell, is_missing_spelling};
+use crate::names::match_names;
+
+/// The prefixes that LightGBM, XGBoost and CatBoost put before the index of an unnamed feature.
+const GENERATED_PREFIXES: [&str; 3] = ["Column_", "f", ""];
+/// A model may have features that the benchmark lacks, if no split tests them.
+const MAX_MODEL_FEATURE_COUNT: usize = 1 << 12;
+
+pub(super) struct ColumnBinding<'a> {
+    column_names: Vec<&'a str>,
+    /// For each feature, its name and its column's index.
+    features: Vec<(String, Option<usize>)>,
+}
+
+impl<'a> ColumnBinding<'a> {
+    /// `feature_names` is empty, or has `feature_count` names.
+    pub fn new(
+        schema: &'a FeatureSchema,
+        feature_count: usize,
+        feature_names: &[String],
+        options: &ImportOptions,
+    ) -> Result<Self, ImportError> {
+        let column_names =
+            Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
+        let bind_names = |names: &[String]| {
+            Vec::from_iter(names.iter().map(|name| match match_names(&column_names, name)[..] {
+                [index] => (name.clone(), Some(index)),
+                _ => (name.clone(), None),
+            }))
+        };
+        let mut features = Vec::new();
+        if !options.input_columns.is_empty() {
+            features = bind_names(&options.input_columns);
+        } else {
+            if feature_names.len() <= MAX_MODEL_FEATURE_COUNT {
+                features = bind_names(feature_names);
+            }
+            let is_bound =
+                !features.is_empty() && features.iter().all(|(_, index)| index.is_some());
+            if !is_bound && are_generated(feature_names) {
+                features = column_names
+                    .iter()
+                    .zip(0..)
+                    .map(|(&name, index)| (name.into(), Some(index)))
+                    .collect();
+            }
+        }
+        if features.len() != feature_count {
+            let expected = if features.is_empty() { column_names.len() } else { features.len() };
+            return Err(ImportError::FeatureCount { expected, actual: feature_count });
+        }
+        Ok(Self { column_names, features })
+    }
+
+    pub fn find_column(&self, feature_index: usize) -> Result<usize, ImportError> {
+        let (name, column_index) = self
+            .features
+            .get(feature_index)
+            .ok_or(ImportError::Malformed { item: "feature index" })?;
+        column_index.ok_or_else(|| ImportError::UnknownColumn {
+            name: name.clone(),
+            columns: self.column_names.join(", "),
+        })
+    }
+}
+
+fn are_generated(feature_names: &[String]) -> bool {
+    feature_names.iter().all(String::is_empty)
+        || GENERATED_PREFIXES.iter().any(|prefix| {
+            feature_names.iter().zip(0..).all(|(name, index)| *name == format!("{prefix}{index}"))
+        })
+}
+
+/// Refuses a model's `categories` if no cell of `column` can be one of them.
+pub(super) fn check_categories(
+    column: &FeatureColumn,
+    categories: &[String],
+) -> Result<(), ImportError> {
+    let can_occur = |text: &String| match column.get_categories() {
+        Some(_) => column.encode_category(text) != OTHER_CATEGORY_CODE,
+        None => Cell::Category(text).to_number().is_some(),
+    };
+    match categories.iter().find(|text| !is_missing_spelling(column, text)) {
+        Some(category) if !categories.iter().any(can_occur) => {
+            Err(ImportError::ForeignCategories {
+                name: column.name.clone(),
+                category: category.clone(),
+            })
+        }
+        _ => Ok(()),
+    }
+}
