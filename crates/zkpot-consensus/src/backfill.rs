@@ -12,7 +12,8 @@ use crate::context::Context;
 use crate::storage::Query;
 use crate::{Effect, Message, Priority, Read};
 
-pub(crate) const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
+/// The most ids in a [`Message::TransactionRequest`].
+pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
 const MAX_REQUEST_COUNT: usize = 4;
 /// No request starts while this many fetched transactions await a verdict.
 const MAX_UNVERIFIED_COUNT: usize = 64;

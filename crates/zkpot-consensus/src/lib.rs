@@ -39,6 +39,7 @@ mod token_bucket;
 mod verification;
 
 pub use agreement::{Agreement, Ballot, Justification};
+pub use backfill::MAX_TRANSACTIONS_PER_REQUEST;
 pub use checker::{CheckedEvent, Checker};
 pub use clock::Timestamp;
 pub use context::Identity;

@@ -80,7 +80,8 @@ pub struct DurableState {
     pub ledger: LedgerState,
     /// The last [`Write::ReportingState`].
     pub reporting_state: ReportingState,
-    /// The journals of the rounds after the ledger's, each in the order of writing.
+    /// The journals of the rounds after the ledger's, each in the order of writing. After damage,
+    /// entries may be missing, and their rounds need not be the next two.
     pub journal: Vec<(Round, JournalEntry)>,
     /// The keys of the stored transactions of those rounds.
     pub stored_transactions: Vec<(Round, TransactionId)>,

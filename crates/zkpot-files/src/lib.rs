@@ -150,6 +150,38 @@ pub trait FileFormat: BorshSerialize + BorshDeserialize {
     }
 }
 
+/// Verifies the checksum of a binary file that is read in parts.
+#[derive(Debug)]
+pub struct ChecksumStream {
+    hasher: Sha256,
+    /// The bytes before the checksum that are still to come.
+    content_length: u64,
+    checksum: Vec<u8>,
+    remaining_length: u64,
+}
+
+impl ChecksumStream {
+    /// Starts to verify a file of `length` bytes.
+    pub fn new(length: u64) -> Self {
+        let content_length = length.saturating_sub(CHECKSUM_LENGTH as u64);
+        Self { hasher: Sha256::new(), content_length, checksum: vec![], remaining_length: length }
+    }
+
+    /// Adds the next `bytes`. Fails if they end the file and its checksum does not match.
+    pub fn add_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (content, checksum) =
+            bytes.split_at(self.content_length.min(bytes.len() as u64) as usize);
+        self.hasher.update(content);
+        self.checksum.extend(checksum);
+        self.content_length -= content.len() as u64;
+        self.remaining_length = self.remaining_length.saturating_sub(bytes.len() as u64);
+        if self.remaining_length == 0 && self.hasher.clone().finalize()[..] != self.checksum[..] {
+            return Err(io::Error::other(FileErrorKind::ChecksumMismatch));
+        }
+        Ok(())
+    }
+}
+
 /// The `version` key of a TOML file. Only the version that this release reads can be decoded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "u32", into = "u32")]

@@ -1,7 +1,7 @@
 //! `validator.toml`: the settings that are one operator's own.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,9 @@ pub struct ValidatorConfig {
     /// What those threads add to the nice value of the process. By default it is 10.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verifier_niceness: Option<u8>,
+    /// The time between the starts of two checks of all stored history. By default it is a day.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_interval_seconds: Option<NonZeroU32>,
     /// Current validators to catch up from if those of the genesis have been replaced. What they
     /// send is verified like any other record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -101,6 +104,7 @@ impl ValidatorConfig {
             api_threads: None,
             verifier_threads: None,
             verifier_niceness: None,
+            scrub_interval_seconds: None,
             bootstrap_peers: Vec::new(),
         }
     }

@@ -5,6 +5,7 @@
 //! | `driver` | 1 | owns the replica, and turns its effects into work for the others |
 //! | `transport` | 2 | TLS links to the other validators, and their signatures |
 //! | `storage` | 2, and up to 2 readers | the log, its index and catch-up reads |
+//! | `repair` | 1 | finds damage in the data directory, and repairs it from peers |
 //! | `workers` | one per core | clients' signatures and proof verification |
 //! | `api` | one per core, 1 in the background, and up to 4 readers | the HTTP API |
 //!
@@ -26,6 +27,7 @@ mod listener;
 mod logging;
 mod metrics;
 mod node;
+mod repair;
 mod requests;
 mod signal;
 mod signatures;

@@ -68,6 +68,12 @@ define_metrics! {
     secret_renewals: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.
     storage_read_errors: Counter = Counter::default(),
+    /// The final rounds with damage that is not repaired yet.
+    damaged_rounds: Gauge = Gauge::default(),
+    /// The records, transactions, checkpoints and indexes that were written again after damage.
+    repairs: Counter = Counter::default(),
+    /// The completed checks of all stored history.
+    scrubs: Counter = Counter::default(),
     /// The bytes of the frames sent to peers.
     peer_sent_bytes: Counter = Counter::default(),
     /// The bytes of the frames received from peers.

@@ -20,6 +20,7 @@ use crate::inbox::{Clock, Inbox, Input};
 use crate::intake::IntakeWatermark;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
+use crate::repair::{RepairMailbox, RepairSettings, start_repairer};
 use crate::requests::RequestBacklog;
 use crate::signatures::ValidatorScheme;
 use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
@@ -58,6 +59,7 @@ pub struct Node {
     pub(crate) requests: RequestBacklog,
     pub(crate) metrics: Arc<Metrics>,
     workers: WorkerPool,
+    repair_mailbox: Arc<RepairMailbox>,
     supervisor: Supervisor,
     /// Unlocked last.
     directory: DataDirectory,
@@ -114,6 +116,7 @@ impl Node {
             requests,
             metrics,
             workers,
+            repair_mailbox: Arc::default(),
             supervisor: Supervisor::default(),
             directory,
         };
@@ -139,6 +142,7 @@ impl Node {
     fn stop_threads(&mut self) -> Result<(), NodeError> {
         self.inbox.send_input(Input::Stop, None);
         self.workers.stop_threads();
+        self.repair_mailbox.request_stop();
         for runtime in self.runtimes.drain(..).rev() {
             runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
         }
@@ -195,6 +199,7 @@ impl Node {
             stream_decorator: environment.stream_decorator,
             inbox: inbox.clone(),
             benchmark_messages,
+            repair_mailbox: Arc::clone(&self.repair_mailbox),
             metrics: Arc::clone(&metrics),
         };
         let transport = Transport::start(settings, peer_listener, peer_runtime, supervisor);
@@ -221,6 +226,22 @@ impl Node {
         supervisor.spawn_task(api_runtime, "API listener", api::serve_api(settings, api_listener));
         log_start(config, &view, public_key, access);
 
+        let storage =
+            StorageService::start(writer, inbox.clone(), Arc::clone(&metrics), supervisor)?;
+        let settings = RepairSettings {
+            scrub_interval_seconds: config.scrub_interval_seconds,
+            store: Arc::clone(&store),
+            writer: storage.create_repair_writer(),
+            identity_file: self.directory.get_identity_file(),
+            benchmarks: Arc::clone(&benchmarks),
+            transport: transport.clone(),
+            mailbox: Arc::clone(&self.repair_mailbox),
+            view: Arc::clone(&view),
+            inbox: inbox.clone(),
+            metrics: Arc::clone(&metrics),
+        };
+        start_repairer(settings, supervisor)?;
+
         let context = WorkerContext {
             checker: replica.get_checker(),
             store,
@@ -230,12 +251,7 @@ impl Node {
         };
         workers.start_threads(context, config.create_core_pinning(), supervisor)?;
         let services = Services {
-            storage: StorageService::start(
-                writer,
-                inbox.clone(),
-                Arc::clone(&metrics),
-                supervisor,
-            )?,
+            storage,
             workers: workers.clone(),
             tables: TableService::start(
                 config.get_worker_settings(),

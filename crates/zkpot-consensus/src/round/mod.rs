@@ -198,7 +198,11 @@ impl OpenRound {
         let Self { scope, store, decider, .. } = self;
         match entry {
             JournalEntry::Admission(admission) => store.insert_admission(admission, scope),
+            // Damage to the disk may have removed an admission. Rule R5 then restores the manifest.
+            JournalEntry::IdSet(ids) if !ids.as_slice().iter().all(|id| store.is_admitted(id)) => {}
             JournalEntry::IdSet(ids) => drop(store.id_sets.pin_id_set(ids)),
+            JournalEntry::Manifest(manifest)
+                if store.id_sets.get_complete(&manifest.claim.content_hash).is_none() => {}
             JournalEntry::Manifest(manifest) => self.sealer.restore_manifest(manifest, store),
             JournalEntry::Candidate(record_hash, content_hash) => {
                 decider.candidates.insert_candidate(record_hash, content_hash);

@@ -17,12 +17,14 @@ pub(crate) struct OpenRounds {
     rounds: [OpenRound; 2],
     /// The first open round when recovery ended, and the time of that.
     recovery_end: Option<(Round, Duration)>,
+    /// The journal of rounds that are not open yet, because damage has removed earlier records.
+    later_journal: Vec<(Round, JournalEntry)>,
 }
 
 impl OpenRounds {
     pub fn new(ledger: &LedgerState, context: &Context) -> Self {
         let rounds = [1, 2].map(|offset| open_round(ledger, offset, context));
-        Self { rounds, recovery_end: None }
+        Self { rounds, recovery_end: None, later_journal: Vec::new() }
     }
 
     /// Returns the round that becomes final next.
@@ -65,8 +67,9 @@ impl OpenRounds {
             self.get_mut(round).map(|round| round.store.stored_transactions.insert(id));
         }
         for (round, entry) in journal {
-            if let Some(round) = self.get_mut(round) {
-                round.restore_entry(entry);
+            match self.get_mut(round) {
+                Some(round) => round.restore_entry(entry),
+                None => self.later_journal.push((round, entry)),
             }
         }
         // Its own manifest and ballots count again, as they do for any peer that receives them.
@@ -101,9 +104,16 @@ impl OpenRounds {
     }
 
     /// Opens the second round after `ledger`'s, and returns the one that has become final.
-    pub fn open_next_round(&mut self, ledger: &LedgerState, context: &Context) -> OpenRound {
+    pub fn open_next_round(&mut self, ledger: &LedgerState, context: &mut Context) -> OpenRound {
         self.rounds.swap(0, 1);
-        mem::replace(&mut self.rounds[1], open_round(ledger, 2, context))
+        let final_round = mem::replace(&mut self.rounds[1], open_round(ledger, 2, context));
+        let opened = &mut self.rounds[1];
+        let opened_round = opened.scope.get_round();
+        let entries = self.later_journal.extract_if(.., |(round, _)| *round == opened_round);
+        if entries.map(|(_, entry)| opened.restore_entry(entry)).count() > 0 {
+            opened.resend_closing_state(&[context.own_key], context);
+        }
+        final_round
     }
 
     /// Allows the round that was first open when recovery ended, and one more per round duration.

@@ -9,6 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tokio_util::io::ReaderStream;
 use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, paths};
+use zkpot_files::ChecksumStream;
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
     SignatureScheme,
@@ -23,7 +24,7 @@ use crate::StorageError;
 use crate::benchmarks::ImportError;
 
 const DOWNLOAD_CHUNK_LENGTH: usize = 32 << 10;
-/// An estimate of the time to read, encrypt and send.
+/// An estimate of the time to read, hash, encrypt and send.
 const DOWNLOAD_NANOSECONDS_PER_BYTE: u64 = 2;
 /// The curator may have seen the cut-off round on a validator that reported it a moment earlier.
 const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,16 +54,31 @@ pub(super) async fn get_benchmark(
         Ok((file.metadata().await?.len(), file))
     };
     let (length, file) = api.check_read(open.await.map_err(StorageError::Io))?;
+    let mut checksum = ChecksumStream::new(length);
+    // An empty file has no chunk.
+    let result = checksum.add_bytes(&[]).inspect_err(|error| report_damage(&api, digest, error));
+    api.check_read(result.map_err(StorageError::Io))?;
     client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
     // The file and the stream each buffer one chunk.
     let lease = api.response_bytes.acquire_lease(&client.holder, 2 * DOWNLOAD_CHUNK_LENGTH);
     let chunks = ReaderStream::with_capacity(file, DOWNLOAD_CHUNK_LENGTH);
-    let chunks = futures::StreamExt::inspect(chunks, move |_| _ = &lease);
+    // The error replaces the last chunk, so no client receives a whole damaged file.
+    let chunks = futures::StreamExt::map(chunks, move |chunk| {
+        let _ = &lease;
+        let result = chunk.and_then(|chunk| checksum.add_bytes(&chunk).map(|()| chunk));
+        result.inspect_err(|error| report_damage(&api, digest, error))
+    });
     let headers = [
         (header::CONTENT_TYPE, BORSH_MEDIA_TYPE.to_owned()),
         (header::CONTENT_LENGTH, length.to_string()),
     ];
     Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+fn report_damage(api: &Api, digest: BenchmarkDigest, error: &std::io::Error) {
+    tracing::error!(%digest, %error, "cannot read a stored benchmark");
+    api.metrics.storage_read_errors.inc();
+    api.benchmarks.refetch_benchmark(digest);
 }
 
 /// Stores a scheduled benchmark durably. The other validators fetch it from this one.

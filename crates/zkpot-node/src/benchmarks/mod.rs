@@ -205,18 +205,45 @@ impl BenchmarkStore {
         if let Some(verifier) = self.find_cached_verifier(digest) {
             return Some(verifier);
         }
-        match Benchmark::read_file(&self.find_path(digest)?) {
-            Ok(benchmark) if benchmark.get_digest() == digest.0 => {
-                return Some(self.cache_verifier(benchmark));
-            }
+        self.find_path(digest)?;
+        self.read_or_fetch(digest).map(|benchmark| self.cache_verifier(benchmark))
+    }
+
+    /// Reads the file of `digest` even if it is cached, and returns its length if it is intact.
+    /// Otherwise the benchmark is fetched again.
+    pub fn verify_file(&self, digest: BenchmarkDigest) -> Option<u64> {
+        if self.inventory.borrow().unavailable.contains(&digest) {
+            return None;
+        }
+        self.read_or_fetch(digest)?;
+        fs::metadata(self.get_path(digest)).ok().map(|metadata| metadata.len())
+    }
+
+    /// Returns the benchmarks of the next rounds whose file exists or is in use.
+    pub fn list_scheduled(&self) -> Vec<BenchmarkDigest> {
+        let scheduled: Vec<_> = self.inventory.borrow().scheduled.keys().copied().collect();
+        let is_cached = |digest: BenchmarkDigest| {
+            self.cache.lock().iter().any(|v| v.get_benchmark().get_digest() == digest.0)
+        };
+        scheduled.into_iter().filter(|d| self.contains_benchmark(*d) || is_cached(*d)).collect()
+    }
+
+    fn read_or_fetch(&self, digest: BenchmarkDigest) -> Option<Benchmark> {
+        match Benchmark::read_file(&self.get_path(digest)) {
+            Ok(benchmark) if benchmark.get_digest() == digest.0 => return Some(benchmark),
             Ok(_) => tracing::error!(%digest, "a stored benchmark has another digest"),
             Err(error) => tracing::error!(%error, "cannot read a stored benchmark"),
         }
+        self.refetch_benchmark(digest);
+        None
+    }
+
+    /// Makes a benchmark whose file is damaged count as missing, and fetches it.
+    pub fn refetch_benchmark(&self, digest: BenchmarkDigest) {
         self.inventory.send_modify(|inventory| {
             inventory.unavailable.insert(digest);
             inventory.required.insert(digest);
         });
-        None
     }
 
     /// Starts to fetch the benchmarks of the rounds after `ledger`, and returns the digests of those

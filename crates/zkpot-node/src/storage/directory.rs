@@ -1,6 +1,7 @@
 //! The layout of the data directory, and the checks that it is this validator's.
 
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub(crate) struct StoreFiles {
 #[derive(Debug)]
 pub(crate) struct DataDirectory {
     path: PathBuf,
+    identity: DirectoryIdentity,
     _locks: [File; 2],
 }
 
@@ -69,7 +71,7 @@ impl DataDirectory {
         let file_lock = lock_file(File::options().write(true).open(&identity_path)?)?;
         create_directory(&path.join(LOG_DIRECTORY), Access::OwnerOnly)?;
         create_directory(&path.join(BENCHMARK_DIRECTORY), Access::OwnerOnly)?;
-        Ok(Self { path: path.to_owned(), _locks: [directory_lock, file_lock] })
+        Ok(Self { path: path.to_owned(), identity: expected, _locks: [directory_lock, file_lock] })
     }
 
     pub fn open_store_files(&self) -> Result<StoreFiles, StorageError> {
@@ -80,8 +82,33 @@ impl DataDirectory {
         })
     }
 
+    pub fn get_identity_file(&self) -> IdentityFile {
+        IdentityFile { path: self.path.join("identity"), identity: self.identity }
+    }
+
     pub fn get_benchmark_directory(&self) -> PathBuf {
         self.path.join(BENCHMARK_DIRECTORY)
+    }
+}
+
+/// The file without which no start accepts the directory.
+pub(crate) struct IdentityFile {
+    path: PathBuf,
+    identity: DirectoryIdentity,
+}
+
+impl IdentityFile {
+    /// Writes the file again unless it is intact, and returns whether it did.
+    pub fn repair_file(&self) -> io::Result<bool> {
+        let expected = self.identity.encode_file();
+        if fs::read(&self.path).is_ok_and(|actual| actual == expected) {
+            return Ok(false);
+        }
+        // A replacement by renaming would not be locked.
+        let file = open_file(&self.path)?;
+        file.write_at(0, &expected)?;
+        file.set_length(expected.len() as u64)?;
+        file.sync().map(|()| true)
     }
 }
 

@@ -140,7 +140,7 @@ impl DiskFile for SegmentedFile {
         })
     }
 
-    /// Only truncates.
+    /// Also replaces a last segment that was deleted.
     fn set_length(&self, length: u64) -> io::Result<()> {
         let new_last_index = length / self.segment_length;
         for index in (new_last_index + 1..=self.get_last_segment().0).rev() {

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use zkpot_files::FileError;
-use zkpot_ledger::{ConfigurationHash, PublicKey};
+use zkpot_ledger::{ConfigurationHash, PublicKey, Round};
 
 /// Why the data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -24,16 +24,14 @@ pub enum StorageError {
     WrongGenesis { expected: ConfigurationHash, actual: ConfigurationHash },
     #[error("it belongs to validator key {actual}, but the configured key is {expected}")]
     WrongKey { expected: PublicKey, actual: PublicKey },
-    #[error(
-        "the log is damaged at byte {offset}: {cause}; move the data directory away and start the \
-         validator, which then rebuilds it from its peers"
-    )]
+    #[error("the log is damaged at byte {offset}: {cause}")]
     DamagedLog { offset: u64, cause: String },
-    #[error(
-        "the index is damaged: {0}; stop the validator, delete index.redb and start it, which \
-         rebuilds the index from the log"
-    )]
+    #[error("the index is damaged: {0}")]
     DamagedIndex(String),
+    #[error("the {kind} of round {round} is missing")]
+    MissingValue { kind: &'static str, round: Round },
+    #[error("another process extended the log from {expected} to {actual} bytes")]
+    ExtendedLog { expected: u64, actual: u64 },
 }
 
 impl StorageError {

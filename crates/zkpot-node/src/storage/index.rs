@@ -7,10 +7,13 @@
 //! - Only keys that must exist are looked up, so a damaged key cannot hide a value. That is why a
 //!   round's transactions share one value.
 //! - A panic in redb, which is how it reacts to some damaged pages, is reported as damage.
+//!
+//! After the first damage, an [`Index`] refuses every operation, and the store replaces it.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -20,7 +23,7 @@ use zkpot_ledger::{LedgerState, Round, TransactionId};
 
 use super::StorageError;
 use super::disk::DiskFile;
-use super::log::{Location, compute_checksum, encode_value};
+use super::log::{Location, compute_checksum, encode_value, is_missing_data};
 use super::panic_guard::invalidate_on_panic;
 
 const CACHE_LENGTH: usize = 8 << 20;
@@ -28,12 +31,14 @@ const CACHE_LENGTH: usize = 8 << 20;
 const TABLE: TableDefinition<(Round, u8), &[u8]> = TableDefinition::new("index");
 
 /// The kind of a value. The discriminants are part of the storage format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub(super) enum Kind {
     Snapshot = 0,
     Record = 1,
     Header = 2,
     Transition = 3,
+    #[strum(serialize = "list of transactions")]
     Transactions = 4,
 }
 
@@ -56,11 +61,11 @@ impl IndexChanges {
 
     /// Removes what `committed` has added to the index.
     pub fn remove_committed(&mut self, committed: &Self) {
-        self.locations.retain(|key, _| !committed.locations.contains_key(key));
+        self.locations.retain(|key, location| committed.locations.get(key) != Some(location));
         self.transactions.retain(|round, transactions| {
             let Some(committed) = committed.transactions.get(round) else { return true };
             transactions.retain(|id, location| committed.get(id) != Some(location));
-            !transactions.is_empty()
+            !transactions.is_empty() || self.locations.contains_key(&(*round, Kind::Record))
         });
     }
 }
@@ -83,6 +88,7 @@ pub(super) struct Index {
     /// `None` only during `drop`.
     database: Option<Database>,
     file: Arc<dyn DiskFile>,
+    is_damaged: Arc<AtomicBool>,
     /// Audits and catch-up read one round's transactions after another.
     last_read_transactions: Mutex<Option<(Round, TransactionLocations)>>,
 }
@@ -90,13 +96,28 @@ pub(super) struct Index {
 impl Index {
     /// Opens the index, or creates it if `file` is empty.
     pub fn open(file: Arc<dyn DiskFile>) -> Result<Self, StorageError> {
-        let database = guard_redb(|| {
-            let mut builder = Database::builder();
-            Ok(builder
-                .set_cache_size(CACHE_LENGTH)
-                .create_with_backend(Backend(Arc::clone(&file)))?)
-        })?;
-        Ok(Self { database: Some(database), file, last_read_transactions: Mutex::default() })
+        let is_damaged = Arc::<AtomicBool>::default();
+        let backend = Backend { file: Arc::clone(&file), is_damaged: Arc::clone(&is_damaged) };
+        let mut index =
+            Self { database: None, file, is_damaged, last_read_transactions: Mutex::default() };
+        index.database = Some(index.guard_redb(|| {
+            Ok(Database::builder().set_cache_size(CACHE_LENGTH).create_with_backend(backend)?)
+        })?);
+        Ok(index)
+    }
+
+    /// Replaces the content of `file` with an empty index.
+    pub fn create(file: Arc<dyn DiskFile>) -> Result<Self, StorageError> {
+        file.set_length(0)?;
+        Self::open(file)
+    }
+
+    pub fn get_file(&self) -> Arc<dyn DiskFile> {
+        Arc::clone(&self.file)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::SeqCst)
     }
 
     /// Returns `None` if the whole log must be replayed.
@@ -110,9 +131,8 @@ impl Index {
         round: Round,
         kind: Kind,
     ) -> Result<T, StorageError> {
-        let describe_absence = || format!("the {kind:?} value of round {round} is missing");
         self.read_optional(round, kind)?
-            .ok_or_else(|| StorageError::DamagedIndex(describe_absence()))
+            .ok_or(StorageError::MissingValue { kind: kind.into(), round })
     }
 
     /// Looks up a transaction of a round whose record has been committed.
@@ -138,14 +158,12 @@ impl Index {
         let mut values = vec![((0, Kind::Snapshot), encode_value(snapshot))];
         values.extend(changes.locations.iter().map(|(key, value)| (*key, encode_value(value))));
         for (&round, added_transactions) in &changes.transactions {
-            let mut transactions = match changes.contains_record(round) {
-                true => TransactionLocations::new(),
-                false => self.read_required(round, Kind::Transactions)?,
-            };
+            let mut transactions: TransactionLocations =
+                self.read_optional(round, Kind::Transactions)?.unwrap_or_default();
             transactions.extend(added_transactions);
             values.push(((round, Kind::Transactions), encode_value(&transactions)));
         }
-        guard_redb(|| {
+        self.guard_redb(|| {
             let mut transaction = self.get_database().begin_write()?;
             // A two-phase commit with the allocator state: no start scans the file.
             transaction.set_quick_repair(true);
@@ -168,18 +186,43 @@ impl Index {
         kind: Kind,
     ) -> Result<Option<T>, StorageError> {
         let key = (round, kind as u8);
-        let stored = guard_redb(|| match self.get_database().begin_read()?.open_table(TABLE) {
-            Ok(table) => Ok(table.get(key)?.map(|value| value.value().to_vec())),
-            Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
-            Err(error) => Err(error.into()),
-        })?;
+        let stored =
+            self.guard_redb(|| match self.get_database().begin_read()?.open_table(TABLE) {
+                Ok(table) => Ok(table.get(key)?.map(|value| value.value().to_vec())),
+                Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
+                Err(error) => Err(error.into()),
+            })?;
         let Some(stored) = stored else { return Ok(None) };
         stored
             .split_last_chunk()
             .filter(|(value, checksum)| compute_checksum(&key, value).to_le_bytes() == **checksum)
             .and_then(|(value, _)| borsh::from_slice(value).ok())
             .map(Some)
-            .ok_or_else(|| StorageError::DamagedIndex("a checksum does not match".into()))
+            .ok_or_else(|| self.mark_damaged("a checksum does not match"))
+    }
+
+    fn guard_redb<T>(
+        &self,
+        operation: impl FnOnce() -> Result<T, redb::Error>,
+    ) -> Result<T, StorageError> {
+        if self.is_damaged() {
+            return Err(StorageError::DamagedIndex("it is being rebuilt".into()));
+        }
+        match catch_unwind(AssertUnwindSafe(operation)) {
+            Ok(Ok(value)) => Ok(value),
+            Ok(Err(error)) if self.is_damaged() => Err(self.mark_damaged(error)),
+            Ok(Err(redb::Error::Io(error))) if error.raw_os_error().is_some() => Err(error.into()),
+            Ok(Err(redb::Error::PreviousIo)) => {
+                Err(std::io::Error::other("an earlier write to the index failed").into())
+            }
+            Ok(Err(error)) => Err(self.mark_damaged(error)),
+            Err(_) => Err(self.mark_damaged("redb panicked")),
+        }
+    }
+
+    fn mark_damaged(&self, cause: impl ToString) -> StorageError {
+        self.is_damaged.store(true, Ordering::SeqCst);
+        StorageError::DamagedIndex(cause.to_string())
     }
 
     fn get_database(&self) -> &Database {
@@ -190,46 +233,44 @@ impl Index {
 impl Drop for Index {
     fn drop(&mut self) {
         let database = self.database.take();
+        if self.is_damaged() {
+            // Closing writes to the file, which may hold the next index by now.
+            return std::mem::forget(database);
+        }
         let close = || Ok(database.map(Database::close).transpose()?);
-        if let Err(error) = guard_redb(|| invalidate_on_panic(&self.file, close)) {
+        if let Err(error) = self.guard_redb(|| invalidate_on_panic(&self.file, close)) {
             tracing::warn!(%error, "cannot close the index");
         }
     }
 }
 
-fn guard_redb<T>(operation: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StorageError> {
-    match catch_unwind(AssertUnwindSafe(operation)) {
-        Ok(Ok(value)) => Ok(value),
-        Ok(Err(redb::Error::Io(error))) if error.raw_os_error().is_some() => Err(error.into()),
-        Ok(Err(redb::Error::PreviousIo)) => {
-            Err(std::io::Error::other("an earlier write to the index failed").into())
-        }
-        Ok(Err(error)) => Err(StorageError::DamagedIndex(error.to_string())),
-        Err(_) => Err(StorageError::DamagedIndex("redb panicked".into())),
-    }
-}
-
 #[derive(Debug)]
-struct Backend(Arc<dyn DiskFile>);
+struct Backend {
+    file: Arc<dyn DiskFile>,
+    /// Set by a failed read, which redb reports to other threads like a failed write.
+    is_damaged: Arc<AtomicBool>,
+}
 
 impl redb::StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_length()?)
+        Ok(self.file.get_length()?)
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_at(offset, buffer)?)
+        Ok(self.file.read_at(offset, buffer).inspect_err(|error| {
+            self.is_damaged.fetch_or(is_missing_data(error), Ordering::SeqCst);
+        })?)
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_length(length)?)
+        Ok(self.file.set_length(length)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync()?)
+        Ok(self.file.sync()?)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_at(offset, bytes)?)
+        Ok(self.file.write_at(offset, bytes)?)
     }
 }

@@ -4,11 +4,15 @@
 //! (`u32`), and the payload, which is a sequence of Borsh-encoded keys and byte strings.
 //!
 //! An invalid frame is either a write that a crash interrupted, which must be discarded, or damage
-//! to an acknowledged commit, which must be reported. The *watermark* file tells them apart. It
-//! holds a length of the log that was durable when it was written. It is never synchronized, so it
+//! to an acknowledged commit, which must be repaired. The *watermark* file tells them apart. It
+//! holds a length of the log that was durable when it was written. Only repairs synchronize it, so it
 //! adds no latency, and after a power loss it may be too low but never too high.
+//!
+//! Damaged and missing bytes are never reused. A replay skips them, and their values are appended
+//! again.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +23,9 @@ use super::disk::DiskFile;
 
 const FRAME_HEADER_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
 const WATERMARK_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
+const MAX_ITEM_HEADER_LENGTH: usize = 1 + size_of::<(Round, TransactionId)>() + size_of::<u32>();
+/// The bytes that the search for a frame reads at once, and skips if they are unreadable.
+const SEARCH_CHUNK_LENGTH: u64 = 64 << 10;
 
 /// Identifies a value. The variants are part of the storage format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -35,6 +42,8 @@ pub(super) enum Key {
     Header(Round),
     /// A `ConfigurationTransition`, by activation round.
     Transition(Round),
+    /// A `Checkpoint`. The journal entries that follow it replace all earlier ones.
+    Checkpoint,
 }
 
 /// Where a value is in the log.
@@ -127,6 +136,69 @@ impl Frame {
     }
 }
 
+/// Passes each valid frame in `range` to `visit_frame` with its offset. Returns whether the range
+/// has no other bytes.
+pub(super) fn read_frames(
+    file: &dyn DiskFile,
+    Range { start: mut offset, end }: Range<u64>,
+    mut visit_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
+) -> Result<bool, StorageError> {
+    let mut is_intact = true;
+    while offset < end {
+        if let Some(frame) = ignore_damage(Frame::read(file, offset, end))? {
+            visit_frame(offset, &frame)?;
+            offset += frame.get_length();
+        } else {
+            let next_offset = find_frame(file, offset + 1..end)?;
+            tracing::error!(offset, length = next_offset - offset, "skipping damage in the log");
+            (offset, is_intact) = (next_offset, false);
+        }
+    }
+    Ok(is_intact)
+}
+
+/// Returns the offset of the first valid frame in `range`, or else the end of `range`.
+fn find_frame(file: &dyn DiskFile, Range { start, end }: Range<u64>) -> io::Result<u64> {
+    for chunk_offset in (start..end).step_by(SEARCH_CHUNK_LENGTH as usize) {
+        // The chunks overlap, so that every length field is within one of them.
+        let length = (end - chunk_offset).min(SEARCH_CHUNK_LENGTH + size_of::<u64>() as u64 - 1);
+        let mut chunk = vec![0; length as usize];
+        if ignore_damage(file.read_at(chunk_offset, &mut chunk).map(Some))?.is_none() {
+            continue;
+        }
+        for (offset, field) in (chunk_offset..).zip(chunk.array_windows()) {
+            let (payload_offset, length) =
+                (offset + FRAME_HEADER_LENGTH as u64, u64::from_le_bytes(*field));
+            if (1..=end.saturating_sub(payload_offset)).contains(&length)
+                && is_item_sequence(file, payload_offset..payload_offset + length)
+                && ignore_damage(Frame::read(file, offset, end))?.is_some()
+            {
+                return Ok(offset);
+            }
+        }
+    }
+    Ok(end)
+}
+
+/// Returns whether items fill `range` exactly. It reads no value, which a checksum would.
+fn is_item_sequence(file: &dyn DiskFile, Range { start: mut offset, end }: Range<u64>) -> bool {
+    while offset < end {
+        let mut header = vec![0; (end - offset).min(MAX_ITEM_HEADER_LENGTH as u64) as usize];
+        let result = file.read_at(offset, &mut header);
+        let mut remainder = &header[..];
+        let Ok((_, length @ 1..)) = result.and_then(|()| <(Key, u32)>::deserialize(&mut remainder))
+        else {
+            return false;
+        };
+        offset += (header.len() - remainder.len()) as u64 + u64::from(length);
+    }
+    offset == end
+}
+
+fn ignore_damage<T>(result: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    result.or_else(|error| if is_missing_data(&error) { Ok(None) } else { Err(error) })
+}
+
 /// Reads the value of `key` and verifies its checksum.
 pub(super) fn read_value(
     file: &dyn DiskFile,
@@ -143,8 +215,10 @@ pub(super) fn read_value(
     .map_err(|cause| StorageError::describe_damage(location.offset, cause))
 }
 
-fn is_missing_data(error: &io::Error) -> bool {
+/// Returns whether a read failed because of a short or deleted file, or an unreadable sector.
+pub(super) fn is_missing_data(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+        || error.raw_os_error() == Some(libc::EIO)
 }
 
 /// The end of the log.
@@ -155,41 +229,40 @@ pub(super) struct LogWriter {
 }
 
 impl LogWriter {
-    /// Passes each frame from `start_offset` on to `replay_frame` with its offset, once it is
-    /// durable, and discards an interrupted write.
+    /// Passes each valid frame from `start_offset` on to `replay_frame` with its offset, once it is
+    /// durable, and discards an interrupted write. Also returns whether no damage was skipped.
     pub fn recover(
         file: Arc<dyn DiskFile>,
         watermark_file: Arc<dyn DiskFile>,
         start_offset: u64,
         mut replay_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
-    ) -> Result<Self, StorageError> {
-        let file_length = file.get_length()?;
-        let watermark = read_watermark(&*watermark_file)?.max(start_offset);
-        let mut length = start_offset.min(file_length);
-        while let Some(frame) = Frame::read(&*file, length, file_length)? {
-            if length >= watermark {
-                // After a failed fsync, Linux keeps the pages readable but no longer dirty.
-                file.write_at(length, &frame.0)?;
-                file.sync()?;
-            }
-            replay_frame(length, &frame)?;
-            length += frame.get_length();
+    ) -> Result<(Self, bool), StorageError> {
+        let length = read_watermark(&*watermark_file)?.max(start_offset);
+        let mut writer = Self { file, watermark_file, length };
+        let (file, file_length) = (Arc::clone(&writer.file), writer.file.get_length()?);
+        if file_length < length {
+            writer.restore_length()?;
         }
-        if length < watermark {
-            let cause = format!("no valid commit starts there, but {watermark} bytes were durable");
-            return Err(StorageError::describe_damage(length, cause));
+        let is_intact = read_frames(&*file, start_offset..length, &mut replay_frame)?;
+        while let Some(frame) = Frame::read(&*file, writer.length, file_length)? {
+            // After a failed fsync, Linux keeps the pages readable but no longer dirty.
+            file.write_at(writer.length, &frame.0)?;
+            file.sync()?;
+            replay_frame(writer.length, &frame)?;
+            writer.length += frame.get_length();
         }
-        if length < file_length {
-            tracing::warn!(length = file_length - length, "discarding an interrupted log write");
-            file.set_length(length)?;
+        if writer.length < file_length {
+            let length = file_length - writer.length;
+            tracing::warn!(length, "discarding an interrupted log write");
+            file.set_length(writer.length)?;
             file.sync()?;
         }
-        let writer = Self { file, watermark_file, length };
         writer.write_watermark()?;
-        Ok(writer)
+        Ok((writer, is_intact && file_length >= length))
     }
 
-    /// Appends a frame that has at least one item, makes it durable and returns its offset.
+    /// Appends a frame that has at least one item, makes it durable and returns its offset. After
+    /// [`StorageError::DamagedLog`], the frame may be committed again after [`Self::restore_length`].
     pub fn commit_frame(&mut self, frame: &mut Frame) -> Result<u64, StorageError> {
         let offset = self.length;
         if frame.get_length() > u32::MAX.into() {
@@ -208,11 +281,27 @@ impl LogWriter {
     /// Fails if another process has truncated, extended or deleted the log.
     fn check_length(&self) -> Result<(), StorageError> {
         let (expected, actual) = (self.length, self.file.get_length()?);
-        if actual != expected {
-            let cause = format!("another process changed its length from {expected} to {actual}");
-            return Err(StorageError::describe_damage(actual.min(expected), cause));
+        if actual < expected {
+            return Err(StorageError::describe_damage(actual, "it was truncated or deleted"));
+        }
+        if actual > expected {
+            return Err(StorageError::ExtendedLog { expected, actual });
         }
         Ok(())
+    }
+
+    /// Fills the lost end of the log with zeros.
+    pub fn restore_length(&self) -> io::Result<()> {
+        tracing::error!(expected_length = self.length, "the log was truncated or deleted");
+        self.sync_watermark()?;
+        self.file.set_length(self.length)?;
+        self.file.sync()
+    }
+
+    /// Makes the watermark durable. A start finds the frames after damage only below it.
+    pub fn sync_watermark(&self) -> io::Result<()> {
+        self.write_watermark()?;
+        self.watermark_file.sync()
     }
 
     /// Records that every frame so far is durable.

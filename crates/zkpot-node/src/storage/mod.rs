@@ -10,31 +10,41 @@ mod error;
 mod index;
 mod log;
 mod panic_guard;
+mod replay;
 mod service;
 #[cfg(test)]
 pub(crate) mod tests;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use zkpot_consensus::DurableState;
-use zkpot_ledger::{FinalHeader, FinalRecord, Round, Transaction, TransactionId};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Configuration, FinalHeader, FinalRecord, RecordHash, Round, Transaction,
+    TransactionId,
+};
 
-pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, StoreFiles};
+pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, IdentityFile, StoreFiles};
 use self::disk::DiskFile;
 pub use self::error::StorageError;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
-use self::log::{Key, Location, read_value};
-pub(crate) use self::service::{StorageService, report_damage};
-pub(crate) use self::writer::StoreWriter;
+use self::log::{Key, Location, read_frames, read_value};
+pub(crate) use self::service::{RepairWriter, StorageService, report_damage};
+pub(crate) use self::writer::{Repair, StoreWriter};
 
 /// The readable side of the storage. It shows every completed commit.
 pub(crate) struct Store {
     log: Arc<dyn DiskFile>,
-    index: Index,
+    genesis: Arc<Configuration>,
+    index: RwLock<Arc<Index>>,
+    /// Held during each update or rebuild of the index.
+    index_lock: Mutex<()>,
     head: Mutex<Head>,
+    /// The rounds in which damage was found since the last [`Store::take_damaged_rounds`].
+    damaged_rounds: Mutex<BTreeSet<Round>>,
 }
 
 /// The result of the whole log, as far as the index does not have it.
@@ -48,23 +58,38 @@ struct Head {
 }
 
 impl Store {
-    /// Returns what the replica starts from, after verifying every value of the open rounds.
+    /// Returns what the replica starts from, without the damaged values of the open rounds.
     pub fn load_state(&self) -> Result<DurableState, StorageError> {
-        let Snapshot { ledger, reporting_state, journal, open_transactions, .. } =
+        let Snapshot { ledger, mut reporting_state, open_transactions, .. } =
             self.head.lock().snapshot.clone();
-        let journal = journal.into_iter().map(|(round, location)| {
-            let value = read_value(&*self.log, Key::Journal(round), location)?;
-            Ok((round, decode_value(&value, location)?))
-        });
-        let stored_transactions = open_transactions.into_iter().map(|((round, id), location)| {
-            read_value(&*self.log, Key::Transaction(round, id), location).map(|_| (round, id))
-        });
-        Ok(DurableState {
-            ledger,
-            reporting_state,
-            journal: journal.collect::<Result<_, StorageError>>()?,
-            stored_transactions: stored_transactions.collect::<Result<_, _>>()?,
-        })
+        // After damage to a record, the ledger ends before it.
+        reporting_state.reported_round = reporting_state.reported_round.min(ledger.get_round());
+        reporting_state.backfilled_round = reporting_state.backfilled_round.min(ledger.get_round());
+        let journal = (self.read_journal()?.into_iter())
+            .map(|(round, value)| Ok((round, borsh::from_slice(&value)?)))
+            .collect::<Result<_, StorageError>>()?;
+        let mut stored_transactions = Vec::new();
+        for ((round, id), location) in open_transactions {
+            if self.read_if_intact(Key::Transaction(round, id), location)?.is_some() {
+                stored_transactions.push((round, id));
+            }
+        }
+        Ok(DurableState { ledger, reporting_state, journal, stored_transactions })
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Configuration> {
+        &self.genesis
+    }
+
+    /// Returns the round and the hash of the last record.
+    pub fn get_last_record(&self) -> (Round, RecordHash) {
+        let ledger = &self.head.lock().snapshot.ledger;
+        (ledger.get_round(), ledger.get_record_hash())
+    }
+
+    /// Returns the round up to which every transaction has been verified and stored.
+    pub fn get_backfilled_round(&self) -> Round {
+        self.head.lock().snapshot.reporting_state.backfilled_round
     }
 
     /// Returns the number of member banks in the newest stored configuration.
@@ -86,14 +111,13 @@ impl Store {
         id: TransactionId,
     ) -> Result<Option<Transaction>, StorageError> {
         let key = Key::Transaction(round, id);
-        let location = self.find_transaction(round, id)?;
-        location
-            .map(|location| decode_value(&read_value(&*self.log, key, location)?, location))
-            .transpose()
+        let read = |location| decode_value(&read_value(&*self.log, key, location)?, location);
+        let result = self.find_transaction(round, id).and_then(|found| found.map(read).transpose());
+        result.inspect_err(|_| self.record_damage(round))
     }
 
     pub fn has_transaction(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
-        Ok(self.find_transaction(round, id)?.is_some())
+        Ok(self.find_transaction(round, id).inspect_err(|_| self.record_damage(round))?.is_some())
     }
 
     /// Returns the activation round of each configuration after the genesis, in ascending order.
@@ -107,20 +131,98 @@ impl Store {
         activation_round: Round,
     ) -> Result<T, StorageError> {
         self.read_required(activation_round, Kind::Transition, Key::Transition(activation_round))
+            .inspect_err(|_| self.record_damage(activation_round - ACTIVATION_DELAY))
     }
 
-    /// Brings the index up to date, which shortens the next start and frees memory. Calls must not
-    /// overlap.
+    /// Brings the index up to date, which shortens the next start and frees memory. After damage,
+    /// the changes stay in memory until [`Store::rebuild_index`].
     pub fn update_index(&self) -> Result<(), StorageError> {
-        let Head { snapshot, unindexed, indexed_length } = self.head.lock().clone();
-        if snapshot.log_length == indexed_length {
+        let _guard = self.index_lock.lock();
+        let head = self.head.lock().clone();
+        if head.snapshot.log_length == head.indexed_length {
             return Ok(());
         }
-        self.index.commit_changes(&snapshot, &unindexed)?;
+        self.commit_head(&self.get_index(), head)
+    }
+
+    pub fn is_index_damaged(&self) -> bool {
+        self.get_index().is_damaged()
+    }
+
+    /// Returns whether a start would find the journal, and every commit that the index lacks.
+    pub fn is_head_intact(&self) -> Result<bool, StorageError> {
+        let head = self.head.lock();
+        let (range, journal) =
+            (head.indexed_length..head.snapshot.log_length, head.snapshot.journal.clone());
+        drop(head);
+        let is_intact = |(round, location): (Round, Location)| {
+            read_value(&*self.log, Key::Journal(round), location).is_ok()
+        };
+        let is_intact = self.log.get_length()? >= range.end
+            && journal.into_iter().all(is_intact)
+            && read_frames(&*self.log, range, |_, _| Ok(()))?;
+        if !is_intact {
+            self.record_open_damage();
+        }
+        Ok(is_intact)
+    }
+
+    /// Returns the rounds in which a read, a commit or the start has found damage since the last
+    /// call. Damage to the log's structure counts for the open rounds.
+    pub fn take_damaged_rounds(&self) -> BTreeSet<Round> {
+        std::mem::take(&mut self.damaged_rounds.lock())
+    }
+
+    /// Removes `round` from the next result of [`Store::take_damaged_rounds`].
+    pub fn record_repair(&self, round: Round) {
+        self.damaged_rounds.lock().remove(&round);
+    }
+
+    fn record_damage(&self, round: Round) {
+        self.damaged_rounds.lock().insert(round);
+    }
+
+    fn record_open_damage(&self) {
+        let (round, _) = self.get_last_record();
+        self.damaged_rounds.lock().extend(round + 1..=round + ACTIVATION_DELAY);
+    }
+
+    fn get_index(&self) -> Arc<Index> {
+        Arc::clone(&self.index.read())
+    }
+
+    fn commit_head(&self, index: &Index, committed: Head) -> Result<(), StorageError> {
+        index.commit_changes(&committed.snapshot, &committed.unindexed)?;
         let mut head = self.head.lock();
-        head.unindexed.remove_committed(&unindexed);
-        head.indexed_length = snapshot.log_length;
+        head.unindexed.remove_committed(&committed.unindexed);
+        head.indexed_length = committed.snapshot.log_length;
         Ok(())
+    }
+
+    /// Returns the encoded journal entries that are intact.
+    fn read_journal(&self) -> Result<Vec<(Round, Vec<u8>)>, StorageError> {
+        let (locations, mut journal) = (self.head.lock().snapshot.journal.clone(), Vec::new());
+        for (round, location) in locations {
+            let value = self.read_if_intact(Key::Journal(round), location)?;
+            journal.extend(value.map(|value| (round, value)));
+        }
+        Ok(journal)
+    }
+
+    /// Reads a value of an open round.
+    fn read_if_intact(
+        &self,
+        key: Key,
+        location: Location,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        match read_value(&*self.log, key, location) {
+            Err(error @ StorageError::DamagedLog { .. }) => {
+                tracing::error!(%error, "a value of an open round is damaged");
+                self.record_open_damage();
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     fn read_final_round<T: BorshDeserialize>(
@@ -132,7 +234,7 @@ impl Store {
         if !(1..=self.head.lock().snapshot.ledger.get_round()).contains(&round) {
             return Ok(None);
         }
-        self.read_required(round, kind, key).map(Some)
+        self.read_required(round, kind, key).map(Some).inspect_err(|_| self.record_damage(round))
     }
 
     /// A location only moves from the head to the index, so this order of look-ups misses none.
@@ -143,7 +245,7 @@ impl Store {
         key: Key,
     ) -> Result<T, StorageError> {
         let location = self.head.lock().unindexed.locations.get(&(round, kind)).copied();
-        let location = location.map_or_else(|| self.index.read_required(round, kind), Ok)?;
+        let location = location.map_or_else(|| self.get_index().read_required(round, kind), Ok)?;
         decode_value(&read_value(&*self.log, key, location)?, location)
     }
 
@@ -158,11 +260,15 @@ impl Store {
         }
         let location =
             head.unindexed.transactions.get(&round).and_then(|transactions| transactions.get(&id));
-        if location.is_some() || head.unindexed.contains_record(round) {
+        if location.is_some() {
             return Ok(location.copied());
         }
+        let is_unindexed = head.unindexed.contains_record(round);
         drop(head);
-        self.index.find_transaction(round, id)
+        match self.get_index().find_transaction(round, id) {
+            Err(StorageError::MissingValue { .. }) if is_unindexed => Ok(None),
+            result => result,
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use zkpot_consensus::{Event, History, Read, Write};
 use zkpot_ledger::{FinalRecord, Round, Transaction, TransactionId};
 
-use super::{StorageError, Store, StoreWriter};
+use super::{Repair, StorageError, Store, StoreWriter};
 use crate::NodeError;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -18,9 +18,27 @@ use crate::supervisor::Supervisor;
 const INDEX_DELAY: Duration = Duration::from_secs(2);
 const READER_THREAD_COUNT: usize = 2;
 
+enum Commit {
+    Writes(Vec<Write>),
+    /// The sender is notified once the repair is durable.
+    Repair(Repair, SyncSender<()>),
+}
+
+/// The repairer's handle of the writer thread.
+pub(crate) struct RepairWriter(SyncSender<Commit>);
+
+impl RepairWriter {
+    /// Waits until `repair` is durable. Returns `None` if the writer has failed.
+    pub fn commit_repair(&self, repair: Repair) -> Option<()> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.0.send(Commit::Repair(repair, sender)).ok()?;
+        receiver.recv().ok()
+    }
+}
+
 /// The driver's handle of the storage threads, which end when it is dropped.
 pub(crate) struct StorageService {
-    batches: SyncSender<Vec<Write>>,
+    batches: SyncSender<Commit>,
     reads: mpsc::Sender<Read>,
 }
 
@@ -33,8 +51,8 @@ impl StorageService {
     ) -> Result<Self, NodeError> {
         let store = Arc::clone(writer.get_store());
         let history = StoredHistory { store: Arc::clone(&store), metrics: Arc::clone(&metrics) };
-        // The replica has at most one batch outstanding, so a send never blocks.
-        let (batches, batch_receiver) = mpsc::sync_channel(1);
+        // The replica and the repairer each have at most one outstanding, so a send never blocks.
+        let (batches, batch_receiver) = mpsc::sync_channel(2);
         let (index_requests, index_receiver) = mpsc::sync_channel(1);
         let writer_inbox = inbox.clone();
         supervisor.spawn_thread("storage-writer", move || {
@@ -51,7 +69,11 @@ impl StorageService {
     /// Starts a commit. If it fails, the validator stops without [`Event::WriteCompleted`].
     pub fn start_write(&self, writes: Vec<Write>) {
         // The writer ends early only after it has reported its failure to the supervisor.
-        let _ = self.batches.send(writes);
+        let _ = self.batches.send(Commit::Writes(writes));
+    }
+
+    pub fn create_repair_writer(&self) -> RepairWriter {
+        RepairWriter(self.batches.clone())
     }
 
     pub fn start_read(&self, read: Read) {
@@ -62,20 +84,36 @@ impl StorageService {
 
 fn run_writer(
     mut writer: StoreWriter,
-    batches: Receiver<Vec<Write>>,
+    commits: Receiver<Commit>,
     index_requests: &SyncSender<()>,
     inbox: &Inbox,
     metrics: &Metrics,
 ) -> Result<(), StorageError> {
-    for writes in batches {
-        let start = Instant::now();
-        let has_record = writes.iter().any(|write| matches!(write, Write::Record { .. }));
-        writer = writer.commit_writes(writes, || inbox.send_event(Event::WriteCompleted))?;
-        metrics.commit_seconds.observe(start.elapsed().as_secs_f64());
-        if has_record || writer.get_store().is_index_overdue() {
+    for commit in commits {
+        let has_history = match commit {
+            Commit::Writes(writes) => {
+                let start = Instant::now();
+                let has_record = writes.iter().any(|write| matches!(write, Write::Record { .. }));
+                writer =
+                    writer.commit_writes(writes, || inbox.send_event(Event::WriteCompleted))?;
+                metrics.commit_seconds.observe(start.elapsed().as_secs_f64());
+                has_record
+            }
+            Commit::Repair(repair, completion) => {
+                writer = writer.commit_repair(repair)?;
+                let _ = completion.send(());
+                true
+            }
+        };
+        if has_history || writer.get_store().is_index_overdue() {
             // A full channel already holds a request.
             let _ = index_requests.try_send(());
         }
+    }
+    // This is the last moment at which the journal is in memory.
+    if !writer.get_store().is_head_intact()? {
+        writer.commit_repair(Repair::Checkpoint)?;
+        let _ = index_requests.try_send(());
     }
     Ok(())
 }
@@ -89,7 +127,11 @@ fn run_indexer(store: &Store, requests: &Receiver<()>) -> Result<(), StorageErro
                 break;
             }
         }
-        store.update_index()?;
+        match store.update_index() {
+            // The repairer rebuilds it.
+            Err(error @ StorageError::DamagedIndex(_)) => tracing::error!(%error),
+            result => result?,
+        }
     }
     Ok(())
 }

@@ -1,49 +1,61 @@
-//! Turns the replica's writes into log frames, and frames into the store's state.
+//! Turns the replica's writes, and repairs, into log frames.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use zkpot_consensus::{ReportingState, Write};
+use zkpot_consensus::Write;
 use zkpot_ledger::{
-    Configuration, ConfigurationTransition, FinalRecord, LedgerState, TransactionId,
+    Configuration, ConfigurationTransition, FinalRecord, Round, Transaction, TransactionId,
 };
 
-use super::index::{Index, IndexChanges, Kind, Snapshot, TransactionLocations};
-use super::log::{Frame, Item, Key, LogWriter, encode_value};
-use super::{Head, StorageError, Store, StoreFiles, decode_value};
+use super::index::Index;
+use super::log::{Frame, Key, LogWriter, encode_value};
+use super::replay::{RecordResult, replay_record};
+use super::{StorageError, Store, StoreFiles};
 
-/// The index is updated once it lags by this many bytes of log, even if no round has ended.
-const MAX_UNINDEXED_LENGTH: u64 = 256 << 20;
+/// A new copy of damaged data, which the caller has verified.
+pub(crate) enum Repair {
+    /// The ledger state and the journal, from memory. A replay needs nothing before them.
+    Checkpoint,
+    /// A final record, and the configuration that it schedules.
+    Record(Box<FinalRecord>, Option<Arc<Configuration>>),
+    /// Transactions that the record of a final round lists.
+    Transactions(Round, Vec<(TransactionId, Transaction)>),
+}
 
 /// The only handle that changes a [`Store`]. A failed commit consumes it.
 pub(crate) struct StoreWriter {
     store: Arc<Store>,
     log: LogWriter,
+    /// A copy of the encoded journal entries, because no peer can repair them.
+    journal: Vec<(Round, Vec<u8>)>,
 }
 
 impl StoreWriter {
-    /// Opens the store and replays the log that the index does not cover.
+    /// Opens the store and replays the log that the index does not cover, or the whole log if the
+    /// index is damaged.
     pub fn open(files: StoreFiles, genesis: Arc<Configuration>) -> Result<Self, StorageError> {
-        let (index, snapshot) = open_index(&files)?;
-        let snapshot = snapshot.unwrap_or_else(|| Snapshot {
-            log_length: 0,
-            ledger: LedgerState::from_genesis(genesis),
-            reporting_state: ReportingState::default(),
-            journal: Vec::new(),
-            open_transactions: BTreeMap::new(),
-            activation_rounds: Vec::new(),
-        });
-        let indexed_length = snapshot.log_length;
-        let head =
-            Mutex::new(Head { snapshot, unindexed: IndexChanges::default(), indexed_length });
-        let store = Arc::new(Store { log: Arc::clone(&files.log), index, head });
-        let log =
-            LogWriter::recover(files.log, files.watermark, indexed_length, |offset, frame| {
-                store.apply_frame(offset, frame, replay_record)?;
-                if store.is_index_overdue() { store.update_index() } else { Ok(()) }
+        let replay = |index| Self::replay_log(&files, Store::open(&files.log, &genesis, index)?);
+        match Index::open(Arc::clone(&files.index)).and_then(replay) {
+            Err(StorageError::DamagedIndex(cause)) => {
+                tracing::warn!(cause, "the index is damaged; rebuilding it from the log");
+                replay(Index::create(Arc::clone(&files.index))?)
+            }
+            result => result,
+        }
+    }
+
+    fn replay_log(files: &StoreFiles, store: Store) -> Result<Self, StorageError> {
+        let (log, watermark) = (Arc::clone(&files.log), Arc::clone(&files.watermark));
+        let indexed_length = store.head.lock().indexed_length;
+        let (log, is_intact) =
+            LogWriter::recover(log, watermark, indexed_length, |offset, frame| {
+                store.replay_frame(offset, frame)
             })?;
-        Ok(Self { store, log })
+        if !is_intact {
+            log.sync_watermark()?;
+            store.record_open_damage();
+        }
+        Ok(Self { journal: store.read_journal()?, store: Arc::new(store), log })
     }
 
     pub fn get_store(&self) -> &Arc<Store> {
@@ -57,8 +69,12 @@ impl StoreWriter {
         acknowledge: impl FnOnce(),
     ) -> Result<Self, StorageError> {
         if !writes.is_empty() {
-            let (mut frame, results) = encode_writes(writes);
-            let offset = self.log.commit_frame(&mut frame)?;
+            let EncodedWrites { mut frame, journal, results } = encode_writes(writes);
+            let offset = self.commit_frame(&mut frame)?;
+            self.journal.extend(journal);
+            if let Some((_, state)) = results.last() {
+                self.journal.retain(|(round, _)| *round > state.get_round());
+            }
             let mut results = results.into_iter();
             self.store.apply_frame(offset, &frame, |_, _| {
                 Ok(results.next().expect("encode_writes returns one result per record"))
@@ -68,34 +84,61 @@ impl StoreWriter {
         self.log.write_watermark()?;
         Ok(self)
     }
-}
 
-/// Opens the index. One that cannot be read is emptied, so that the whole log is replayed.
-fn open_index(files: &StoreFiles) -> Result<(Index, Option<Snapshot>), StorageError> {
-    let open = || {
-        let index = Index::open(Arc::clone(&files.index))?;
-        let snapshot = index.read_snapshot()?;
-        Ok((index, snapshot))
-    };
-    match open() {
-        Err(StorageError::DamagedIndex(cause)) => {
-            tracing::warn!(cause, "the index is damaged; rebuilding it from the log");
-            files.index.set_length(0)?;
-            open()
+    /// Appends `repair`, whose values replace the earlier copies.
+    pub fn commit_repair(mut self, repair: Repair) -> Result<Self, StorageError> {
+        let mut frame = Frame::new();
+        match repair {
+            Repair::Checkpoint => frame = self.encode_checkpoint(),
+            Repair::Record(record, scheduled) => add_record(&mut frame, &record, scheduled),
+            Repair::Transactions(round, transactions) => {
+                for (id, transaction) in transactions {
+                    frame.add_item(Key::Transaction(round, id), &encode_value(&transaction));
+                }
+            }
         }
-        result => result,
+        let offset = self.commit_frame(&mut frame)?;
+        self.store.apply_frame(offset, &frame, replay_record)?;
+        self.log.sync_watermark()?;
+        Ok(self)
+    }
+
+    /// If the log has lost its end, the journal is stored again before `frame`.
+    fn commit_frame(&mut self, frame: &mut Frame) -> Result<u64, StorageError> {
+        loop {
+            match self.log.commit_frame(frame) {
+                Err(StorageError::DamagedLog { .. }) => self.store.record_open_damage(),
+                result => return result,
+            }
+            self.log.restore_length()?;
+            let mut checkpoint = self.encode_checkpoint();
+            let offset = self.log.commit_frame(&mut checkpoint)?;
+            self.store.apply_frame(offset, &checkpoint, replay_record)?;
+        }
+    }
+
+    fn encode_checkpoint(&self) -> Frame {
+        let mut frame = Frame::new();
+        frame.add_item(Key::Checkpoint, &encode_value(&self.store.get_checkpoint()));
+        self.journal.iter().for_each(|(round, value)| frame.add_item(Key::Journal(*round), value));
+        frame
     }
 }
 
-/// A record, with the state after it.
-type RecordResult = (Arc<FinalRecord>, LedgerState);
+struct EncodedWrites {
+    frame: Frame,
+    journal: Vec<(Round, Vec<u8>)>,
+    results: Vec<RecordResult>,
+}
 
-fn encode_writes(writes: Vec<Write>) -> (Frame, Vec<RecordResult>) {
-    let (mut frame, mut results) = (Frame::new(), Vec::new());
+fn encode_writes(writes: Vec<Write>) -> EncodedWrites {
+    let (mut frame, mut journal, mut results) = (Frame::new(), Vec::new(), Vec::new());
     for write in writes {
         match write {
             Write::Journal(round, entry) => {
-                frame.add_item(Key::Journal(round), &encode_value(&entry));
+                let value = encode_value(&entry);
+                frame.add_item(Key::Journal(round), &value);
+                journal.push((round, value));
             }
             Write::Transaction(round, id, transaction) => {
                 frame.add_item(Key::Transaction(round, id), &encode_value(&transaction))
@@ -105,89 +148,23 @@ fn encode_writes(writes: Vec<Write>) -> (Frame, Vec<RecordResult>) {
             }
             // A transaction is indexed only if the record lists it, which discards the others.
             Write::Record { record, state, discarded_transactions: _ } => {
-                let (round, final_header) = (state.get_round(), record.to_final_header());
-                frame.add_item(Key::Record(round), &encode_value(&record));
-                frame.add_item(Key::Header(round), &encode_value(&final_header));
-                if final_header.header.scheduled_configuration_hash.is_some() {
-                    let configuration = Arc::clone(state.get_newest_configuration());
-                    let key = Key::Transition(configuration.activation_round);
-                    let transition = ConfigurationTransition { final_header, configuration };
-                    frame.add_item(key, &encode_value(&transition));
-                }
+                let scheduled = record.record.header.scheduled_configuration_hash;
+                let scheduled = scheduled.map(|_| Arc::clone(state.get_newest_configuration()));
+                add_record(&mut frame, &record, scheduled);
                 results.push((record, state));
             }
         }
     }
-    (frame, results)
+    EncodedWrites { frame, journal, results }
 }
 
-/// The log holds no ledger state, because the records determine it.
-fn replay_record(ledger: &LedgerState, item: &Item) -> Result<RecordResult, StorageError> {
-    let record: FinalRecord = decode_value(item.value, item.location)?;
-    let state = ledger.apply_record(&record.record);
-    let state =
-        state.map_err(|error| StorageError::describe_damage(item.location.offset, error))?;
-    Ok((Arc::new(record), state))
-}
-
-impl Store {
-    pub(super) fn is_index_overdue(&self) -> bool {
-        let head = self.head.lock();
-        head.snapshot.log_length - head.indexed_length >= MAX_UNINDEXED_LENGTH
-    }
-
-    /// Makes a durable frame visible. A commit and a replay share this code.
-    fn apply_frame(
-        &self,
-        offset: u64,
-        frame: &Frame,
-        mut get_result: impl FnMut(&LedgerState, &Item) -> Result<RecordResult, StorageError>,
-    ) -> Result<(), StorageError> {
-        let items = frame.parse_items(offset)?;
-        let mut head = self.head.lock();
-        for item in &items {
-            let (snapshot, Item { key, location, value }) = (&mut head.snapshot, *item);
-            match key {
-                Key::Journal(round) => snapshot.journal.push((round, location)),
-                Key::ReportingState => snapshot.reporting_state = decode_value(value, location)?,
-                Key::Transaction(round, id) if round > snapshot.ledger.get_round() => {
-                    snapshot.open_transactions.insert((round, id), location);
-                }
-                Key::Transaction(round, id) => {
-                    head.unindexed.transactions.entry(round).or_default().insert(id, location);
-                }
-                Key::Record(round) => {
-                    let result = get_result(&snapshot.ledger, item)?;
-                    head.finalize_round(result);
-                    head.unindexed.locations.insert((round, Kind::Record), location);
-                }
-                Key::Header(round) => {
-                    head.unindexed.locations.insert((round, Kind::Header), location);
-                }
-                Key::Transition(round) => {
-                    snapshot.activation_rounds.push(round);
-                    head.unindexed.locations.insert((round, Kind::Transition), location);
-                }
-            }
-        }
-        head.snapshot.log_length = offset + frame.get_length();
-        Ok(())
-    }
-}
-
-impl Head {
-    /// Moves a round from the snapshot to history.
-    fn finalize_round(&mut self, (record, state): RecordResult) {
-        let round = state.get_round();
-        let later_transactions =
-            self.snapshot.open_transactions.split_off(&(round + 1, TransactionId([0; 32])));
-        let transactions =
-            std::mem::replace(&mut self.snapshot.open_transactions, later_transactions);
-        let ids = record.record.entries.iter().map(|entry| entry.header.compute_id());
-        let recorded_transactions: TransactionLocations =
-            ids.filter_map(|id| Some((id, *transactions.get(&(round, id))?))).collect();
-        self.unindexed.transactions.insert(round, recorded_transactions);
-        self.snapshot.journal.retain(|(entry_round, _)| *entry_round > round);
-        self.snapshot.ledger = state;
+fn add_record(frame: &mut Frame, record: &FinalRecord, scheduled: Option<Arc<Configuration>>) {
+    let (round, final_header) = (record.record.header.round, record.to_final_header());
+    frame.add_item(Key::Record(round), &encode_value(record));
+    frame.add_item(Key::Header(round), &encode_value(&final_header));
+    if let Some(configuration) = scheduled {
+        let key = Key::Transition(configuration.activation_round);
+        frame
+            .add_item(key, &encode_value(&ConfigurationTransition { final_header, configuration }));
     }
 }

@@ -117,54 +117,20 @@ fn names_the_unreachable_peers_and_the_cause_of_a_stall() {
     });
 }
 
-/// This is the procedure of `docs/operator.md`.
 #[test]
-fn reports_a_damaged_log_and_rebuilds_the_ledger_from_peers() {
+fn rebuilds_a_lost_data_directory_from_peers() {
     let mut cluster = TestCluster::start(4);
     let (first, second) = (cluster.prove_score(0, 1), cluster.prove_score(1, 2));
     cluster.submit_to(3, &first).unwrap();
     cluster.finalize_round(1);
     cluster.submit_to(3, &second).unwrap();
     cluster.stop_node(3);
-    let log = std::fs::File::options().write(true).open(cluster.get_path("data-3/log/000000.log"));
-    log.unwrap().set_len(100).unwrap();
-    let error = Node::start(&cluster.configs[3], cluster.prepare_start()).err().unwrap();
-    assert!(error.to_string().contains("move the data directory away"), "{error}");
-
-    std::fs::rename(cluster.get_path("data-3"), cluster.get_path("damaged")).unwrap();
+    std::fs::remove_dir_all(cluster.get_path("data-3")).unwrap();
     cluster.start_nodes([3]);
     let (endpoint, id) = (cluster.connect_to(3), first.get_header().compute_id());
     wait_until(|| cluster.runtime.block_on(endpoint.fetch_transaction(1, id)) == Ok(first.clone()));
     cluster.stop_node(0);
     assert_recorded(&cluster.finalize_round(2), &[&second]);
-}
-
-#[test]
-fn reports_damage_to_an_old_round_keeps_voting_and_is_rebuilt_from_peers() {
-    let mut cluster = TestCluster::start(4);
-    let transaction = cluster.prove_score(0, 1);
-    cluster.submit_to(0, &transaction).unwrap();
-    cluster.finalize_round(1);
-    cluster.stop_node(0);
-    let path = cluster.get_path("data-0/log/000000.log");
-    let mut log = std::fs::read(&path).unwrap();
-    let offset = log.windows(64).position(|bytes| *bytes == transaction.proof[..64]).unwrap();
-    log[offset] ^= 1;
-    std::fs::write(&path, log).unwrap();
-
-    cluster.start_nodes([0]);
-    let (endpoint, id) = (cluster.connect_to(0), transaction.get_header().compute_id());
-    assert_eq!(cluster.expect_code(endpoint.fetch_transaction(1, id)), ErrorCode::Internal);
-    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_storage_read_errors_total 1\n"));
-    cluster.stop_node(3);
-    cluster.finalize_round(2);
-
-    cluster.start_nodes([3]);
-    cluster.stop_node(0);
-    std::fs::rename(cluster.get_path("data-0"), cluster.get_path("damaged")).unwrap();
-    cluster.start_nodes([0]);
-    let fetch_transaction = || cluster.runtime.block_on(endpoint.fetch_transaction(1, id));
-    wait_until(|| fetch_transaction().as_ref() == Ok(&transaction));
 }
 
 #[test]
@@ -202,16 +168,13 @@ fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
 }
 
 #[test]
-fn stops_instead_of_saving_to_a_log_that_was_deleted_or_truncated() {
-    let damages: [fn(_) -> _; 2] = [std::fs::remove_file, |path| std::fs::write(path, "")];
-    for damage in damages {
-        let mut cluster = TestCluster::start(1);
-        cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
-        damage(cluster.get_path("data-0/log/000000.log")).unwrap();
-        assert!(cluster.submit_to(0, &cluster.prove_score(1, 1)).is_err());
-        let error = cluster.nodes[0].take().unwrap().stop().unwrap_err();
-        assert!(error.to_string().contains("another process changed its length"), "{error}");
-    }
+fn stops_instead_of_saving_to_a_data_directory_that_was_deleted() {
+    let mut cluster = TestCluster::start(1);
+    cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
+    std::fs::remove_dir_all(cluster.get_path("data-0")).unwrap();
+    assert!(cluster.submit_to(0, &cluster.prove_score(1, 1)).is_err());
+    let error = cluster.nodes[0].take().unwrap().stop().unwrap_err();
+    assert!(matches!(error, NodeError::Storage(StorageError::Io(_))), "{error}");
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod faults;
 mod holdout;
 mod limits;
 mod reads;
+mod repair;
 mod saturation;
 mod uploads;
 

@@ -188,6 +188,7 @@ async fn read_frames(
                     continue;
                 }
             };
+            context.repair_mailbox.offer_message(peer.public_key, &message);
             let now = arrival_time.monotonic;
             // A deferred message keeps its permit, which must not be the whole window.
             is_urgent |= !heartbeats.check_repetition(&message, now, &context.parameters)

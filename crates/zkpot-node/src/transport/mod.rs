@@ -38,6 +38,7 @@ use crate::benchmarks::BenchmarkMessage;
 use crate::inbox::Inbox;
 use crate::lease::LeasePool;
 use crate::metrics::Metrics;
+use crate::repair::RepairMailbox;
 use crate::supervisor::Supervisor;
 use crate::{ByteStream, StreamDecorator};
 
@@ -58,6 +59,7 @@ pub(crate) struct TransportSettings {
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     pub inbox: Inbox,
     pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,
+    pub repair_mailbox: Arc<RepairMailbox>,
     pub metrics: Arc<Metrics>,
 }
 

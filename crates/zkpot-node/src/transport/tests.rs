@@ -80,6 +80,7 @@ impl TestNetwork {
             stream_decorator,
             inbox,
             benchmark_messages: mpsc::unbounded_channel().0,
+            repair_mailbox: Arc::default(),
             metrics: Arc::new(Metrics::new()),
         };
         let transport =

@@ -1,5 +1,6 @@
 //! The store against its reference, under crashes, failed operations and damage.
 
+mod damage;
 mod directory;
 mod scenario;
 pub(crate) mod simulated_disk;
@@ -117,18 +118,6 @@ fn discards_a_write_that_is_torn_at_any_offset() {
 }
 
 #[test]
-fn reports_a_bit_flip_in_any_byte_of_the_replayed_log() {
-    let scenario = Scenario::new(1);
-    let disk = build_disk(&scenario, 0);
-    for offset in 0..disk.get_content(LOG).len() {
-        let damaged_disk = disk.copy_after_crash();
-        damaged_disk.edit_file(LOG, |bytes| bytes[offset] ^= 1 << (offset % 8));
-        let error = scenario.open_writer(&damaged_disk).err().expect("the damage is reported");
-        assert!(error.to_string().contains("rebuilds it from its peers"), "byte {offset}: {error}");
-    }
-}
-
-#[test]
 fn never_returns_a_value_with_a_flipped_bit_from_the_indexed_log() {
     let scenario = Scenario::new(1);
     let disk = build_disk(&scenario, scenario.batches.len());
@@ -141,27 +130,22 @@ fn never_returns_a_value_with_a_flipped_bit_from_the_indexed_log() {
         flip_bit();
         match scenario.read_content(writer.get_store()) {
             // The byte belongs to framing or to a value that is no longer needed.
-            Ok(content) => assert_eq!(content, expected),
-            Err(StorageError::DamagedLog { .. }) => reported_count += 1,
+            Ok(content) if writer.get_store().take_damaged_rounds().is_empty() => {
+                assert_eq!(content, expected);
+            }
+            Ok(content) => {
+                content.assert_subset_of(&expected);
+                reported_count += 1;
+            }
+            Err(StorageError::DamagedLog { .. }) => {
+                assert!(!writer.get_store().take_damaged_rounds().is_empty(), "byte {offset}");
+                reported_count += 1;
+            }
             Err(error) => panic!("byte {offset}: {error}"),
         }
         flip_bit();
     }
     assert!(reported_count > log_length / 2, "{reported_count} of {log_length}");
-}
-
-#[test]
-fn reports_a_log_that_lacks_acknowledged_commits() {
-    let scenario = Scenario::new(1);
-    for indexed_count in [0, scenario.batches.len()] {
-        let disk = build_disk(&scenario, indexed_count);
-        for length in (0..disk.get_content(LOG).len()).step_by(7) {
-            let damaged_disk = disk.copy_after_crash();
-            damaged_disk.edit_file(LOG, |bytes| bytes.truncate(length));
-            let error = scenario.open_writer(&damaged_disk).err();
-            assert!(matches!(error, Some(StorageError::DamagedLog { .. })), "length {length}");
-        }
-    }
 }
 
 #[test]
@@ -190,7 +174,7 @@ fn never_returns_a_wrong_value_after_a_bit_flip_in_the_index() {
         damaged_disk.edit_file(INDEX, |bytes| bytes[offset] ^= 1 << (offset % 8));
         match scenario.recover_content(&damaged_disk) {
             Ok(content) => assert!(content == expected, "byte {offset} changed the content"),
-            Err(StorageError::DamagedIndex(_)) => {}
+            Err(StorageError::DamagedIndex(_) | StorageError::MissingValue { .. }) => {}
             Err(error) => panic!("byte {offset}: {error}"),
         }
         flip_count += 1;

@@ -17,10 +17,21 @@ use crate::storage::{StorageError, Store, StoreWriter};
 pub struct Content {
     ledger: LedgerState,
     reporting_state: ReportingState,
-    journal: Vec<(Round, JournalEntry)>,
+    pub journal: Vec<(Round, JournalEntry)>,
     stored_transactions: Vec<(Round, TransactionId)>,
     records: Vec<Option<FinalRecord>>,
     transactions: Vec<Option<Transaction>>,
+}
+
+impl Content {
+    /// Asserts that it differs from `expected` only by missing values of the open rounds.
+    #[track_caller]
+    pub fn assert_subset_of(&self, expected: &Self) {
+        assert_eq!((&self.ledger, &self.records), (&expected.ledger, &expected.records));
+        assert!(self.journal.iter().all(|entry| expected.journal.contains(entry)));
+        let mut pairs = self.transactions.iter().zip(&expected.transactions);
+        assert!(pairs.all(|(actual, expected)| actual.is_none() || actual == expected));
+    }
 }
 
 pub struct Scenario {

@@ -1,0 +1,256 @@
+//! Finds damage in the data directory and repairs it, on one thread of low priority.
+//!
+//! A failed read names a round, which is repaired at once. The *scrub* reads all history slowly, to
+//! find the damage that nobody reads. Any damage starts a scrub, because it rarely affects only one
+//! round. See `journal/self-repair.md`.
+
+mod history;
+mod mailbox;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use zkpot_ledger::{BenchmarkDigest, RecordHash, Round};
+
+pub(crate) use self::mailbox::RepairMailbox;
+use crate::benchmarks::BenchmarkStore;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::storage::{IdentityFile, Repair, RepairWriter, Store, report_damage};
+use crate::supervisor::Supervisor;
+use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::transport::Transport;
+use crate::view::View;
+use crate::{NodeError, StorageError};
+
+const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+/// How often the open rounds' data is checked, unless the scrub interval is shorter.
+const HEAD_INTERVAL: Duration = Duration::from_secs(60);
+/// How often failed reads are collected, and failed repairs are repeated at first.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const SCRUB_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// Nothing is checked within this fraction of a round from its deadline, when banks submit.
+const DEADLINE_MARGIN_DIVISOR: u64 = 10;
+
+/// What a repairer is built from.
+pub(crate) struct RepairSettings {
+    pub scrub_interval_seconds: Option<NonZeroU32>,
+    pub store: Arc<Store>,
+    pub writer: RepairWriter,
+    pub identity_file: IdentityFile,
+    pub benchmarks: Arc<BenchmarkStore>,
+    pub transport: Transport,
+    pub mailbox: Arc<RepairMailbox>,
+    pub view: Arc<View>,
+    pub inbox: Inbox,
+    pub metrics: Arc<Metrics>,
+}
+
+struct Repairer {
+    settings: RepairSettings,
+    scrub_interval: Duration,
+    /// The rounds to check before the scrub continues. An open one waits for its record.
+    suspected_rounds: BTreeSet<Round>,
+    /// When those are checked next, and the interval after that.
+    retry: (Instant, Duration),
+    next_head_time: Instant,
+    next_scrub_time: Instant,
+    /// The last scrubbed round. A scrub wraps around, so that restarts do not favour any rounds.
+    scrubbed_round: Round,
+    /// The rounds that the current scrub has left.
+    remaining_round_count: Round,
+    /// The last benchmark that the current scrub has found intact.
+    scrubbed_benchmark: Option<BenchmarkDigest>,
+    /// Whether a checkpoint has been written since the open rounds were last checked.
+    has_checkpoint: bool,
+    /// The hashes of damaged records.
+    record_hashes: BTreeMap<Round, RecordHash>,
+    request_count: usize,
+}
+
+/// Starts the thread, which runs until [`RepairMailbox::request_stop`].
+pub(crate) fn start_repairer(
+    settings: RepairSettings,
+    supervisor: &Supervisor,
+) -> Result<(), NodeError> {
+    let scrub_interval = (settings.scrub_interval_seconds)
+        .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into()));
+    let first_check_time = Instant::now() + scrub_interval.min(HEAD_INTERVAL);
+    let mut repairer = Repairer {
+        scrub_interval,
+        suspected_rounds: BTreeSet::new(),
+        retry: (Instant::now(), POLL_INTERVAL),
+        next_head_time: first_check_time,
+        next_scrub_time: first_check_time,
+        scrubbed_round: rand::random_range(0..=settings.store.get_last_record().0),
+        remaining_round_count: 0,
+        scrubbed_benchmark: None,
+        has_checkpoint: false,
+        record_hashes: BTreeMap::new(),
+        request_count: 0,
+        settings,
+    };
+    supervisor.spawn_thread("storage-repair", move || {
+        lower_thread_priority(BACKGROUND_NICENESS);
+        let mut pause = Duration::ZERO;
+        while repairer.mailbox.sleep_for(pause).is_some() {
+            pause = match repairer.run_step() {
+                Err(_) if repairer.mailbox.is_stopped() => break,
+                Err(StorageError::DamagedIndex(_)) => POLL_INTERVAL,
+                result => result?,
+            };
+        }
+        Ok(())
+    })
+}
+
+impl Repairer {
+    /// Does the most urgent work, and returns the pause after it.
+    fn run_step(&mut self) -> Result<Duration, StorageError> {
+        if self.store.is_index_damaged() {
+            tracing::warn!("the index is damaged; rebuilding it from the log");
+            self.store.rebuild_index(|| !self.mailbox.is_stopped())?;
+            self.metrics.repairs.inc();
+            tracing::info!("rebuilt the index");
+            self.start_scrub();
+        }
+        let damaged_rounds = self.store.take_damaged_rounds();
+        if !damaged_rounds.is_subset(&self.suspected_rounds) {
+            self.suspected_rounds.extend(damaged_rounds);
+            self.retry = (Instant::now(), POLL_INTERVAL);
+            self.next_head_time = Instant::now();
+            self.start_scrub();
+        }
+        if Instant::now() >= self.retry.0 {
+            self.repair_suspected_rounds();
+        }
+        if self.is_deadline_near() {
+            return Ok(POLL_INTERVAL);
+        }
+        if Instant::now() >= self.next_head_time {
+            self.repair_head()?;
+        }
+        if self.remaining_round_count == 0 && Instant::now() >= self.next_scrub_time {
+            self.start_scrub();
+        }
+        if self.remaining_round_count == 0 {
+            return Ok(POLL_INTERVAL);
+        }
+        let length = self.scrub_next_round();
+        Ok(Duration::from_secs_f64(length as f64 / SCRUB_BYTES_PER_SECOND))
+    }
+
+    fn start_scrub(&mut self) {
+        self.next_scrub_time = Instant::now() + self.scrub_interval;
+        (self.remaining_round_count, self.scrubbed_benchmark) =
+            (self.store.get_last_record().0, None);
+    }
+
+    /// Returns the number of bytes that were read.
+    fn scrub_next_round(&mut self) -> u64 {
+        let (last_round, _) = self.store.get_last_record();
+        self.scrubbed_round = self.scrubbed_round % last_round + 1;
+        let length = self.check_round(self.scrubbed_round);
+        if length.is_none() {
+            self.suspected_rounds.insert(self.scrubbed_round);
+        }
+        self.remaining_round_count -= 1;
+        if self.remaining_round_count == 0 {
+            self.metrics.scrubs.inc();
+        }
+        length.unwrap_or(0)
+    }
+
+    fn repair_suspected_rounds(&mut self) {
+        let (last_round, _) = self.store.get_last_record();
+        let rounds: Vec<_> = self.suspected_rounds.range(..=last_round).copied().collect();
+        let mut damaged_count = rounds.len() as i64;
+        for round in rounds {
+            self.metrics.damaged_rounds.set(damaged_count);
+            if self.mailbox.is_stopped() || self.store.is_index_damaged() {
+                return;
+            }
+            let is_backfilled = round <= self.store.get_backfilled_round();
+            if self.check_round(round).is_some() {
+                damaged_count -= 1;
+                // Until then, the replica may count a lost transaction as stored.
+                if is_backfilled {
+                    self.suspected_rounds.remove(&round);
+                }
+            }
+        }
+        self.metrics.damaged_rounds.set(damaged_count);
+        let interval = if damaged_count == 0 { POLL_INTERVAL } else { self.retry.1 };
+        self.retry = (Instant::now() + interval, MAX_RETRY_INTERVAL.min(2 * interval));
+    }
+
+    /// Repairs `round` and checks its benchmark. Returns the bytes read, unless damage remains.
+    fn check_round(&mut self, round: Round) -> Option<u64> {
+        let (record, length) = self.repair_round(round)?;
+        self.store.record_repair(round);
+        let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());
+        let digest = record.header.benchmark.map(|benchmark| benchmark.digest);
+        let is_stored = has_proof && round <= self.store.get_backfilled_round();
+        let Some(digest) = digest.filter(|d| is_stored && Some(*d) != self.scrubbed_benchmark)
+        else {
+            return Some(length);
+        };
+        let benchmark_length = self.benchmarks.verify_file(digest)?;
+        self.scrubbed_benchmark = Some(digest);
+        Some(length + benchmark_length)
+    }
+
+    /// Checks what a start reads: the identity, the journal, the log after the index's snapshot, and
+    /// the next benchmarks.
+    fn repair_head(&mut self) -> Result<(), StorageError> {
+        self.next_head_time = Instant::now() + self.scrub_interval.min(HEAD_INTERVAL);
+        self.has_checkpoint = false;
+        if self.identity_file.repair_file()? {
+            tracing::warn!("repaired the identity file");
+            self.metrics.repairs.inc();
+        }
+        for digest in self.benchmarks.list_scheduled() {
+            self.benchmarks.verify_file(digest);
+        }
+        match self.store.is_head_intact() {
+            Ok(true) => {}
+            Ok(false) => {
+                self.write_checkpoint();
+                self.store.update_index()?;
+            }
+            Err(error) => report_damage(&error, &self.metrics),
+        }
+        Ok(())
+    }
+
+    /// A checkpoint precedes the repairs, so that a replay passes the damage before it reaches them.
+    fn commit_repair(&mut self, repair: Repair) -> Option<()> {
+        if !self.has_checkpoint {
+            self.write_checkpoint();
+        }
+        self.writer.commit_repair(repair)
+    }
+
+    fn write_checkpoint(&mut self) {
+        self.has_checkpoint = self.writer.commit_repair(Repair::Checkpoint).is_some();
+        self.metrics.repairs.inc();
+    }
+
+    fn is_deadline_near(&self) -> bool {
+        let timing = self.store.get_genesis().timing;
+        let deadline_ms = timing.get_deadline_ms(self.store.get_last_record().0 + 1);
+        let time_ms = self.inbox.get_clock().get_timestamp().wall_ms;
+        time_ms.abs_diff(deadline_ms) < timing.round_duration_ms / DEADLINE_MARGIN_DIVISOR
+    }
+}
+
+impl std::ops::Deref for Repairer {
+    type Target = RepairSettings;
+
+    fn deref(&self) -> &RepairSettings {
+        &self.settings
+    }
+}

@@ -1,0 +1,181 @@
+//! Turns log frames into the store's state: after a commit, at a start, and for a new index.
+//!
+//! The frames may have gaps. The ledger then stays before the first missing record, until a copy of
+//! that record or a checkpoint follows. The values after the gap are indexed all the same.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_consensus::ReportingState;
+use zkpot_ledger::{ACTIVATION_DELAY, Configuration, FinalRecord, LedgerState, Record, Round};
+
+use super::disk::DiskFile;
+use super::index::{Index, IndexChanges, Kind, Snapshot};
+use super::log::{Frame, Item, Key, read_frames};
+use super::{Head, StorageError, Store, decode_value};
+
+/// The index is updated once it lags by this many bytes of log, even if no round has ended.
+const MAX_UNINDEXED_LENGTH: u64 = 256 << 20;
+
+/// A record, with the state after it.
+pub(super) type RecordResult = (Arc<FinalRecord>, LedgerState);
+
+/// What a replay otherwise derives from all earlier records.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Checkpoint {
+    ledger: LedgerState,
+    reporting_state: ReportingState,
+    activation_rounds: Vec<Round>,
+}
+
+/// An intact log needs no ledger state, because the records determine it.
+pub(super) fn replay_record(
+    ledger: &LedgerState,
+    item: &Item,
+) -> Result<RecordResult, StorageError> {
+    let record: FinalRecord = decode_value(item.value, item.location)?;
+    let state = ledger.apply_record(&record.record);
+    let state =
+        state.map_err(|error| StorageError::describe_damage(item.location.offset, error))?;
+    Ok((Arc::new(record), state))
+}
+
+impl Store {
+    /// Returns the store at the snapshot of `index`.
+    pub(super) fn open(
+        log: &Arc<dyn DiskFile>,
+        genesis: &Arc<Configuration>,
+        index: Index,
+    ) -> Result<Self, StorageError> {
+        let snapshot = index.read_snapshot()?.unwrap_or_else(|| Snapshot {
+            log_length: 0,
+            ledger: LedgerState::from_genesis(Arc::clone(genesis)),
+            reporting_state: ReportingState::default(),
+            journal: Vec::new(),
+            open_transactions: BTreeMap::new(),
+            activation_rounds: Vec::new(),
+        });
+        let indexed_length = snapshot.log_length;
+        Ok(Self {
+            log: Arc::clone(log),
+            genesis: Arc::clone(genesis),
+            index: Arc::new(index).into(),
+            index_lock: Default::default(),
+            head: Head { snapshot, unindexed: IndexChanges::default(), indexed_length }.into(),
+            damaged_rounds: Default::default(),
+        })
+    }
+
+    /// Replaces a damaged index with one from the whole log, while commits continue. Meanwhile,
+    /// reads of indexed values fail. `may_continue` is called after each frame.
+    pub fn rebuild_index(&self, may_continue: impl Fn() -> bool) -> Result<(), StorageError> {
+        let _guard = self.index_lock.lock();
+        let index = Index::create(self.get_index().get_file())?;
+        let rebuilt = Self::open(&self.log, &self.genesis, index)?;
+        let indexed_length = self.head.lock().indexed_length;
+        read_frames(&*self.log, 0..indexed_length, |offset, frame| match may_continue() {
+            true => rebuilt.replay_frame(offset, frame),
+            false => Err(io::Error::from(io::ErrorKind::Interrupted).into()),
+        })?;
+        rebuilt.update_index()?;
+        let head = self.head.lock().clone();
+        self.commit_head(&rebuilt.get_index(), head)?;
+        *self.index.write() = rebuilt.get_index();
+        Ok(())
+    }
+
+    pub(super) fn get_checkpoint(&self) -> Checkpoint {
+        let Snapshot { ledger, reporting_state, activation_rounds, .. } =
+            self.head.lock().snapshot.clone();
+        Checkpoint { ledger, reporting_state, activation_rounds }
+    }
+
+    pub(super) fn is_index_overdue(&self) -> bool {
+        let head = self.head.lock();
+        head.snapshot.log_length - head.indexed_length >= MAX_UNINDEXED_LENGTH
+    }
+
+    pub(super) fn replay_frame(&self, offset: u64, frame: &Frame) -> Result<(), StorageError> {
+        self.apply_frame(offset, frame, replay_record)?;
+        if self.is_index_overdue() { self.update_index() } else { Ok(()) }
+    }
+
+    /// Makes a durable frame visible. `get_result` is called for each record that extends the ledger.
+    pub(super) fn apply_frame(
+        &self,
+        offset: u64,
+        frame: &Frame,
+        mut get_result: impl FnMut(&LedgerState, &Item) -> Result<RecordResult, StorageError>,
+    ) -> Result<(), StorageError> {
+        let items = frame.parse_items(offset)?;
+        let mut head = self.head.lock();
+        for item in &items {
+            let (snapshot, Item { key, location, value }) = (&mut head.snapshot, *item);
+            match key {
+                Key::Journal(round) => snapshot.journal.push((round, location)),
+                Key::ReportingState => snapshot.reporting_state = decode_value(value, location)?,
+                Key::Transaction(round, id) if round > snapshot.ledger.get_round() => {
+                    snapshot.open_transactions.insert((round, id), location);
+                }
+                Key::Transaction(round, id) => {
+                    head.unindexed.transactions.entry(round).or_default().insert(id, location);
+                }
+                Key::Record(round) => {
+                    if round == snapshot.ledger.get_round() + 1 {
+                        let (record, state) = get_result(&snapshot.ledger, item)?;
+                        if record.record.header.scheduled_configuration_hash.is_some() {
+                            snapshot.activation_rounds.push(round + ACTIVATION_DELAY);
+                        }
+                        snapshot.ledger = state;
+                        head.close_round(&record.record);
+                    } else {
+                        head.close_round(&decode_value::<FinalRecord>(value, location)?.record);
+                    }
+                    head.unindexed.locations.insert((round, Kind::Record), location);
+                }
+                Key::Header(round) => {
+                    head.unindexed.locations.insert((round, Kind::Header), location);
+                }
+                Key::Transition(round) => {
+                    head.unindexed.locations.insert((round, Kind::Transition), location);
+                }
+                Key::Checkpoint => snapshot.apply_checkpoint(decode_value(value, location)?),
+            }
+        }
+        head.snapshot.log_length = offset + frame.get_length();
+        Ok(())
+    }
+}
+
+impl Head {
+    /// Moves the transactions that `record` lists from the snapshot to history.
+    fn close_round(&mut self, record: &Record) {
+        let (round, Snapshot { ledger, journal, open_transactions, .. }) =
+            (record.header.round, &mut self.snapshot);
+        let ids = record.entries.iter().map(|entry| entry.header.compute_id());
+        let locations = ids.filter_map(|id| Some((id, *open_transactions.get(&(round, id))?)));
+        self.unindexed.transactions.entry(round).or_default().extend(locations);
+        open_transactions.retain(|(other_round, _), _| *other_round > round);
+        // After a gap, the validator may have to open these rounds again, if its peers still have.
+        let closed_round = ledger.get_round().max(round.saturating_sub(ACTIVATION_DELAY));
+        journal.retain(|(other_round, _)| *other_round > closed_round);
+    }
+}
+
+impl Snapshot {
+    fn apply_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let round = checkpoint.ledger.get_round();
+        // The run that wrote it may have skipped a record that is readable now.
+        if round >= self.ledger.get_round() {
+            Checkpoint {
+                ledger: self.ledger,
+                reporting_state: self.reporting_state,
+                activation_rounds: self.activation_rounds,
+            } = checkpoint;
+        }
+        self.open_transactions.retain(|(other_round, _), _| *other_round > round);
+        self.journal.clear();
+    }
+}

@@ -1,0 +1,150 @@
+//! Replays of a damaged log, and repairs.
+
+use zkpot_consensus::Write;
+use zkpot_ledger::Round;
+
+use super::build_disk;
+use super::scenario::Scenario;
+use super::simulated_disk::{INDEX, LOG, SimulatedDisk};
+use crate::storage::{Repair, StorageError, StoreWriter};
+
+/// Returns the offset of the frame of each batch, and the length of the log.
+fn list_frame_offsets(scenario: &Scenario) -> Vec<usize> {
+    let disk = SimulatedDisk::default();
+    let (mut writer, mut offsets) = (scenario.open_writer(&disk).unwrap(), vec![0]);
+    for index in 0..scenario.batches.len() {
+        writer = scenario.commit_batches(writer, index..=index);
+        offsets.push(disk.get_content(LOG).len());
+    }
+    offsets
+}
+
+/// Writes a checkpoint, and then all history again, as the repairer would with a peer's help.
+fn repair_history(scenario: &Scenario, writer: StoreWriter) -> StoreWriter {
+    let writes = || scenario.batches.iter().flatten();
+    let mut repairs = vec![Repair::Checkpoint];
+    for write in writes() {
+        let Write::Record { record, .. } = write else { continue };
+        let transactions = writes().filter_map(|write| match write {
+            Write::Transaction(_, id, transaction) => {
+                record.record.find_entry_index(*id).map(|_| (*id, transaction.clone()))
+            }
+            _ => None,
+        });
+        repairs.push(Repair::Record(Box::new((**record).clone()), None));
+        repairs.push(Repair::Transactions(record.record.header.round, transactions.collect()));
+    }
+    repairs.into_iter().try_fold(writer, StoreWriter::commit_repair).unwrap()
+}
+
+#[test]
+fn loses_only_the_commit_with_a_flipped_bit_in_any_byte_of_the_replayed_log() {
+    let scenario = Scenario::new(1);
+    let (disk, offsets) = (build_disk(&scenario, 0), list_frame_offsets(&scenario));
+    for (index, frame) in offsets.windows(2).enumerate() {
+        let mut other = Scenario::new(1);
+        other.batches.remove(index);
+        let expected = other.recover_content(&build_disk(&other, 0)).unwrap();
+        for offset in frame[0]..frame[1] {
+            let damaged_disk = disk.copy_after_crash();
+            damaged_disk.edit_file(LOG, |bytes| bytes[offset] ^= 1 << (offset % 8));
+            let writer = scenario.open_writer(&damaged_disk).unwrap();
+            assert!(!writer.get_store().take_damaged_rounds().is_empty(), "byte {offset}");
+            assert_eq!(scenario.read_content(writer.get_store()).unwrap(), expected, "{offset}");
+        }
+    }
+}
+
+#[test]
+fn reports_a_log_that_lacks_acknowledged_commits_and_reuses_no_offset() {
+    let scenario = Scenario::new(1);
+    for indexed_count in [0, scenario.batches.len()] {
+        let disk = build_disk(&scenario, indexed_count);
+        let log_length = disk.get_content(LOG).len();
+        for length in (0..log_length).step_by(7) {
+            let damaged_disk = disk.copy_after_crash();
+            damaged_disk.edit_file(LOG, |bytes| bytes.truncate(length));
+            let writer = scenario.open_writer(&damaged_disk).unwrap();
+            assert!(!writer.get_store().take_damaged_rounds().is_empty(), "length {length}");
+            assert_eq!(damaged_disk.get_content(LOG).len(), log_length);
+        }
+    }
+}
+
+#[test]
+fn keeps_the_journal_of_the_open_rounds_after_a_missing_record() {
+    let scenario = Scenario::new(6);
+    let disk = build_disk(&scenario, 0);
+    let record_offset = list_frame_offsets(&scenario)[5];
+    disk.edit_file(LOG, |bytes| bytes[record_offset] ^= 1);
+    let state = scenario.open_writer(&disk).unwrap().get_store().load_state().unwrap();
+    assert_eq!((state.ledger.get_round(), state.reporting_state.reported_round), (1, 1));
+    let rounds: Vec<Round> = state.journal.iter().map(|(round, _)| *round).collect();
+    assert_eq!(rounds, [5, 5, 6, 6, 7]);
+}
+
+#[test]
+fn keeps_repairs_and_the_journal_through_a_power_loss_and_a_lost_index() {
+    let scenario = Scenario::new(3);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let offsets = list_frame_offsets(&scenario);
+    // The open round's transaction, which is repaired only once that round is final, is in batch 8.
+    for (start, end) in (0..8).flat_map(|start| (start + 1..=8).map(move |end| (start, end))) {
+        let disk = build_disk(&scenario, 4);
+        let writer = scenario.open_writer(&disk).unwrap();
+        disk.edit_file(LOG, |bytes| bytes[offsets[start] + 3..offsets[end]].fill(0));
+        let writer = repair_history(&scenario, writer);
+        assert_eq!(scenario.read_content(writer.get_store()).unwrap(), expected);
+        let restarted_disk = disk.copy_after_power_loss();
+        assert_eq!(scenario.recover_content(&restarted_disk).unwrap(), expected);
+        restarted_disk.edit_file(INDEX, Vec::clear);
+        assert_eq!(scenario.recover_content(&restarted_disk).unwrap(), expected);
+    }
+}
+
+#[test]
+fn stores_the_journal_again_before_it_acknowledges_a_commit_to_a_truncated_log() {
+    let scenario = Scenario::new(2);
+    let batch_count = scenario.batches.len();
+    let disk = SimulatedDisk::default();
+    let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..batch_count - 1);
+    disk.edit_file(LOG, Vec::clear);
+    let _writer = scenario.commit_batches(writer, batch_count - 1..);
+    let writer = scenario.open_writer(&disk.copy_after_power_loss()).unwrap();
+    let state = writer.get_store().load_state().unwrap();
+    assert_eq!((state.ledger.get_round(), state.reporting_state.reported_round), (2, 2));
+    assert_eq!(state.journal, scenario.compute_expected(batch_count).journal);
+    assert!(!state.journal.is_empty());
+}
+
+#[test]
+fn refuses_to_append_to_a_log_that_another_process_extended() {
+    let scenario = Scenario::new(1);
+    let disk = SimulatedDisk::default();
+    let writer = scenario.open_writer(&disk).unwrap();
+    disk.edit_file(LOG, |bytes| bytes.push(0));
+    let error = writer.commit_writes(scenario.batches[0].clone(), || panic!("acknowledged")).err();
+    assert!(matches!(error, Some(StorageError::ExtendedLog { expected: 0, actual: 1 })));
+}
+
+#[test]
+fn rebuilds_the_index_between_commits() {
+    let scenario = Scenario::new(3);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    for indexed_count in 4..scenario.batches.len() {
+        let disk = SimulatedDisk::default();
+        let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..indexed_count);
+        writer.get_store().update_index().unwrap();
+        drop(writer);
+        let writer = scenario.open_writer(&disk).unwrap();
+        disk.edit_file(INDEX, Vec::clear);
+        let writer = scenario.commit_batches(writer, indexed_count..);
+        let store = writer.get_store();
+        assert!(matches!(store.update_index(), Err(StorageError::DamagedIndex(_))));
+        assert!(matches!(store.read_record(1), Err(StorageError::DamagedIndex(_))));
+        assert!(store.rebuild_index(|| false).is_err() && store.is_index_damaged());
+        store.rebuild_index(|| true).unwrap();
+        assert_eq!(scenario.read_content(store).unwrap(), expected);
+        assert_eq!(scenario.recover_content(&disk.copy_after_power_loss()).unwrap(), expected);
+    }
+}
