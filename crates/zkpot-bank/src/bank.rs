@@ -10,6 +10,7 @@ use zkpot_client::{Client, Session, SessionError};
 use zkpot_ledger::{Commitment, Round, Signer};
 use zkpot_model::PrivateModel;
 use zkpot_proof::compute_commitment;
+use zkpot_secrets::{Keyring, SecretDirectory};
 
 use crate::BankError;
 
@@ -31,6 +32,8 @@ pub enum Progress {
 #[derive(Clone)]
 pub struct Bank {
     pub(crate) session: Arc<Session>,
+    /// The copies of models that later rounds need.
+    pub(crate) models: Arc<SecretDirectory>,
     pub(crate) report_progress: Arc<dyn Fn(Progress) + Send + Sync>,
     /// Held by the running proof, which continues even if its future is dropped.
     pub(crate) prover_lock: Arc<Mutex<()>>,
@@ -39,9 +42,16 @@ pub struct Bank {
 impl Bank {
     /// Reads the configuration file at `path` and the files that it names, without connecting.
     pub fn open(path: &Path) -> Result<Self, BankError> {
-        let session = Arc::new(Session::open(path)?);
+        Self::open_with_keyring(path, Keyring::default())
+    }
+
+    /// Like [`Bank::open`], with the `keyring` that decrypts the key. Once the keyring has a
+    /// passphrase, the copies of models in the state directory are encrypted.
+    pub fn open_with_keyring(path: &Path, keyring: Keyring) -> Result<Self, BankError> {
+        let session = Arc::new(Session::open_with_keyring(path, keyring.clone())?);
+        let models = Arc::new(SecretDirectory::new(session.get_state_path("models"), keyring));
         session.get_key()?;
-        Ok(Self { session, report_progress: Arc::new(drop), prover_lock: Arc::default() })
+        Ok(Self { session, models, report_progress: Arc::new(drop), prover_lock: Arc::default() })
     }
 
     /// Returns this bank, calling `report_progress` at each step of a long operation.

@@ -126,7 +126,10 @@ impl Bank {
             bank.run_prover(round, benchmark, &model)
         });
         let transaction = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
-        Ok(transaction.bind_to_cutoff(self.session.get_key()?, cutoff_record_hash))
+        let key = self.session.get_key()?;
+        let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
+        key.check_signatures().map_err(SessionError::from)?;
+        Ok(transaction)
     }
 
     fn run_prover(

@@ -1,7 +1,6 @@
 //! Registers the model that holdout rounds will score, and finds it again.
 
 use std::cmp::Reverse;
-use std::path::PathBuf;
 
 use zkpot_client::{TransactionKind, get_time_ms};
 use zkpot_ledger::{
@@ -20,6 +19,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
+        self.models.unlock::<ModelFile>()?;
         self.try_synchronize().await?;
         self.send_registration(model_file, options).await
     }
@@ -33,7 +33,7 @@ impl Bank {
         let is_advance = self.find_schema_round(round, model)? > round;
         self.check_model_size(round, model)?;
         let commitment = self.compute_commitment(round, model)?;
-        self.session.store_file(&self.get_model_path(commitment), model_file)?;
+        self.store_model(commitment, model_file)?;
         // The clock orders registrations even after the state directory is lost.
         let registration = Registration { sequence_number: get_time_ms(), commitment };
         let advance =
@@ -63,9 +63,18 @@ impl Bank {
         }
     }
 
-    /// Returns where the copy of a registered model is stored.
-    pub(crate) fn get_model_path(&self, commitment: Commitment) -> PathBuf {
-        self.session.get_state_path(format!("models/{commitment}.zkm"))
+    /// Stores a copy of the model, which is encrypted if the keyring has a passphrase.
+    pub(crate) fn store_model(
+        &self,
+        commitment: Commitment,
+        model_file: &ModelFile,
+    ) -> Result<(), BankError> {
+        Ok(self.models.write_file(&format!("{commitment}.zkm"), model_file)?)
+    }
+
+    /// Reads a copy that [`Bank::store_model`] has stored.
+    pub(crate) fn load_model(&self, commitment: Commitment) -> Result<ModelFile, BankError> {
+        Ok(self.models.read_file(&format!("{commitment}.zkm"))?)
     }
 
     /// Returns the commitment that stands at the end of `last_round`, among those registered from

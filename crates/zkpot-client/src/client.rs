@@ -73,6 +73,11 @@ impl Client {
         Self { connector, ..self }
     }
 
+    /// Returns this client, which has made no request yet, authenticating with `identity`.
+    pub(crate) fn with_identity(self, identity: Option<Identity>) -> Self {
+        Self { identity, ..self }
+    }
+
     /// Returns the configurations that are known so far. [`Client::synchronize`] completes them.
     pub fn get_chain(&self) -> Arc<ConfigurationChain> {
         Arc::clone(&self.lock_state().chain)

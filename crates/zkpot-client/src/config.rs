@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use zkpot_files::{FileError, FileErrorKind, FormatVersion, read_toml};
+use zkpot_secrets::KeyLocation;
 
 use crate::ProxyUrl;
 
@@ -17,7 +18,7 @@ pub struct ClientConfig {
     /// The trusted configuration: the genesis, or a checkpoint.
     pub genesis: PathBuf,
     /// The participant's secret key. A loopback API can be read without one.
-    pub key: Option<PathBuf>,
+    pub key: Option<KeyLocation>,
     /// Holds sent transactions, receipts, downloaded benchmarks and configuration changes.
     #[serde(default = "get_default_state_directory")]
     pub state_directory: PathBuf,
@@ -39,7 +40,7 @@ impl ClientConfig {
         Self {
             version: FormatVersion,
             genesis: genesis.into(),
-            key,
+            key: key.map(KeyLocation::from),
             state_directory: get_default_state_directory(),
             benchmarks: Vec::new(),
             proxy: None,
@@ -53,6 +54,7 @@ impl ClientConfig {
         let mut config: Self = read_toml(path).map_err(remove_credentials)?;
         let directory = get_directory(path);
         let Self { genesis, key, state_directory, benchmarks, .. } = &mut config;
+        let key = key.as_mut().and_then(KeyLocation::get_path_mut);
         for path in [genesis, state_directory].into_iter().chain(key).chain(benchmarks) {
             *path = directory.join(&*path);
         }
@@ -96,7 +98,7 @@ mod tests {
         let (directory, config) = read_text(&toml::to_string(&written).unwrap());
         let config = config.unwrap();
         assert_eq!(config.genesis, Path::new("/etc/genesis.bin"));
-        assert_eq!(config.key, Some(directory.path().join("bank.key")));
+        assert_eq!(config.key, Some(directory.path().join("bank.key").into()));
         assert_eq!(config.state_directory, directory.path().join("state"));
     }
 

@@ -79,12 +79,14 @@ impl<'a> SendLog<'a> {
         if actual != expected {
             return Err(SessionError::WrongSender { expected, actual });
         }
+        key.check_signatures()?;
         self.session.store_file(&self.get_path(header, TRANSACTION_EXTENSION), transaction)?;
         let nonce: u64 = rand::rng().random();
         let marker_path = self.get_path(header, &format!("{nonce:016x}.{UNANSWERED_EXTENSION}"));
         write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
 
         let result = self.session.get_client().submit(key, transaction, options).await;
+        let signing_result = key.check_signatures();
         match result.as_ref().map(|report| (&report.outcome, report.is_settled_by_record)) {
             Ok((SubmitOutcome::Saved(proof), _)) => self.store_receipt(header, proof)?,
             Ok((SubmitOutcome::Unknown { .. }, _)) => {}
@@ -102,7 +104,10 @@ impl<'a> SendLog<'a> {
             return self.settle_other_attempts(header, refusal, timeout).await;
         }
         // Another process stores its receipt before it removes its marker.
-        Ok(self.find_receipt(header).map_or(report.outcome, SubmitOutcome::Saved))
+        match self.find_receipt(header) {
+            Some(proof) => Ok(SubmitOutcome::Saved(proof)),
+            None => Ok(signing_result.map(|()| report.outcome)?),
+        }
     }
 
     /// Returns the outcome of a transaction that has an unanswered attempt of another call.

@@ -15,9 +15,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists};
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, ConfigurationHistory, ConfigurationTransition, PublicKey,
-    Round, SecretKey, Signer,
+    Round, Signer,
 };
 use zkpot_model::Benchmark;
+use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
@@ -40,6 +41,17 @@ pub enum SessionError {
     Read(#[from] ReadError),
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Token(#[from] TokenError),
+}
+
+impl From<KeyError> for SessionError {
+    fn from(error: KeyError) -> Self {
+        match error {
+            KeyError::File(error) => error.into(),
+            KeyError::Token(error) => error.into(),
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -72,7 +84,8 @@ fn get_revision(history: &ConfigurationHistory) -> HistoryRevision {
 #[derive(Debug)]
 pub struct Session {
     config: ClientConfig,
-    key: Option<SecretKey>,
+    key: Option<MemberKey>,
+    keyring: Keyring,
     client: Client,
     stored_revision: Mutex<HistoryRevision>,
 }
@@ -80,27 +93,39 @@ pub struct Session {
 impl Session {
     /// Reads the configuration file at `path` and the files that it names, without connecting.
     pub fn open(path: &Path) -> Result<Self, SessionError> {
-        Self::from_config(ClientConfig::read_file(path)?)
+        Self::open_with_keyring(path, Keyring::default())
+    }
+
+    /// Like [`Session::open`], with the `keyring` that decrypts the participant's files.
+    pub fn open_with_keyring(path: &Path, keyring: Keyring) -> Result<Self, SessionError> {
+        let config = ClientConfig::read_file(path)?;
+        let key = config.key.as_ref().map(|location| location.open_key(&keyring)).transpose()?;
+        Self::from_config(config, key, keyring)
     }
 
     /// Returns a new session if the key file now holds another key.
     pub fn reopen_if_key_changed(&self) -> Result<Option<Self>, SessionError> {
-        let key = self.config.key.as_deref().map(SecretKey::read_file).transpose()?;
-        if key.as_ref().map(Signer::get_public_key) == self.key.as_ref().map(Signer::get_public_key)
-        {
+        let Some(location @ KeyLocation::File(_)) = &self.config.key else { return Ok(None) };
+        let key = location.open_key(&self.keyring)?;
+        if key.get_public_key() == self.get_key()?.get_public_key() {
             return Ok(None);
         }
         self.store_transitions(None)?;
-        Self::from_config(self.config.clone()).map(Some)
+        Self::from_config(self.config.clone(), Some(key), self.keyring.clone()).map(Some)
     }
 
-    fn from_config(config: ClientConfig) -> Result<Self, SessionError> {
+    fn from_config(
+        config: ClientConfig,
+        key: Option<MemberKey>,
+        keyring: Keyring,
+    ) -> Result<Self, SessionError> {
         let trusted = Arc::new(Configuration::read_file(&config.genesis)?);
-        let key = config.key.as_deref().map(SecretKey::read_file).transpose()?;
         let connector = ProxyConnector::new(config.proxy.as_ref(), &config.no_proxy);
-        let client = Client::new(trusted, key.as_ref()).with_connector(Arc::new(connector));
+        let client = Client::new(trusted, None)
+            .with_identity(key.as_ref().map(MemberKey::create_identity).transpose()?)
+            .with_connector(Arc::new(connector));
         client.links.attach_file(config.state_directory.join("records.zkh"));
-        let session = Self { config, key, client, stored_revision: Mutex::default() };
+        let session = Self { config, key, keyring, client, stored_revision: Mutex::default() };
         // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.
         if let Ok(StoredHistory(history)) =
             StoredHistory::read_file(&session.get_transitions_path())
@@ -118,8 +143,13 @@ impl Session {
     }
 
     /// Returns the participant's key.
-    pub fn get_key(&self) -> Result<&SecretKey, SessionError> {
+    pub fn get_key(&self) -> Result<&MemberKey, SessionError> {
         self.key.as_ref().ok_or(SessionError::NoKey)
+    }
+
+    /// Returns the keyring, which decrypts the participant's files.
+    pub fn get_keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// Returns the participant's sent transactions.

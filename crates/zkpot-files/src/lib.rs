@@ -64,6 +64,8 @@ pub enum FileErrorKind {
     WorldAccessible { mode: u32 },
     #[error("checksum mismatch: the file is truncated or corrupted")]
     ChecksumMismatch,
+    #[error("{0}")]
+    Encryption(String),
     #[error(transparent)]
     Toml(Box<toml::de::Error>),
 }
@@ -255,7 +257,8 @@ pub fn check_absent(path: &Path) -> Result<(), FileError> {
     attach_path(path, || if fs::exists(path)? { Err(FileErrorKind::AlreadyExists) } else { Ok(()) })
 }
 
-fn check_no_world_access(path: &Path) -> Result<(), FileErrorKind> {
+/// Fails if `path` is a regular file that every user can read or write.
+pub fn check_no_world_access(path: &Path) -> Result<(), FileErrorKind> {
     let metadata = fs::metadata(path)?;
     let mode = metadata.permissions().mode() & 0o7777;
     if metadata.is_file() && mode & 0o006 != 0 {
@@ -264,7 +267,8 @@ fn check_no_world_access(path: &Path) -> Result<(), FileErrorKind> {
     Ok(())
 }
 
-fn read_bounded(path: &Path, max_length: u64) -> Result<Vec<u8>, FileErrorKind> {
+/// Reads the file at `path`, unless it has more than `max_length` bytes.
+pub fn read_bounded(path: &Path, max_length: u64) -> Result<Vec<u8>, FileErrorKind> {
     let file = File::open(path)?;
     let mut bytes = Vec::new();
     // Only a regular file's length is that of its content, so the read is bounded as well.
@@ -277,7 +281,8 @@ fn read_bounded(path: &Path, max_length: u64) -> Result<Vec<u8>, FileErrorKind> 
     Ok(bytes)
 }
 
-fn attach_path<T>(
+/// Runs `operation`, and attaches `path` to its error.
+pub fn attach_path<T>(
     path: &Path,
     operation: impl FnOnce() -> Result<T, FileErrorKind>,
 ) -> Result<T, FileError> {

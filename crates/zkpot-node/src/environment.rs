@@ -8,6 +8,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use zkpot_api::ApiError;
 use zkpot_consensus::Message;
 use zkpot_ledger::{DirectRequest, DirectResponse, PublicKey};
+use zkpot_secrets::Keyring;
 
 /// The source of the time that deadlines are compared with.
 pub trait WallClock: Send + Sync {
@@ -74,6 +75,8 @@ pub struct Environment {
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
     /// The decorator of responses to direct requests.
     pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
+    /// Decrypts the validator's key file.
+    pub keyring: Keyring,
 }
 
 impl Default for Environment {
@@ -83,6 +86,7 @@ impl Default for Environment {
             stream_decorator: None,
             message_decorator: None,
             response_decorator: None,
+            keyring: Keyring::default(),
         }
     }
 }

@@ -90,7 +90,7 @@ impl Node {
         decorate_files: impl FnOnce(StoreFiles) -> StoreFiles,
     ) -> Result<Self, NodeError> {
         zkpot_proof::run_self_test()?;
-        let credentials = Credentials::read_files(config)?;
+        let credentials = Credentials::read_files(config, &environment)?;
         let identity = DirectoryIdentity {
             genesis_hash: credentials.genesis.get_hash(),
             public_key: credentials.secret_key.get_public_key(),
@@ -291,13 +291,13 @@ impl Drop for Node {
 }
 
 impl Credentials {
-    fn read_files(config: &ValidatorConfig) -> Result<Self, NodeError> {
+    fn read_files(config: &ValidatorConfig, environment: &Environment) -> Result<Self, NodeError> {
         let genesis = Configuration::read_file(&config.genesis)?;
         if genesis.parent_hash.is_some() {
             let (path, activation_round) = (config.genesis.clone(), genesis.activation_round);
             return Err(NodeError::NotGenesis { path, activation_round });
         }
-        let secret_key = SecretKey::read_file(&config.secret_key)?;
+        let secret_key = environment.keyring.read_file(&config.secret_key)?;
         Ok(Self { genesis: Arc::new(genesis), secret_key })
     }
 }

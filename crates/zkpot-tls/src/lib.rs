@@ -6,6 +6,7 @@
 //!
 //! Session resumption is disabled, so every connection proves possession of the key again.
 
+mod external;
 mod signer;
 mod tcp;
 #[cfg(test)]

@@ -6,12 +6,21 @@ use std::sync::Arc;
 use rustls::sign::{Signer, SigningKey};
 use rustls::{Error, SignatureAlgorithm, SignatureScheme};
 
+type SignMessage = dyn Fn(&[u8]) -> Result<[u8; 64], Error> + Send + Sync;
+
 #[derive(Clone)]
-pub(crate) struct HandshakeSigner(Arc<ed25519_zebra::SigningKey>);
+pub(crate) struct HandshakeSigner(Arc<SignMessage>);
 
 impl HandshakeSigner {
     pub(crate) fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(Arc::new((*seed).into()))
+        let key = ed25519_zebra::SigningKey::from(*seed);
+        Self::new(move |message| Ok(key.sign(message).to_bytes()))
+    }
+
+    pub(crate) fn new(
+        sign_message: impl Fn(&[u8]) -> Result<[u8; 64], Error> + Send + Sync + 'static,
+    ) -> Self {
+        Self(Arc::new(sign_message))
     }
 }
 
@@ -27,7 +36,7 @@ impl SigningKey for HandshakeSigner {
 
 impl Signer for HandshakeSigner {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        Ok(self.0.sign(message).to_bytes().into())
+        self.0(message).map(Vec::from)
     }
 
     fn scheme(&self) -> SignatureScheme {

@@ -17,6 +17,7 @@ use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zkpot_output::{Output, parse_argument_list};
 
+use crate::arguments::PassphraseArgument;
 use crate::commands::Command;
 
 /// A Zero-Knowledge Proof of Training ledger.
@@ -25,6 +26,8 @@ use crate::commands::Command;
 struct Arguments {
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    passphrase: PassphraseArgument,
     #[command(subcommand)]
     command: Command,
 }
@@ -33,7 +36,8 @@ struct Arguments {
 /// interpreter, `script_path` is the program with which `devnet` and `demo` start validators.
 pub fn run_command_line(arguments: Vec<OsString>, script_path: Option<PathBuf>) -> ExitCode {
     runtime::SCRIPT_PATH.get_or_init(|| script_path);
-    let Arguments { output, command } = parse_argument_list(&arguments);
+    let Arguments { output, passphrase, command } = parse_argument_list(&arguments);
+    passphrase.initialize_keyring();
     output.run_command(|output| {
         // A core dump would contain the secret key, and a bank's weights.
         setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?;

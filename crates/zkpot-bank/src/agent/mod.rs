@@ -3,11 +3,12 @@
 //! The steps run concurrently, so one that waits for the validators delays no other round.
 
 mod event;
+mod reload;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +18,9 @@ use zkpot_client::{TransactionKind, get_time_ms};
 use zkpot_ledger::{ConfigurationHash, Round, TransactionId};
 
 pub use self::event::{Event, Step};
+use self::reload::{Inputs, Reloader, read_model};
 use self::steps::{StepContext, StepReport};
-use crate::{Bank, BankError, OutcomeName, read_model_file};
+use crate::{Bank, BankError, OutcomeName};
 
 /// How often the key and model files are read, and incomplete steps are repeated.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,7 +53,7 @@ struct OpenRound {
 /// Takes part in every round with the model in one file.
 pub struct Agent {
     context: StepContext,
-    model_path: PathBuf,
+    reloader: Reloader,
     configuration_hash: ConfigurationHash,
     input_version: InputVersion,
     open_round: OpenRound,
@@ -64,14 +66,15 @@ pub struct Agent {
 impl Agent {
     /// Reads the model at `model_path`, without connecting.
     pub fn new(bank: Bank, model_path: &Path) -> Result<Self, BankError> {
-        let (model_file, session) = (Arc::new(read_model_file(model_path)?), &bank.session);
+        let (model_file, session) = (Arc::new(read_model(&bank, model_path)?), &bank.session);
+        session.get_keyring().disable_prompt();
         // The last two rounds of an earlier run may not have been checked.
         let mut stored_rounds = session.get_send_log().list_rounds(TransactionKind::Submission)?;
         let chain = session.get_client().get_chain();
         stored_rounds.retain(|round| chain.get_committee(*round).is_ok());
         Ok(Self {
             context: StepContext { bank, model_file, preparation_lock: Arc::default() },
-            model_path: model_path.to_owned(),
+            reloader: Reloader::new(model_path),
             configuration_hash: chain.get_newest().get_hash(),
             input_version: 0,
             open_round: OpenRound::default(),
@@ -94,7 +97,10 @@ impl Agent {
             || self.unchecked_rounds.range(..=last_round).next().is_some()
         {
             tokio::select! {
-                () = sleep_until(next_step_time) => next_step_time = self.start_steps(last_round),
+                () = sleep_until(next_step_time) => {
+                    let inputs = self.reloader.read_inputs(&self.context.bank).await;
+                    next_step_time = self.start_steps(inputs, last_round);
+                }
                 Some(result) = self.tasks.join_next() => {
                     self.finish_step(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
                 }
@@ -105,15 +111,15 @@ impl Agent {
     }
 
     /// Starts the steps that are due, and returns when to do so again.
-    fn start_steps(&mut self, last_round: Round) -> Instant {
+    fn start_steps(&mut self, inputs: Option<Inputs>, last_round: Round) -> Instant {
         let round = self.context.bank.session.get_next_round();
         if round != self.open_round.round {
             self.open_round = OpenRound { round, ..OpenRound::default() };
         }
-        self.reload_key().unwrap_or_else(|error| self.report_error(Step::ReadKey, round, error));
+        if let Some(inputs) = inputs {
+            self.apply_inputs(inputs, round, last_round);
+        }
         if round <= last_round {
-            self.reload_model()
-                .unwrap_or_else(|error| self.report_error(Step::ReadModel, round, error));
             if !self.open_round.completed_steps.contains_key(&Step::Synchronize) {
                 self.start_step(
                     Step::Synchronize,
@@ -210,20 +216,24 @@ impl Agent {
         }
     }
 
-    fn reload_key(&mut self) -> Result<(), BankError> {
-        if let Some(session) = self.context.bank.session.reopen_if_key_changed()? {
-            self.context.bank.session = Arc::new(session);
-            self.input_version += 1;
+    fn apply_inputs(&mut self, inputs: Inputs, round: Round, last_round: Round) {
+        match inputs.session {
+            Ok(None) => {}
+            Ok(Some(session)) => {
+                self.context.bank.session = Arc::new(session);
+                self.input_version += 1;
+            }
+            Err(error) => self.report_error(Step::ReadKey, round, error.into()),
         }
-        Ok(())
-    }
-
-    fn reload_model(&mut self) -> Result<(), BankError> {
-        let model_file = read_model_file(&self.model_path)?;
-        if model_file.get_private_model() != self.context.model_file.get_private_model() {
-            self.context.model_file = Arc::new(model_file);
-            self.input_version += 1;
+        match inputs.model_file {
+            _ if round > last_round => {}
+            Ok(file) if file.get_private_model() == self.context.model_file.get_private_model() => {
+            }
+            Ok(file) => {
+                self.context.model_file = Arc::new(file);
+                self.input_version += 1;
+            }
+            Err(error) => self.report_error(Step::ReadModel, round, error),
         }
-        Ok(())
     }
 }

@@ -12,10 +12,7 @@ use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use super::{Event, Step};
-use crate::{
-    Bank, BankError, OutcomeName, SendOptions, SendReport, Status, explain_transaction,
-    read_model_file,
-};
+use crate::{Bank, BankError, OutcomeName, SendOptions, SendReport, Status, explain_transaction};
 
 /// What a step has done.
 #[derive(Debug, Default)]
@@ -161,14 +158,14 @@ impl StepContext {
         if let Some(cutoff_round) = benchmark.get_cutoff_round()
             && let Some(commitment) = self.bank.find_registration(cutoff_round).await?
         {
-            return Ok(read_model_file(&self.bank.get_model_path(commitment))?.into_private_model());
+            return Ok(self.bank.load_model(commitment)?.into_private_model());
         }
         // The file may be replaced with a model for the next schema while rounds still need this one.
         let (session, model) = (&self.bank.session, self.model_file.get_private_model());
         let schema_digest =
             session.get_client().get_configuration(round).get_benchmark_schema(benchmark);
-        let path = session.get_state_path(format!("models/schema-{schema_digest}.zkm"));
-        let stored = read_model_file(&path).ok().map(ModelFile::into_private_model);
+        let name = format!("schema-{schema_digest}.zkm");
+        let stored = self.bank.models.read_file(&name).ok().map(ModelFile::into_private_model);
         if model.schema_digest != schema_digest.0 {
             return stored.ok_or(BankError::WrongSchema {
                 expected: schema_digest,
@@ -176,7 +173,7 @@ impl StepContext {
             });
         }
         if stored.as_ref() != Some(model) {
-            session.store_file(&path, &*self.model_file)?;
+            self.bank.models.write_file(&name, &*self.model_file)?;
         }
         Ok(model.clone())
     }

@@ -66,6 +66,7 @@ pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Resu
         stream_decorator: Some(network.clone()),
         message_decorator: adversary.clone().map(|adversary| adversary as _),
         response_decorator: forger.clone().map(|forger| forger as _),
+        ..Environment::default()
     };
     let apply_conditions = move |conditions: Conditions| {
         clock.offset_ms.store(conditions.clock_offset_ms, Ordering::Relaxed);

@@ -6,6 +6,8 @@ use clap::Args;
 use zkpot_bank::Bank;
 use zkpot_client::{Session, SessionError};
 
+use super::get_keyring;
+
 #[derive(Args)]
 pub struct ConfigArgument {
     /// The participant's configuration file, such as bank.toml.
@@ -16,12 +18,13 @@ pub struct ConfigArgument {
 impl ConfigArgument {
     /// Opens the session without connecting.
     pub fn open_session(&self) -> anyhow::Result<Session> {
-        Ok(Session::open(&self.config)?)
+        Ok(Session::open_with_keyring(&self.config, get_keyring().clone())?)
     }
 
     /// Opens a bank that prints its progress, without connecting.
     pub fn open_bank(&self) -> anyhow::Result<Bank> {
-        Ok(Bank::open(&self.config)?.with_progress(|progress| eprintln!("{progress}")))
+        Ok(Bank::open_with_keyring(&self.config, get_keyring().clone())?
+            .with_progress(|progress| eprintln!("{progress}")))
     }
 
     /// Opens the session and learns the configuration changes. If no validator answers, it

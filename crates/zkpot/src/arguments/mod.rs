@@ -2,11 +2,13 @@
 
 mod audit;
 mod config;
+mod passphrase;
 mod range;
 mod send;
 mod table;
 
 pub use self::config::ConfigArgument;
+pub use self::passphrase::{EncryptArgument, PassphraseArgument, get_keyring, read_model_file};
 pub use self::range::RangeArguments;
 pub use self::table::TableArguments;
 pub use audit::AuditArguments;

@@ -14,11 +14,12 @@ use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit,
-    Outcome, PublicKey, Round, SecretKey, SignatureScheme, SignedChange, get_quorum_size,
+    Outcome, PublicKey, Round, SignatureScheme, SignedChange, get_quorum_size,
 };
 use zkpot_output::{Output, get_exit_code};
+use zkpot_secrets::{KeyLocation, MemberKey};
 
-use crate::arguments::{ConfigArgument, SendArguments};
+use crate::arguments::{ConfigArgument, SendArguments, get_keyring};
 use crate::format::describe_edit;
 use crate::runtime::block_on;
 use crate::terminal::print_outcome;
@@ -50,7 +51,7 @@ pub enum Arguments {
     Sign {
         #[command(flatten)]
         files: ChangeFiles,
-        /// The operator's key file.
+        /// The operator's key file, or a PKCS #11 URI.
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
         /// The approved change file to create.
@@ -108,7 +109,10 @@ impl Arguments {
                 Ok((draft, None, Some(readiness)))
             })?,
             Self::Sign { files, key, output } => {
-                (files.read_draft(Some(&SecretKey::read_file(&key)?))?, Some(output), None)
+                let key = KeyLocation::from(key).open_key(get_keyring())?;
+                let draft = files.read_draft(Some(&key))?;
+                key.check_signatures()?;
+                (draft, Some(output), None)
             }
             Self::Merge { files, output } => (files.read_draft(None)?, Some(output), None),
             Self::Submit { files, config, exceptions, send, wait } => {
@@ -163,7 +167,7 @@ pub struct ChangeFiles {
 
 impl ChangeFiles {
     /// Returns the change with one valid approval per key, including that of `signer`.
-    fn read_draft(&self, signer: Option<&SecretKey>) -> anyhow::Result<Draft> {
+    fn read_draft(&self, signer: Option<&MemberKey>) -> anyhow::Result<Draft> {
         let change = SignedChange::read_file(&self.paths[0])?.change;
         let expected = change.compute_hash();
         let (mut approvals, mut dropped_keys) = (BTreeMap::new(), BTreeSet::new());

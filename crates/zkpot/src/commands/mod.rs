@@ -7,6 +7,7 @@ mod change;
 mod curator;
 mod demo;
 mod devnet;
+mod encryption;
 mod explorer;
 mod genesis;
 mod key;
@@ -61,6 +62,10 @@ pub enum Command {
     /// Create or show a key.
     #[command(subcommand)]
     Key(key::Arguments),
+    /// Encrypt key and model files with a passphrase, or change their passphrase.
+    Encrypt(encryption::EncryptArguments),
+    /// Remove the passphrase of a key or model file.
+    Decrypt(encryption::DecryptArguments),
     /// Create or show a consortium's first configuration.
     #[command(subcommand)]
     Genesis(genesis::Arguments),
@@ -89,6 +94,8 @@ impl Command {
             Self::Status(arguments) => arguments.run(output),
             Self::Explorer(arguments) => arguments.run(output),
             Self::Key(arguments) => arguments.run(output),
+            Self::Encrypt(arguments) => arguments.run(output),
+            Self::Decrypt(arguments) => arguments.run(output),
             Self::Genesis(arguments) => arguments.run(output),
             Self::Change(arguments) => arguments.run(output),
             Self::Devnet(arguments) => arguments.run(output),

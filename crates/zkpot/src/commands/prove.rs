@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Args, value_parser};
-use zkpot_bank::{SubmissionReport, read_model_file};
+use zkpot_bank::SubmissionReport;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::Round;
 use zkpot_output::Output;
 
-use crate::arguments::ConfigArgument;
+use crate::arguments::{ConfigArgument, read_model_file};
 use crate::runtime::block_on;
 
 #[derive(Args)]

@@ -5,13 +5,13 @@ use std::process::ExitCode;
 
 use clap::Args;
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_bank::{ModelRefusal, SendReport, read_model_file};
+use zkpot_bank::{ModelRefusal, SendReport};
 use zkpot_client::{Client, SessionError};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Transaction;
 use zkpot_output::Output;
 
-use crate::arguments::{ConfigArgument, SendArguments};
+use crate::arguments::{ConfigArgument, SendArguments, read_model_file};
 use crate::runtime::block_on;
 use crate::terminal::print_outcome;
 

@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use zkpot_node::{Environment, LogFormat, ValidatorConfig, initialize_logging, run_validator};
 use zkpot_output::Output;
 
+use crate::arguments::get_keyring;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The validator's validator.toml.
@@ -17,7 +19,8 @@ impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let config = ValidatorConfig::read_file(&self.config)?;
         initialize_logging(if output.is_json() { LogFormat::Json } else { LogFormat::Text });
-        run_validator(&config, Environment::default())?;
+        let keyring = get_keyring().clone();
+        run_validator(&config, Environment { keyring, ..Environment::default() })?;
         Ok(ExitCode::SUCCESS)
     }
 }

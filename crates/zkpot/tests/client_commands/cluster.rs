@@ -112,6 +112,12 @@ impl Workspace {
         fs::write(self.get_path(name), text.as_ref()).unwrap();
     }
 
+    /// Writes `text` with mode 0600.
+    pub fn write_secret(&self, name: &str, text: &str) {
+        let (path, access) = (self.get_path(name), zkpot_files::Access::OwnerOnly);
+        zkpot_files::write_atomically(&path, text.as_bytes(), access, IfExists::Replace).unwrap();
+    }
+
     /// Starts `zkpot --json` with whitespace-separated `arguments`.
     pub fn spawn_command(&self, arguments: impl Into<String>) -> Process {
         self.spawn_with_environment(arguments, &[])

@@ -28,7 +28,7 @@ fn start_cluster(validator_count: usize, round_duration_ms: u64, file_count: u64
     })
 }
 
-fn write_files(workspace: &Workspace, prefix: &str, indexes: Range<u64>) {
+pub fn write_files(workspace: &Workspace, prefix: &str, indexes: Range<u64>) {
     let population = SyntheticPopulation::new(3, 8).unwrap();
     for index in indexes {
         let file =
@@ -47,7 +47,7 @@ fn spawn_curator(cluster: &Workspace, options: &str) -> Process {
     ))
 }
 
-fn list_events(process: &Process, name: &str) -> Vec<Value> {
+pub fn list_events(process: &Process, name: &str) -> Vec<Value> {
     process.read_lines().into_iter().filter(|line| line["event"] == name).collect()
 }
 

@@ -4,13 +4,11 @@ use std::path::PathBuf;
 
 use clap::Args;
 use zkpot_bank::creation::{ModelInputs, ModelReport, Origin, ScoringRows};
-use zkpot_client::prepare_output_path;
-use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::Metric;
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
 use zkpot_train::{SourceModel, Threshold};
 
-use crate::arguments::{ConfigArgument, TableArguments};
+use crate::arguments::{ConfigArgument, EncryptArgument, TableArguments};
 use crate::runtime::block_on;
 
 #[derive(Args)]
@@ -21,6 +19,8 @@ pub struct CreateArguments {
     /// The model file to create. It is secret, and has mode 0600.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    #[command(flatten)]
+    encryption: EncryptArgument,
     /// Predict the positive class from this probability up [default: 0.5, or an imported model's own rule].
     #[arg(long, value_name = "PROBABILITY")]
     pub threshold: Option<Threshold>,
@@ -44,7 +44,7 @@ pub struct CreateArguments {
 impl CreateArguments {
     /// Refuses an existing output and invalid inputs before any long work.
     pub fn read_inputs(&self) -> anyhow::Result<ModelInputs> {
-        prepare_output_path(&self.output)?;
+        self.encryption.prepare_output(&self.output)?;
         let mut inputs = ModelInputs::new(ScoringRows::read_benchmark(&self.benchmark)?.into());
         if let Some(path) = &self.validation {
             let options = self.table_arguments.to_options(MAX_ROW_COUNT);
@@ -74,7 +74,7 @@ impl CreateArguments {
         inputs: ModelInputs,
     ) -> anyhow::Result<ModelReport> {
         let (model_file, report) = inputs.create_model(model, origin)?;
-        model_file.write_file(&self.output, IfExists::Fail)?;
+        self.encryption.write_file(&model_file, &self.output)?;
         Ok(ModelReport { output: Some(self.output.display().to_string()), ..report })
     }
 }

@@ -10,7 +10,6 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use zkpot_bank::creation::{ModelReport, Origin, ScoringRows, TableReport};
-use zkpot_bank::read_model_file;
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_model::Architecture;
@@ -22,6 +21,7 @@ use zkpot_train::{
 };
 
 use self::create::CreateArguments;
+use crate::arguments::read_model_file;
 
 /// With 128 features, this many rows take 4 GiB.
 const MAX_TRAINING_ROW_COUNT: usize = 1 << 24;

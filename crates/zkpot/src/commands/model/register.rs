@@ -4,10 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use zkpot_bank::read_model_file;
 use zkpot_output::Output;
 
-use crate::arguments::{ConfigArgument, SendArguments};
+use crate::arguments::{ConfigArgument, SendArguments, read_model_file};
 use crate::runtime::block_on;
 use crate::terminal::print_outcome;
 

@@ -1,0 +1,132 @@
+//! Copies of secret files, which are encrypted if a passphrase is in use.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::{fmt, fs};
+
+use age::secrecy::ExposeSecret;
+use age::x25519::Identity;
+use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path};
+
+use crate::{Keyring, encryption};
+
+/// A directory whose files are encrypted to one age identity, which is itself stored there under
+/// the passphrase. So any number of files cost one key derivation, and a new passphrase changes one
+/// file. Without a passphrase the files are plain.
+pub struct SecretDirectory {
+    path: PathBuf,
+    keyring: Keyring,
+    identity: OnceLock<Identity>,
+}
+
+impl SecretDirectory {
+    /// The name of the encrypted identity file.
+    pub const IDENTITY_FILE: &str = "identity.age";
+    /// The first bytes of its plaintext.
+    pub const IDENTITY_PREFIX: &[u8] = b"AGE-SECRET-KEY-1";
+
+    /// Describes the directory `path`, which need not exist.
+    pub fn new(path: PathBuf, keyring: Keyring) -> Self {
+        Self { path, keyring, identity: OnceLock::new() }
+    }
+
+    /// Runs any key derivation that later calls need. Once the keyring has a passphrase, it creates
+    /// the identity and encrypts the existing files of type `T`.
+    pub fn unlock<T: FileFormat>(&self) -> Result<(), FileError> {
+        if self.identity.get().is_none()
+            && let Some(identity) = self.load_identity()?
+        {
+            self.encrypt_plain_files::<T>(&identity)?;
+            let _ = self.identity.set(identity);
+        }
+        Ok(())
+    }
+
+    /// Reads the file `name`.
+    pub fn read_file<T: FileFormat>(&self, name: &str) -> Result<T, FileError> {
+        self.unlock::<T>()?;
+        encryption::read_file(&self.path.join(name), |ciphertext| {
+            let identity = self.identity.get();
+            let plaintext =
+                identity.map(|identity| encryption::decrypt_bytes(identity, ciphertext));
+            plaintext.transpose()?.flatten().ok_or_else(|| {
+                let message = format!("the file is not encrypted to {}", Self::IDENTITY_FILE);
+                FileErrorKind::Encryption(message)
+            })
+        })
+    }
+
+    /// Writes or replaces the file `name`, durably.
+    pub fn write_file<T: FileFormat>(&self, name: &str, value: &T) -> Result<(), FileError> {
+        self.unlock::<T>()?;
+        self.create_directory()?;
+        let path = self.path.join(name);
+        match self.identity.get().map(Identity::to_public) {
+            Some(recipient) => encryption::write_file(&recipient, value, &path, IfExists::Replace),
+            None => value.write_file(&path, IfExists::Replace),
+        }
+    }
+
+    fn load_identity(&self) -> Result<Option<Identity>, FileError> {
+        let path = self.path.join(Self::IDENTITY_FILE);
+        if !attach_path(&path, || Ok(fs::exists(&path)?))? {
+            let Some(passphrase) = self.keyring.get_last_passphrase() else { return Ok(None) };
+            self.create_directory()?;
+            #[allow(
+                deprecated,
+                reason = "a quantum computer needs the public key, which is never stored; age before \
+                          1.3 cannot read the post-quantum type"
+            )]
+            let identity = Identity::generate();
+            let text = identity.to_string();
+            match passphrase.write_bytes(text.expose_secret().as_bytes(), &path, IfExists::Fail) {
+                // Another thread or process has created one meanwhile.
+                Err(FileError { kind: FileErrorKind::AlreadyExists, .. }) => {}
+                result => return result.map(|()| Some(identity)),
+            }
+        }
+        let bytes = self.keyring.read_bytes(&path, 1024).map_err(advise_passphrase_change)?;
+        let identity = str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok());
+        let kind = FileErrorKind::WrongFormat { expected: "identity" };
+        identity.map(Some).ok_or(FileError { path, kind })
+    }
+
+    fn encrypt_plain_files<T: FileFormat>(&self, identity: &Identity) -> Result<(), FileError> {
+        let list_paths = || fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect();
+        let paths: Vec<PathBuf> = attach_path(&self.path, list_paths)?;
+        for path in paths.iter().filter(|path| has_magic(path, T::MAGIC)) {
+            let bytes = attach_path(path, || encryption::read_bytes(path, T::MAX_LENGTH))?;
+            if !encryption::is_encrypted(&bytes) {
+                encryption::write_bytes(&identity.to_public(), &bytes, path, IfExists::Replace)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn create_directory(&self) -> Result<(), FileError> {
+        attach_path(&self.path, || {
+            Ok(zkpot_files::create_directory(&self.path, Access::OwnerOnly)?)
+        })
+    }
+}
+
+fn has_magic(path: &Path, expected: [u8; 8]) -> bool {
+    let mut actual = [0; 8];
+    let read = fs::File::open(path).and_then(|mut file| file.read_exact(&mut actual));
+    read.is_ok() && actual == expected
+}
+
+fn advise_passphrase_change(mut error: FileError) -> FileError {
+    if let FileErrorKind::Encryption(message) = &mut error.kind {
+        *message +=
+            "; this file unlocks the stored copies, and `zkpot encrypt` changes its passphrase";
+    }
+    error
+}
+
+impl fmt::Debug for SecretDirectory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("SecretDirectory").field(&self.path).finish()
+    }
+}

@@ -1,0 +1,149 @@
+//! Finds the passphrase of an encrypted file.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use zeroize::Zeroizing;
+use zkpot_files::{FileError, FileErrorKind, FileFormat, attach_path};
+
+use crate::encryption::{self, Plaintext};
+use crate::{Passphrase, source};
+
+const PASSPHRASE_CREDENTIAL: &str = "zkpot-passphrase";
+
+/// Reads plain and encrypted files. Clones share their passphrases.
+///
+/// It tries the passphrases that it knows, then the passphrase file, and then a prompt. Each pair of
+/// a file and a passphrase costs one key derivation, however often the file is read.
+#[derive(Clone, Debug)]
+pub struct Keyring(Arc<Mutex<State>>);
+
+#[derive(Debug)]
+struct State {
+    passphrase_path: Option<PathBuf>,
+    may_prompt: bool,
+    /// The one that was last added or that last matched comes first.
+    passphrases: Vec<Passphrase>,
+}
+
+impl Default for Keyring {
+    /// Takes the passphrase file from the environment, and never prompts.
+    fn default() -> Self {
+        Self::new(None, false)
+    }
+}
+
+impl Keyring {
+    /// Creates a keyring without reading anything. `passphrase_path` defaults to the variable
+    /// `ZKPOT_PASSPHRASE_FILE`, and then to the systemd credential `zkpot-passphrase`.
+    pub fn new(passphrase_path: Option<PathBuf>, may_prompt: bool) -> Self {
+        let variable = env::var_os("ZKPOT_PASSPHRASE_FILE").filter(|path| !path.is_empty());
+        let passphrase_path = passphrase_path
+            .or(variable.map(PathBuf::from))
+            .or_else(|| source::find_credential(PASSPHRASE_CREDENTIAL));
+        Self(Arc::new(Mutex::new(State { passphrase_path, may_prompt, passphrases: Vec::new() })))
+    }
+
+    /// Makes `passphrase` the first that is tried.
+    pub fn add_passphrase(&self, passphrase: Passphrase) {
+        let passphrases = &mut self.lock_state().passphrases;
+        let known = passphrases.extract_if(.., |known| *known == passphrase).next();
+        passphrases.insert(0, known.unwrap_or(passphrase));
+    }
+
+    /// Makes a missing passphrase an error from now on, for a process that runs unattended.
+    pub fn disable_prompt(&self) {
+        self.lock_state().may_prompt = false;
+    }
+
+    /// Returns the passphrase for a new file at `path`: the passphrase file's, or else a prompted one.
+    pub fn obtain_new_passphrase(&self, path: &Path) -> Result<Passphrase, FileError> {
+        self.read_passphrase_file()?.map_or_else(|| Passphrase::prompt_new(path), Ok)
+    }
+
+    /// Reads and parses a plain or encrypted file.
+    pub fn read_file<T: FileFormat>(&self, path: &Path) -> Result<T, FileError> {
+        encryption::read_file(path, |ciphertext| self.decrypt_bytes(ciphertext, path))
+    }
+
+    /// Returns the plaintext of a plain or encrypted file of about `max_length` bytes at most.
+    pub fn read_bytes(
+        &self,
+        path: &Path,
+        max_length: u64,
+    ) -> Result<Zeroizing<Vec<u8>>, FileError> {
+        attach_path(path, || match encryption::read_bytes(path, max_length)? {
+            bytes if encryption::is_encrypted(&bytes) => self.decrypt_bytes(&bytes, path),
+            bytes => Ok(bytes),
+        })
+    }
+
+    /// Returns whether a passphrase has been added, or obtained for an encrypted file.
+    pub fn has_passphrase(&self) -> bool {
+        self.get_last_passphrase().is_some()
+    }
+
+    /// Returns whether the option, the variable or the credential names a passphrase file.
+    pub fn has_passphrase_file(&self) -> bool {
+        self.lock_state().passphrase_path.is_some()
+    }
+
+    pub(crate) fn may_prompt(&self) -> bool {
+        self.lock_state().may_prompt
+    }
+
+    pub(crate) fn get_last_passphrase(&self) -> Option<Passphrase> {
+        self.lock_state().passphrases.first().cloned()
+    }
+
+    fn decrypt_bytes(&self, ciphertext: &[u8], path: &Path) -> Result<Plaintext, FileErrorKind> {
+        let report_failure = |message: &str| Err(FileErrorKind::Encryption(message.into()));
+        if !encryption::has_passphrase_recipient(ciphertext) {
+            return report_failure("the file is encrypted to an age key, expected a passphrase");
+        }
+        if let Some(plaintext) = self.try_passphrases(ciphertext)? {
+            return Ok(plaintext);
+        }
+        // The passphrase file may have been replaced together with the encrypted one.
+        let passphrase = match self.read_passphrase_file() {
+            Ok(None) if self.may_prompt() => {
+                let text = source::prompt_secret(&format!("Passphrase for {}", path.display()));
+                text.map(Passphrase::new).transpose()?
+            }
+            Ok(passphrase) => passphrase,
+            Err(error) => return report_failure(&format!("cannot read the passphrase: {error}")),
+        };
+        if let Some(passphrase) = passphrase {
+            self.add_passphrase(passphrase);
+        }
+        match self.try_passphrases(ciphertext)? {
+            Some(plaintext) => Ok(plaintext),
+            None if self.has_passphrase() => report_failure("wrong passphrase"),
+            None => report_failure(&format!(
+                "the file is encrypted; supply its passphrase with --passphrase-file, \
+                 ZKPOT_PASSPHRASE_FILE or the systemd credential {PASSPHRASE_CREDENTIAL}"
+            )),
+        }
+    }
+
+    fn try_passphrases(&self, ciphertext: &[u8]) -> Result<Option<Plaintext>, FileErrorKind> {
+        let passphrases = self.lock_state().passphrases.clone();
+        for passphrase in passphrases {
+            if let Some(plaintext) = encryption::decrypt_bytes(&passphrase, ciphertext)? {
+                self.add_passphrase(passphrase);
+                return Ok(Some(plaintext));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_passphrase_file(&self) -> Result<Option<Passphrase>, FileError> {
+        let path = self.lock_state().passphrase_path.clone();
+        path.as_deref().map(Passphrase::read_file).transpose()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("the lock is never held across a panic")
+    }
+}

@@ -1,0 +1,245 @@
+//! An Ed25519 key that stays in a PKCS #11 token. The vendor's module is loaded at run time.
+
+mod uri;
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, UserType};
+use cryptoki::slot::{Slot, TokenInfo};
+use cryptoki::types::AuthPin;
+use zkpot_files::FileError;
+use zkpot_ledger::{Digest, Ed25519, PublicKey, Signature, SignatureScheme};
+
+use self::uri::TokenUri;
+pub(crate) use self::uri::is_uri;
+use crate::source;
+
+const PIN_CREDENTIAL: &str = "zkpot-pin";
+/// The DER header of an octet string of 32 bytes. Some tokens omit it.
+const POINT_PREFIX: [u8; 2] = [0x04, 0x20];
+
+/// Why a token did not sign.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum TokenError {
+    #[error("invalid PKCS #11 URI: {0}")]
+    InvalidUri(String),
+    #[error("cannot load the PKCS #11 module {path}: {cause}")]
+    Module { path: String, cause: Error },
+    #[error("{match_count} PKCS #11 tokens match the URI, expected 1; the tokens are {labels:?}")]
+    TokenCount { match_count: usize, labels: Vec<String> },
+    #[error("{match_count} Ed25519 {class} keys in the PKCS #11 token match the URI, expected 1")]
+    KeyCount { match_count: usize, class: &'static str },
+    #[error("the public and private keys in the PKCS #11 token are not one Ed25519 key pair")]
+    KeyMismatch,
+    #[error(
+        "the PKCS #11 token needs a PIN; supply it with `pin-source` in the URI or the systemd \
+         credential {PIN_CREDENTIAL}"
+    )]
+    NoPin,
+    #[error("cannot read the PKCS #11 token's PIN: {0}")]
+    PinFile(#[from] FileError),
+    #[error("wrong PIN for the PKCS #11 token; it is not tried again")]
+    WrongPin,
+    #[error("the PKCS #11 token failed: {0}")]
+    Operation(String),
+}
+
+impl From<Error> for TokenError {
+    fn from(error: Error) -> Self {
+        Self::Operation(match error {
+            Error::Pkcs11(code, function) => format!("C_{function:?} returned {code:?}"),
+            error => error.to_string(),
+        })
+    }
+}
+
+/// A key pair in a token. After a failure it opens a new session and logs in again.
+pub(crate) struct TokenKey {
+    public_key: PublicKey,
+    /// A session serves one thread at a time.
+    state: Mutex<(Connector, Option<Login>)>,
+}
+
+struct Connector {
+    module: Pkcs11,
+    uri: TokenUri,
+    pin: Option<AuthPin>,
+    /// A token locks itself after a few wrong PINs.
+    is_pin_refused: bool,
+}
+
+struct Login {
+    session: Session,
+    private_key: ObjectHandle,
+    public_key: PublicKey,
+}
+
+impl TokenKey {
+    pub(crate) fn open(uri: &str, may_prompt: bool) -> Result<Self, TokenError> {
+        let uri = TokenUri::parse(uri)?;
+        let module = load_module(&uri)?;
+        let (_, token) = find_token(&module, &uri)?;
+        let pin = obtain_pin(&uri, &token, may_prompt)?;
+        let mut connector = Connector { module, uri, pin, is_pin_refused: false };
+        let login = connector.log_in()?;
+        Ok(Self { public_key: login.public_key, state: Mutex::new((connector, Some(login))) })
+    }
+
+    pub(crate) fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    pub(crate) fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
+        let mut state = self.state.lock().expect("the lock is never held across a panic");
+        let (connector, login) = &mut *state;
+        if let Some(Ok(signature)) = login.as_ref().map(|login| login.sign_message(message)) {
+            return Ok(signature);
+        }
+        *login = None;
+        let new_login = connector.log_in()?;
+        if new_login.public_key != self.public_key {
+            return Err(TokenError::Operation("it now holds another key".into()));
+        }
+        login.insert(new_login).sign_message(message)
+    }
+}
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("TokenKey").field(&self.public_key).finish()
+    }
+}
+
+impl Connector {
+    fn log_in(&mut self) -> Result<Login, TokenError> {
+        if self.is_pin_refused {
+            return Err(TokenError::WrongPin);
+        }
+        let (slot, token) = find_token(&self.module, &self.uri)?;
+        let session = self.module.open_ro_session(slot)?;
+        if token.login_required() {
+            match session.login(UserType::User, self.pin.as_ref()) {
+                Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
+                Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinLenRange, _)) => {
+                    self.is_pin_refused = true;
+                    return Err(TokenError::WrongPin);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Login::new(session, &self.uri)
+    }
+}
+
+impl Login {
+    fn new(session: Session, uri: &TokenUri) -> Result<Self, TokenError> {
+        let label = uri.get_bytes("object").map(|label| Attribute::Label(label.to_vec()));
+        let id = uri.get_bytes("id").map(|id| Attribute::Id(id.to_vec()));
+        let mut filter: Vec<_> = label.into_iter().chain(id).collect();
+        let private_key = find_key(&session, ObjectClass::PRIVATE_KEY, "private", &filter)?;
+        // The two objects of a key pair share their id, but not always their label.
+        let ids = session.get_attributes(private_key, &[AttributeType::Id])?;
+        if matches!(&ids[..], [Attribute::Id(id)] if !id.is_empty()) {
+            filter = ids;
+        }
+        let public_object = find_key(&session, ObjectClass::PUBLIC_KEY, "public", &filter)?;
+        let points = session.get_attributes(public_object, &[AttributeType::EcPoint])?;
+        let [Attribute::EcPoint(point)] = &points[..] else { return Err(TokenError::KeyMismatch) };
+        let public_key = match point.split_last_chunk() {
+            Some((prefix, key)) if prefix.is_empty() || prefix == POINT_PREFIX => PublicKey(*key),
+            _ => return Err(TokenError::KeyMismatch),
+        };
+        let login = Self { session, private_key, public_key };
+        // No hash of the ledger has this value, so the signature is good for nothing else.
+        let digest = Digest([0; 32]);
+        if !Ed25519.is_valid(&digest, &public_key, &login.sign_message(&digest.0)?) {
+            return Err(TokenError::KeyMismatch);
+        }
+        Ok(login)
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let signature = self.session.sign(&mechanism, self.private_key, message)?;
+        signature.try_into().map(Signature).map_err(|_| TokenError::KeyMismatch)
+    }
+}
+
+fn load_module(uri: &TokenUri) -> Result<Pkcs11, TokenError> {
+    let report_absence = || TokenError::InvalidUri("expected `?module-path=FILE`".into());
+    let path = uri.get_text("module-path")?.ok_or_else(report_absence)?;
+    let initialize_module = |module: Pkcs11| match module
+        .initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))
+    {
+        Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => Ok(module),
+        Err(error) => Err(error),
+    };
+    let module = Pkcs11::new(path).and_then(initialize_module);
+    let module = module.map_err(|cause| TokenError::Module { path: path.to_owned(), cause })?;
+    // Other keys may share the module, so it is never finalized, and must never be unloaded.
+    std::mem::forget(module.clone());
+    Ok(module)
+}
+
+fn find_token(module: &Pkcs11, uri: &TokenUri) -> Result<(Slot, TokenInfo), TokenError> {
+    let slots = module.get_slots_with_token()?.into_iter();
+    let tokens = slots.filter_map(|slot| Some((slot, module.get_token_info(slot).ok()?)));
+    let mut tokens: Vec<_> = tokens.filter(|(_, token)| token.token_initialized()).collect();
+    let labels = tokens.iter().map(|(_, token)| token.label().to_owned()).collect();
+    tokens.retain(|(slot, token)| {
+        uri.allows_value("token", token.label())
+            && uri.allows_value("manufacturer", token.manufacturer_id())
+            && uri.allows_value("model", token.model())
+            && uri.allows_value("serial", token.serial_number())
+            && uri.allows_value("slot-id", &slot.id().to_string())
+    });
+    match tokens.len() {
+        1 => Ok(tokens.remove(0)),
+        match_count => Err(TokenError::TokenCount { match_count, labels }),
+    }
+}
+
+fn find_key(
+    session: &Session,
+    class: ObjectClass,
+    class_name: &'static str,
+    filter: &[Attribute],
+) -> Result<ObjectHandle, TokenError> {
+    let kind = [Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS)];
+    match session.find_objects(&[&kind, filter].concat())?[..] {
+        [handle] => Ok(handle),
+        ref handles => Err(TokenError::KeyCount { match_count: handles.len(), class: class_name }),
+    }
+}
+
+/// Returns `None` for a token that needs no PIN, or has its own keypad.
+fn obtain_pin(
+    uri: &TokenUri,
+    token: &TokenInfo,
+    may_prompt: bool,
+) -> Result<Option<AuthPin>, TokenError> {
+    if let Some(pin) = uri.get_text("pin-value")? {
+        return Ok(Some(pin.into()));
+    }
+    let path = uri.get_text("pin-source")?.map(|source| {
+        PathBuf::from(
+            source.strip_prefix("file://").or(source.strip_prefix("file:")).unwrap_or(source),
+        )
+    });
+    if let Some(path) = path.or_else(|| source::find_credential(PIN_CREDENTIAL)) {
+        return Ok(Some(source::read_secret_file(&path)?));
+    }
+    if !token.login_required() || token.protected_authentication_path() {
+        return Ok(None);
+    }
+    let prompt = || source::prompt_secret(&format!("PIN for token {:?}", token.label()));
+    may_prompt.then(prompt).flatten().map(Some).ok_or(TokenError::NoPin)
+}

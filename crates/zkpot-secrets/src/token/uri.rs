@@ -1,0 +1,93 @@
+//! PKCS #11 URIs (RFC 7512).
+
+use std::collections::BTreeMap;
+
+use percent_encoding::percent_decode_str;
+use zeroize::Zeroizing;
+
+use super::TokenError;
+
+const SCHEME: &str = "pkcs11:";
+const PATH_ATTRIBUTES: [&str; 8] =
+    ["token", "manufacturer", "model", "serial", "slot-id", "object", "id", "type"];
+const QUERY_ATTRIBUTES: [&str; 3] = ["module-path", "pin-source", "pin-value"];
+
+pub(crate) fn is_uri(text: &str) -> bool {
+    text.get(..SCHEME.len()).is_some_and(|scheme| scheme.eq_ignore_ascii_case(SCHEME))
+}
+
+/// The decoded attributes of a URI.
+pub(super) struct TokenUri(BTreeMap<&'static str, Zeroizing<Vec<u8>>>);
+
+impl TokenUri {
+    /// An error quotes no part of `text`, which may hold a PIN.
+    pub(super) fn parse(text: &str) -> Result<Self, TokenError> {
+        let text = text.get(SCHEME.len()..).unwrap_or_default();
+        let (path, query) = text.split_once('?').unwrap_or((text, ""));
+        let mut attributes = BTreeMap::new();
+        let components = [(path, ';', &PATH_ATTRIBUTES[..]), (query, '&', &QUERY_ATTRIBUTES[..])];
+        for (component, separator, names) in components {
+            for attribute in component.split(separator).filter(|attribute| !attribute.is_empty()) {
+                let parsed = attribute.split_once('=').and_then(|(name, value)| {
+                    Some((*names.iter().find(|known| known.eq_ignore_ascii_case(name))?, value))
+                });
+                let (name, value) = parsed.ok_or_else(|| {
+                    let (path, query) = (PATH_ATTRIBUTES.join(", "), QUERY_ATTRIBUTES.join(", "));
+                    TokenError::InvalidUri(format!(
+                        "expected only the attributes {path}, and after `?` {query}"
+                    ))
+                })?;
+                let value = Zeroizing::new(percent_decode_str(value).collect());
+                if attributes.insert(name, value).is_some() {
+                    return Err(TokenError::InvalidUri(format!("`{name}` is repeated")));
+                }
+            }
+        }
+        if attributes.contains_key("pin-source") && attributes.contains_key("pin-value") {
+            return Err(TokenError::InvalidUri("it has both `pin-source` and `pin-value`".into()));
+        }
+        Ok(Self(attributes))
+    }
+
+    pub(super) fn get_bytes(&self, name: &str) -> Option<&[u8]> {
+        self.0.get(name).map(|value| &value[..])
+    }
+
+    pub(super) fn get_text(&self, name: &str) -> Result<Option<&str>, TokenError> {
+        let text = self.get_bytes(name).map(str::from_utf8).transpose();
+        text.map_err(|_| TokenError::InvalidUri(format!("`{name}` is not UTF-8")))
+    }
+
+    /// Returns whether the attribute `name` is absent or equals `actual`.
+    pub(super) fn allows_value(&self, name: &str, actual: &str) -> bool {
+        self.get_bytes(name).is_none_or(|expected| expected == actual.as_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_attributes() {
+        let uri = TokenUri::parse("pkcs11:token=My%20token;id=%01%ff?module-path=/a;b.so").unwrap();
+        assert!(uri.allows_value("token", "My token") && !uri.allows_value("token", "My"));
+        assert!(uri.allows_value("serial", "1"));
+        assert_eq!(uri.get_bytes("id").unwrap(), [1, 255]);
+        assert_eq!(uri.get_text("module-path").unwrap(), Some("/a;b.so"));
+    }
+
+    #[test]
+    fn refuses_unknown_and_conflicting_attributes_without_quoting_the_pin() {
+        for text in [
+            "pkcs11:tokn=a?pin-value=1234",
+            "pkcs11:pin-value=1234",
+            "pkcs11:?pin-value=12&1234",
+            "pkcs11:?pin-value=1234&pin-value=1234",
+            "pkcs11:?pin-value=1234&pin-source=file",
+        ] {
+            let message = TokenUri::parse(text).err().expect(text).to_string();
+            assert!(!message.contains("1234"), "{message}");
+        }
+    }
+}

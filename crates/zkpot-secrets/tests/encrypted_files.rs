@@ -1,0 +1,86 @@
+//! Encrypted files, and the number of key derivations that they cost.
+
+use std::fs;
+use std::path::Path;
+use std::time::Instant;
+
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{SecretKey, Signer};
+use zkpot_secrets::{Keyring, Passphrase, SecretDirectory};
+
+fn create_keyring(passphrase: &str) -> Keyring {
+    let keyring = Keyring::default();
+    keyring.add_passphrase(Passphrase::new(passphrase).unwrap());
+    keyring
+}
+
+fn write_key(path: &Path) -> SecretKey {
+    let key = SecretKey::generate();
+    Passphrase::new("correct").unwrap().write_file(&key, path, IfExists::Fail).unwrap();
+    key
+}
+
+#[test]
+fn derives_one_key_per_file_and_passphrase() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("key");
+    let key = write_key(&path).get_public_key();
+    let failure = format!("{}: wrong passphrase", path.display());
+    for (passphrase, expected) in [("correct", Ok(key)), ("other", Err(failure))] {
+        let keyring = create_keyring(passphrase);
+        let measure_read = || {
+            let (start_time, result) = (Instant::now(), keyring.read_file::<SecretKey>(&path));
+            let actual = result.map(|key| key.get_public_key()).map_err(|error| error.to_string());
+            assert_eq!(actual, expected);
+            start_time.elapsed()
+        };
+        let first_duration = measure_read();
+        assert!((0..5).map(|_| measure_read()).min().unwrap() < first_duration / 100);
+    }
+}
+
+#[test]
+fn refuses_a_damaged_or_hostile_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, keyring) = (directory.path().join("key"), create_keyring("correct"));
+    write_key(&path);
+    let original = fs::read(&path).unwrap();
+    let assert_failure = |bytes: &[u8], expected: &str| {
+        fs::write(&path, bytes).unwrap();
+        let message = keyring.read_file::<SecretKey>(&path).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    let index = original.windows(4).position(|window| window == b" 18\n").unwrap();
+    for work_factor in [" 21", " 63"] {
+        let bytes = [&original[..index], work_factor.as_bytes(), &original[index + 3..]].concat();
+        assert_failure(&bytes, "exceeds the limit of 2^20");
+    }
+    (20..original.len()).for_each(|length| assert_failure(&original[..length], "corrupted"));
+    let mut flipped = original.clone();
+    *flipped.last_mut().unwrap() ^= 1;
+    assert_failure(&flipped, "corrupted");
+    assert_failure(&[&original[..], &[0; 10_000]].concat(), "exceeds the limit of 1024 bytes");
+    #[allow(deprecated, reason = "users have such keys")]
+    let recipient = age::x25519::Identity::generate().to_public();
+    assert_failure(&age::encrypt(&recipient, b"").unwrap(), "encrypted to an age key");
+}
+
+#[test]
+fn a_directory_encrypts_its_plain_files_once_there_is_a_passphrase() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, keyring, key) = (root.path().join("a"), Keyring::default(), SecretKey::generate());
+    let directory = SecretDirectory::new(path.clone(), keyring.clone());
+    directory.write_file("first", &key).unwrap();
+    SecretKey::read_file(&path.join("first")).unwrap();
+    keyring.add_passphrase(Passphrase::new("correct").unwrap());
+    directory.write_file("second", &key).unwrap();
+
+    let reopened = SecretDirectory::new(path.clone(), create_keyring("correct"));
+    for name in ["first", "second"] {
+        assert!(fs::read(path.join(name)).unwrap().starts_with(b"age-encryption.org/v1\n"));
+        assert_eq!(reopened.read_file::<SecretKey>(name).unwrap().expose_seed(), key.expose_seed());
+    }
+    let locked = SecretDirectory::new(path.clone(), Keyring::default());
+    assert!(locked.write_file("third", &key).unwrap_err().to_string().contains("identity.age"));
+    assert!(!path.join("third").exists());
+}
