@@ -3,7 +3,7 @@
 ## Problem
 
 Keys and models were plain files, and clients needed a direct route to 31 validators. A bank's security review accepts neither.
-The fix must not cost a round: scrypt takes most of a second by design, and the agent reads its key and model every second.
+The fix must not cost a round: scrypt takes a second by design, and the agent reads its key and model every second.
 
 ## Encryption
 
@@ -12,6 +12,7 @@ recover a file without zkpot. The cost is 82 more packages in the lock file, man
 
 - The crate chooses the work factor by timing the machine, and accepts 16 times more. A file written on an idle machine could then be
   refused on a loaded one, and a fast machine would accept many GiB. We write 2^18 as the Go implementation does, and accept 2^20.
+- `key show` on an encrypted key took 0.96 to 1.02 s and 263 MiB in five runs, on a loaded AMD EPYC machine.
 - The crate's header parser starts again for every line, so we first parse at most 4 KiB.
 - The file key is cached by passphrase and scrypt stanza. Failures are cached too: otherwise a file with the wrong passphrase
   would make the agent run scrypt continuously.
