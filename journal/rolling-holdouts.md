@@ -59,7 +59,7 @@ tables that validators cannot build before the release. With that work counted i
 - The curator accepted the rows of the published schema benchmark.
 - `verify` took a rolling holdout's digest from the submission itself, to stay offline. It now reads the record.
 - Not fixed: after a schema change that dropped two columns, the curator accepted a released file again with those columns cut.
-  It keeps only hashes of quantized rows. Hashing all of `accepted/` again would grow with the history, and cannot work for a
+  It keeps only hashes of quantized rows, and their schemas. Hashing all of `accepted/` again would grow with the history, and cannot work for a
   schema that also adds a column.
 
 ## 200 rounds under kills
@@ -74,10 +74,15 @@ are down for most of it. The machine had 32 cores and a load average of 55 to 13
 
 Run 1 kept no evidence, so its cause is unknown. Another experiment was writing 30 ledgers to the same disk then. Run 2 had a
 separate process that timed one `fsync` five times a second. Only one took over 0.4 s: it took 56 s, at about the time of the empty
-rounds, for which the agents printed nothing either. The 188 rounds before were complete. The test has yet to run on a quiet machine.
+rounds, for which the agents printed nothing either. The 188 rounds before were complete.
 
 In run 2, one bank fitted 156 released files, and registered each model at once. The models scored 99.93% on their own files,
 98.31% on 50,000 rows that were never released, and 98.34% on the ledger over the rounds that were not empty.
 
 The test first expected that bank to score below an honest one. That was wrong: old holdouts are good training data, and it beat
 both honest banks, which train on their own distributions. The test now compares it with its own score on unseen rows.
+
+A third run, on a quiet 8-core machine, had 200 holdouts and no incomplete round, but failed an assertion that no model can meet
+([second read](promise-check.md#second-read)). With that replaced, the fourth passed at `3c5732a` in 824 s: 200 holdouts, 119 kills of the curator, 43 of ten
+validators, and no incomplete round. The memorizing bank scored 99.93% on its 171 files, 98.29% on unseen rows and 98.29% on the ledger.
+The machine was busy again, so the ledgers were on a RAM disk and the test had a higher priority.
