@@ -33,6 +33,10 @@ impl Threshold {
         self.0
     }
 
+    pub(crate) fn round_to_float32(self) -> Self {
+        Self((self.0 as f32).clamp(f32::MIN_POSITIVE, 1f32.next_down()).into())
+    }
+
     /// Returns the threshold as log-odds.
     pub fn to_logit(self) -> f64 {
         (self.0 / (1.0 - self.0)).ln()

@@ -86,11 +86,6 @@ fn exports_predict_as_their_python_models_do() {
 #[test]
 fn unsupported_models_name_the_node_and_the_remedy() {
     for (name, node, remedy) in [
-        (
-            "sklearn_unsupported_forest",
-            "(TreeEnsembleClassifier)",
-            "tree ensembles cannot be proven",
-        ),
         ("sklearn_unsupported_tanh", "node \"Tanh\"", "use ReLU"),
         ("sklearn_unsupported_multiclass", "(LinearClassifier)", "found 3 class scores"),
         ("torch_unsupported_gelu", "(Gelu)", "use ReLU"),

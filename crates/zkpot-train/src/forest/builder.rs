@@ -61,6 +61,7 @@ impl<'a> ForestBuilder<'a> {
             return Err(SourceForestError::TooLarge { item: "inputs", max: MAX_INPUT_COUNT }.into());
         }
         let input = create_input(self)?;
+        self.add_size(input.count_items())?;
         let column = self.get_column(input.column_index);
         if input.operations.contains(&Operation::ReadNumber)
             && let Some(category) = find_text_category(column)

@@ -1,6 +1,7 @@
 //! How a source forest computes each of its inputs from one cell.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_model::{FeatureColumn, normalize_category};
@@ -120,7 +121,7 @@ pub(crate) enum Operation {
     Convert(InputType),
     /// Replaces a value by its entry. The keys are ascending.
     Lookup {
-        entries: Vec<(f64, Option<f64>)>,
+        entries: Arc<[(f64, Option<f64>)]>,
         missing: Option<f64>,
         default: Option<f64>,
     },
@@ -155,7 +156,15 @@ impl Operation {
         entries.sort_by(|first, second| first.0.total_cmp(&second.0));
         entries.dedup_by_key(|entry| entry.0);
         let default = to_option(default);
-        Self::Lookup { entries, missing: missing.first().map_or(default, |entry| entry.1), default }
+        Self::Lookup {
+            entries: entries.into(),
+            missing: missing.first().map_or(default, |entry| entry.1),
+            default,
+        }
+    }
+
+    pub fn new_constant(value: f64) -> Self {
+        Self::Push(to_option(value))
     }
 
     pub fn new_replacement(from: f64, to: f64) -> Self {
@@ -235,6 +244,15 @@ pub(crate) struct ForestInput {
 impl ForestInput {
     pub fn new(column_index: usize, operations: impl Into<Vec<Operation>>) -> Self {
         Self { column_index, operations: operations.into() }
+    }
+
+    /// Returns the number of operations and of entries in them.
+    pub fn count_items(&self) -> usize {
+        let count_items = |operation: &Operation| match operation {
+            Operation::Lookup { entries, .. } => 1 + entries.len(),
+            _ => 1,
+        };
+        self.operations.iter().map(count_items).sum()
     }
 
     /// Returns the input's value, or NaN for a missing one. `stack` is scratch space.

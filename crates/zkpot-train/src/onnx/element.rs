@@ -6,6 +6,7 @@ use super::data_type::DataType;
 use super::error::{NodeError, unsupported};
 use super::form::{AffineForm, Condition};
 use super::link::{Function, apply_link, compute_limits, find_boundary, is_increasing};
+use crate::forest::input::ForestInput;
 
 const MAX_LINK_LENGTH: usize = 32;
 
@@ -22,6 +23,8 @@ pub(super) enum Element {
     SumExp(Rc<[AffineForm; 2]>),
     /// The logarithm of [`Self::SumExp`].
     LogSumExp(Rc<[AffineForm; 2]>),
+    /// A function of one column, before a tree ensemble.
+    Feature(Rc<ForestInput>),
 }
 
 /// `link(form)`, where the link is monotone. It never starts with an affine function.
@@ -125,12 +128,13 @@ impl Element {
         let link_size =
             if let Self::Score(score) = self { size_of_val(&score.link[..]) } else { 0 };
         let weight_count: usize = self.get_forms().iter().map(|form| form.weights.len()).sum();
-        1 + weight_count + link_size / size_of::<f64>()
+        let operation_count = self.as_feature().map_or(0, |feature| feature.operations.len());
+        1 + operation_count + weight_count + link_size / size_of::<f64>()
     }
 
     fn get_forms(&self) -> &[AffineForm] {
         match self {
-            Self::Number(_) | Self::Text(_) => &[],
+            Self::Number(_) | Self::Text(_) | Self::Feature(_) => &[],
             Self::Score(score) => std::slice::from_ref(&score.form),
             Self::Choice(choice) => std::slice::from_ref(&choice.condition.form),
             Self::SumExp(forms) | Self::LogSumExp(forms) => &forms[..],
@@ -162,6 +166,10 @@ impl Element {
             Self::Text(text) => Ok(text.to_string()),
             _ => Ok((self.get_number()? + 0.0).to_string()),
         }
+    }
+
+    pub fn as_feature(&self) -> Option<&ForestInput> {
+        if let Self::Feature(feature) = self { Some(feature) } else { None }
     }
 
     pub fn as_affine_form(&self) -> Option<&AffineForm> {

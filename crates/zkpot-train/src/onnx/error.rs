@@ -4,7 +4,7 @@ use std::io;
 
 use zkpot_model::ArchitectureError;
 
-use crate::FloatModelError;
+use crate::{FloatModelError, SourceForestError};
 
 /// An ONNX file that cannot be imported.
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +52,8 @@ pub enum NodeError {
     Unsupported { remedy: &'static str },
     #[error("{0}; train a network within these limits")]
     Architecture(#[from] ArchitectureError),
+    #[error(transparent)]
+    Forest(#[from] SourceForestError),
     #[error("found {actual} class scores; train a binary classifier, with 1 or 2 outputs")]
     ClassCount { actual: usize },
     #[error(
@@ -88,9 +90,22 @@ pub(super) mod unsupported {
         NodeError::Unsupported { remedy }
     }
 
-    pub const TREES: NodeError = describe_unsupported(
-        "tree ensembles cannot be proven; train a logistic regression or a ReLU network, such as \
-         MLPClassifier",
+    pub const TREE_PREPROCESSING: NodeError = describe_unsupported(
+        "before a tree ensemble, each step must act on one column at a time, as scalers, imputers \
+         and encoders do; drop this step, or make its results columns of the benchmark",
+    );
+    pub const STACKED_TREES: NodeError = describe_unsupported(
+        "a tree ensemble that feeds or follows another model cannot be proven; export it alone",
+    );
+    pub const TREE_AGGREGATION: NodeError =
+        describe_unsupported("only the sum or the average of trees can be proven");
+    pub const TREE_BASE_VALUES: NodeError = describe_unsupported(
+        "ONNX runtimes disagree on two base values for the weights of one class; export the model \
+         with one",
+    );
+    pub const TREE_REGRESSOR: NodeError = describe_unsupported(
+        "a regressor has no classes; train a classifier or, if this output is a classifier's \
+         log-odds, pass --threshold 0.5",
     );
     pub const ACTIVATION: NodeError =
         describe_unsupported("this activation cannot be proven; use ReLU in every hidden layer");

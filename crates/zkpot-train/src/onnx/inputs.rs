@@ -12,7 +12,7 @@ use super::form::AffineForm;
 use super::interpreter::Interpreter;
 use super::proto::{GraphProto, ValueInfoProto};
 use super::tensor::Tensor;
-use crate::InputType;
+use super::trees;
 use crate::names::match_names;
 
 /// Defines each input that a node reads as columns of `schema`, in their original units.
@@ -68,9 +68,17 @@ pub(super) fn bind_inputs<'a>(
     let mut remaining_columns = columns.into_iter();
     for (input, shape) in inputs.into_iter().zip(shapes) {
         let describe_failure = |cause| OnnxError::Tensor { name: input.name.clone(), cause };
-        let (data_type, input_type) = get_input_type(input).map_err(describe_failure)?;
+        let data_type = get_data_type(input).map_err(describe_failure)?;
         let mut elements = Vec::new();
         for index in remaining_columns.by_ref().take(count_row_elements(&shape)) {
+            if interpreter.forest.is_some() {
+                elements.push(trees::read_column(index, data_type));
+                continue;
+            }
+            let text_error =
+                || NodeError::DataType { name: input.name.clone(), data_type: data_type as i32 };
+            let input_type =
+                data_type.to_input_type().ok_or_else(|| describe_failure(text_error()))?;
             interpreter.inputs[index].input_type = input_type;
             let form = AffineForm::from_variable(&hidden_layers, index, schema.get_feature_count());
             elements.push(Element::from(form));
@@ -82,10 +90,9 @@ pub(super) fn bind_inputs<'a>(
     Ok(())
 }
 
-fn get_input_type(input: &ValueInfoProto) -> Result<(DataType, InputType), NodeError> {
+fn get_data_type(input: &ValueInfoProto) -> Result<DataType, NodeError> {
     let code = input.get_type_code().unwrap_or(DataType::Float64 as i32);
     DataType::from_repr(code)
-        .and_then(|data_type| Some((data_type, data_type.to_input_type()?)))
         .ok_or_else(|| NodeError::DataType { name: input.name.clone(), data_type: code })
 }
 

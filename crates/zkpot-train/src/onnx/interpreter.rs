@@ -10,6 +10,7 @@ use super::error::{NodeError, OnnxError};
 use super::operators::evaluate_operator;
 use super::proto::{AttributeProto, GraphProto, NodeProto, TensorProto};
 use super::tensor::Tensor;
+use super::trees::ForestState;
 use crate::SourceInput;
 
 /// The most coefficients that all nodes read and produce together. It bounds time and memory.
@@ -24,6 +25,8 @@ pub(super) struct Interpreter<'a> {
     pub classes: Option<[Element; 2]>,
     /// How the graph reads each column of the schema.
     pub inputs: Vec<SourceInput>,
+    /// The trees so far, if the graph has a tree ensemble.
+    pub forest: Option<ForestState<'a>>,
     /// The nodes that could not be evaluated. They matter only if a required output depends on them.
     pub failures: Vec<OnnxError>,
     /// The index in `failures` of the reason why a tensor has no value.
@@ -40,6 +43,7 @@ impl<'a> Interpreter<'a> {
             batch_size: None,
             classes: None,
             inputs: vec![SourceInput::default(); feature_count],
+            forest: None,
             failures: Vec::new(),
             failure_indexes: HashMap::new(),
             initializers: graph
@@ -54,6 +58,12 @@ impl<'a> Interpreter<'a> {
 
     pub fn is_initializer(&self, name: &str) -> bool {
         self.initializers.contains_key(name)
+    }
+
+    /// Returns whether the tensor `name` has an [`Element::Feature`].
+    pub fn has_features(&self, name: &str) -> bool {
+        let mut elements = self.tensors.get(name).into_iter().flat_map(|tensor| &tensor.elements);
+        elements.any(|element| element.as_feature().is_some())
     }
 
     /// Returns the index in `failures` of the first failed node on which `name` depends.

@@ -1,4 +1,4 @@
-//! Imports linear and ReLU classifiers from ONNX.
+//! Imports linear, ReLU and tree classifiers from ONNX.
 //!
 //! The importer matches no exporter's patterns. It evaluates the graph on one symbolic row, holding
 //! each element as a monotone function of an affine form of the latest hidden layer. Any chain of
@@ -19,6 +19,7 @@ mod proto;
 mod tensor;
 #[cfg(test)]
 mod tests;
+mod trees;
 
 use std::path::Path;
 
@@ -29,6 +30,7 @@ pub use self::error::{NodeError, OnnxError};
 use self::form::list_layers;
 use self::interpreter::Interpreter;
 use self::proto::{GraphProto, ModelProto};
+use self::trees::ForestState;
 use crate::{FloatModel, ImportOptions, SourceModel, SourceNetwork};
 
 const MAX_NODE_COUNT: usize = 2_000;
@@ -46,25 +48,20 @@ pub(crate) fn import_graph(
     schema: &FeatureSchema,
     options: &ImportOptions,
 ) -> Result<SourceModel, OnnxError> {
-    Ok(fold_graph(graph, directory, schema, options)?.into())
-}
-
-fn fold_graph(
-    graph: &GraphProto,
-    directory: Option<&Path>,
-    schema: &FeatureSchema,
-    options: &ImportOptions,
-) -> Result<SourceNetwork, OnnxError> {
     let node_count = graph.nodes.len() + graph.inputs.len() + graph.outputs.len();
     if node_count > MAX_NODE_COUNT {
         return Err(OnnxError::NodeCount { actual: node_count, max: MAX_NODE_COUNT });
     }
     let mut interpreter = Interpreter::new(graph, directory, schema.get_feature_count());
+    interpreter.forest = ForestState::new(graph, schema);
     inputs::bind_inputs(&mut interpreter, graph, schema, &options.input_columns)?;
     for node in &graph.nodes {
         interpreter.run_node(node)?;
     }
+    if interpreter.forest.is_some() {
+        return Ok(trees::build_forest(interpreter, graph, options)?.into());
+    }
     let condition = outputs::find_positive_condition(&mut interpreter, graph, options)?;
     let network = FloatModel::new(list_layers(&[condition.form]))?;
-    Ok(SourceNetwork::from_imported(network, interpreter.inputs, condition.boundary))
+    Ok(SourceNetwork::from_imported(network, interpreter.inputs, condition.boundary).into())
 }

@@ -49,7 +49,10 @@ fn fold_nodes(
     let declare = |name: &str| vec![ValueInfoProto { name: name.into(), value_type: None }];
     let outputs = declare(&nodes.last().unwrap().outputs[0]);
     let graph = GraphProto { nodes, initializers, inputs: declare("x"), outputs };
-    fold_graph(&graph, None, &create_schema(), &ImportOptions::default())
+    match import_graph(&graph, None, &create_schema(), &ImportOptions::default())? {
+        SourceModel::Network(network) => Ok(network),
+        forest => panic!("expected a network, found {forest:?}"),
+    }
 }
 
 fn fold_text(nodes: &[&str]) -> Result<SourceNetwork, OnnxError> {

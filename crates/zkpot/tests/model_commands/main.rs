@@ -177,13 +177,9 @@ fn onnx_models_match_onnxruntime_on_card_data_and_are_provable() {
         serde_json::from_slice(&expectations).unwrap();
     assert!(expectations.len() >= 8);
     for (name, expectation) in expectations {
-        let result = workspace
-            .run_command(&format!("model import models/{name} --benchmark public --output {name}"));
-        if name.contains("lightgbm") {
-            assert!(result.unwrap_err().contains("(TreeEnsembleClassifier): tree ensembles"));
-            continue;
-        }
-        result.unwrap();
+        workspace
+            .run_command(&format!("model import models/{name} --benchmark public --output {name}"))
+            .unwrap();
         workspace
             .run_command(&format!(
                 "model evaluate {name} --benchmark public --predictions {name}.csv"

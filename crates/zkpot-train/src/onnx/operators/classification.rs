@@ -55,7 +55,7 @@ pub(super) fn apply_svm_classifier(node: &mut Node) -> Result<Outputs, NodeError
     Ok(vec![look_up_label(&classes, class_index), Err(unsupported::UNSPECIFIED_SCORES)])
 }
 
-pub(super) fn apply_softmax(logits: &Tensor, axis: i64) -> Result<Tensor, NodeError> {
+pub(in crate::onnx) fn apply_softmax(logits: &Tensor, axis: i64) -> Result<Tensor, NodeError> {
     let [first, second] = get_class_scores(logits, axis)?;
     let differences = vec![first.subtract_element(&second)?, second.subtract_element(&first)?];
     Tensor::from_elements(logits.get_shape().into(), differences, logits.data_type)?
@@ -127,7 +127,10 @@ fn read_matrix(
     values.reshape_to(vec![values.get_element_count() / column_count.max(1), column_count])
 }
 
-fn look_up_label(classes: &Tensor, class_index: Element) -> Result<Tensor, NodeError> {
+pub(in crate::onnx) fn look_up_label(
+    classes: &Tensor,
+    class_index: Element,
+) -> Result<Tensor, NodeError> {
     gather_elements(
         classes,
         &Tensor::from_elements(vec![1], vec![class_index], DataType::Int64)?,
@@ -135,7 +138,7 @@ fn look_up_label(classes: &Tensor, class_index: Element) -> Result<Tensor, NodeE
     )
 }
 
-fn read_classes(
+pub(in crate::onnx) fn read_classes(
     node: &mut Node,
     integer_attribute_name: &'static str,
 ) -> Result<Tensor, NodeError> {

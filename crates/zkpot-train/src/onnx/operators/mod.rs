@@ -1,7 +1,7 @@
 //! The supported operators, as functions on symbolic tensors.
 
 mod affine;
-mod classification;
+pub(super) mod classification;
 mod elementwise;
 mod layout;
 
@@ -10,12 +10,16 @@ use super::error::{NodeError, unsupported};
 use super::interpreter::Node;
 use super::link::Function;
 use super::tensor::Tensor;
+use super::trees;
 
 /// The outputs of a node. One of them may be unsupported while those before it are valid.
-type Outputs = Vec<Result<Tensor, NodeError>>;
+pub(super) type Outputs = Vec<Result<Tensor, NodeError>>;
 
 /// Returns the outputs of `node`.
 pub(super) fn evaluate_operator(node: &mut Node) -> Result<Outputs, NodeError> {
+    if let Some(outputs) = trees::evaluate_operator(node) {
+        return outputs;
+    }
     let output = match (node.proto.domain.as_str(), node.proto.operator.as_str()) {
         ("" | "ai.onnx", operator) => evaluate_standard_operator(node, operator),
         ("ai.onnx.ml", "LinearClassifier") => return classification::apply_linear_classifier(node),
@@ -118,7 +122,6 @@ fn describe_unsupported(operator: &str) -> NodeError {
         | "HardSwish" | "ThresholdedRelu" => unsupported::ACTIVATION,
         "LinearRegressor" | "SVMRegressor" => unsupported::REGRESSOR,
         "MatMulInteger" => unsupported::QUANTIZED,
-        _ if operator.starts_with("TreeEnsemble") => unsupported::TREES,
         _ if operator.to_lowercase().contains("quantize") || operator.starts_with("QLinear") => {
             unsupported::QUANTIZED
         }

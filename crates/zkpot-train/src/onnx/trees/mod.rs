@@ -1,0 +1,121 @@
+//! Imports graphs that have a tree ensemble.
+//!
+//! Before the ensemble, each element is an [`Element::Feature`]: a function of one column. The
+//! ensemble's sums are then the variables of affine forms, so the operators after it and the
+//! decision rule are read as those of a network are.
+
+mod ensemble;
+mod nodes;
+mod preprocessing;
+
+use std::rc::Rc;
+
+use zkpot_model::{FeatureSchema, Tree};
+
+use super::data_type::DataType;
+use super::element::Element;
+use super::error::{NodeError, OnnxError, unsupported};
+use super::interpreter::{Interpreter, Node};
+use super::operators::Outputs;
+use super::outputs::find_positive_condition;
+use super::proto::{GraphProto, NodeProto};
+use crate::forest::input::{ForestInput, Operation};
+use crate::forest::{ForestBuilder, SourceSplit};
+use crate::{FloatLayer, ImportOptions, SourceForest, Threshold};
+
+/// A binary classifier has one sum, or one per class.
+const TARGET_COUNT: usize = 2;
+
+/// The trees of one node, whose leaves have a weight for each target.
+type Ensemble = Vec<Tree<SourceSplit, [f64; TARGET_COUNT]>>;
+
+/// The trees that the interpreter has met.
+pub(super) struct ForestState<'a> {
+    builder: ForestBuilder<'a>,
+    /// Variable `TARGET_COUNT * index + target` is a sum of the ensemble at `index`.
+    ensembles: Vec<Ensemble>,
+    ensemble_node_count: usize,
+    /// The empty list of layers, whose address identifies the forms over the sums.
+    hidden_layers: Rc<Vec<FloatLayer>>,
+}
+
+impl<'a> ForestState<'a> {
+    /// Returns `None` if `graph` has no tree ensemble.
+    pub fn new(graph: &GraphProto, schema: &'a FeatureSchema) -> Option<Self> {
+        let ensemble_node_count = graph.nodes.iter().filter(|node| is_ensemble(node)).count();
+        (ensemble_node_count > 0).then(|| Self {
+            builder: ForestBuilder::new(schema),
+            ensembles: Vec::new(),
+            ensemble_node_count,
+            hidden_layers: Rc::default(),
+        })
+    }
+}
+
+fn is_ensemble(node: &NodeProto) -> bool {
+    node.domain == "ai.onnx.ml"
+        && matches!(
+            node.operator.as_str(),
+            "TreeEnsemble" | "TreeEnsembleClassifier" | "TreeEnsembleRegressor"
+        )
+}
+
+fn get_state<'a, 'b>(node: &'b mut Node<'a, '_>) -> &'b mut ForestState<'a> {
+    node.interpreter.forest.as_mut().expect("the graph has a tree ensemble")
+}
+
+/// Returns the element that an input of `data_type` makes of a column.
+pub(super) fn read_column(column_index: usize, data_type: DataType) -> Element {
+    let operations = match data_type.to_input_type() {
+        Some(input_type) => vec![Operation::ReadNumber, Operation::Convert(input_type)],
+        None => vec![Operation::ReadCategory],
+    };
+    Element::Feature(Rc::new(ForestInput::new(column_index, operations)))
+}
+
+/// Returns the outputs of a tree ensemble or of its preprocessing, and `None` for any other node.
+pub(super) fn evaluate_operator(node: &mut Node) -> Option<Result<Outputs, NodeError>> {
+    node.interpreter.forest.as_ref()?;
+    if is_ensemble(node.proto) {
+        return Some(ensemble::apply_ensemble(node));
+    }
+    Some(preprocessing::evaluate_operator(node)?.map(|output| vec![Ok(output)]))
+}
+
+/// Returns the forest that decides as the outputs of `graph` do, after its nodes have run.
+pub(super) fn build_forest(
+    mut interpreter: Interpreter,
+    graph: &GraphProto,
+    options: &ImportOptions,
+) -> Result<SourceForest, OnnxError> {
+    let describe_failure = |cause| OnnxError::Tensor { name: graph.outputs[0].name.clone(), cause };
+    // A share of votes often equals the threshold, and the graph holds it as float32.
+    let threshold = options.threshold.map(Threshold::round_to_float32);
+    let condition = find_positive_condition(
+        &mut interpreter,
+        graph,
+        &ImportOptions { threshold, ..options.clone() },
+    )?;
+    let is_bare_sum = |name: &str, interpreter: &mut Interpreter| {
+        interpreter.load_tensor(name).is_ok_and(|tensor| matches!(&tensor.list_elements()[..], [element] if element.as_affine_form().is_some()))
+    };
+    if threshold.is_none()
+        && graph.outputs.iter().all(|output| is_bare_sum(&output.name, &mut interpreter))
+    {
+        return Err(describe_failure(unsupported::TREE_REGRESSOR));
+    }
+    let state = interpreter.forest.expect("the graph has a tree ensemble");
+    let form = &condition.form;
+    if !Rc::ptr_eq(&form.hidden_layers, &state.hidden_layers) {
+        return Err(describe_failure(unsupported::STACKED_TREES));
+    }
+    let trees = state.ensembles.into_iter().enumerate().flat_map(|(index, trees)| {
+        let [first, second] = [0, 1].map(|target| form.weights[TARGET_COUNT * index + target]);
+        trees
+            .into_iter()
+            .map(move |tree| tree.map_leaves(|weights| first * weights[0] + second * weights[1]))
+    });
+    let trees = trees.filter(|tree| tree.iter_leaf_values().any(|value| value != 0.0)).collect();
+    let forest = state.builder.build_forest(trees, condition.boundary - form.bias);
+    forest.map_err(|cause| describe_failure(cause.into()))
+}
