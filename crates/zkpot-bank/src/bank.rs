@@ -26,6 +26,10 @@ pub enum Progress {
     ProofTooLate { round: Round },
     #[strum(to_string = "Round {round} closed before the submission arrived")]
     SubmissionTooLate { round: Round },
+    #[strum(to_string = "Registered the model in round {round}")]
+    Registered { round: Round },
+    #[strum(to_string = "Round {round} has no holdout that admits the model; waiting for the next")]
+    AwaitingHoldout { round: Round },
 }
 
 /// One bank, with its key, state directory and connections. Clones share them.
@@ -35,7 +39,7 @@ pub struct Bank {
     /// The copies of models that later rounds need.
     pub(crate) models: Arc<SecretDirectory>,
     pub(crate) report_progress: Arc<dyn Fn(Progress) + Send + Sync>,
-    /// Held by the running proof, which continues even if its future is dropped.
+    /// Held by the running proof, which stops shortly after its future is dropped.
     pub(crate) prover_lock: Arc<Mutex<()>>,
 }
 
@@ -71,7 +75,7 @@ impl Bank {
 
     /// Learns the configuration changes. If no validator answers, the stored ones apply, and the
     /// next request reports the failure.
-    pub(crate) async fn try_synchronize(&self) -> Result<(), BankError> {
+    pub async fn try_synchronize(&self) -> Result<(), BankError> {
         match self.session.synchronize().await {
             Ok(_) | Err(SessionError::Read(_)) => Ok(()),
             Err(error) => Err(error.into()),

@@ -55,6 +55,8 @@ pub enum BankError {
     ReceiptBeforeCheckpoint(ChainError),
     #[error("the receipt is invalid: {0}")]
     InvalidReceipt(ChainError),
+    #[error("cannot start the prover's threads: {0}")]
+    ProverThreads(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
     Prove(#[from] ProveError),
     #[error(transparent)]

@@ -12,7 +12,7 @@ use zkpot_ledger::{
     Submission, Transaction,
 };
 use zkpot_model::{Benchmark, PrivateModel, ProofVersion};
-use zkpot_proof::Prover;
+use zkpot_proof::{CancellationGuard, Prover};
 
 use crate::memory::check_prover_memory;
 use crate::round_choice::prove_before_deadline;
@@ -121,11 +121,14 @@ impl Bank {
         })?;
         let guard = Arc::clone(&self.prover_lock).lock_owned().await;
         let (bank, model) = (self.clone(), model.clone());
+        let cancellation = CancellationGuard::default();
+        let token = cancellation.create_token();
         let proof = spawn_blocking(move || {
             let _guard = guard;
-            bank.run_prover(round, benchmark, &model)
+            token.run_cancellable(|| bank.run_prover(round, benchmark, &model))
         });
-        let transaction = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
+        let result = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
+        let transaction = result.expect("only dropping this future cancels the proof")?;
         let key = self.session.get_key()?;
         let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
         key.check_signatures().map_err(SessionError::from)?;

@@ -6,6 +6,7 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use super::cancellation::check_cancellation;
 use super::generators::{get_message_generator, multiply_blinding_generator};
 use super::polynomial::Polynomial;
 use crate::field::{Field, encode_field, reduce_wide_bytes, to_scalar};
@@ -49,6 +50,7 @@ pub(crate) trait Channel {
     fn get_writer(&mut self) -> &mut ProofWriter;
 
     fn draw_challenge(&mut self) -> Field {
+        check_cancellation();
         self.get_writer().transcript.draw_challenge()
     }
 

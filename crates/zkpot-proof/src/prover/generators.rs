@@ -8,6 +8,7 @@ use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use rayon::prelude::*;
 use zkpot_simd::{Backend, BlindingBase, MsmTerm, PointList};
 
+use super::cancellation::check_cancellation;
 use crate::field::{Field, ONE, to_scalar};
 use crate::generators::{BLINDING_GENERATOR, derive_column_generator, derive_column_seed};
 use crate::layout::MAX_COLUMN_BITS;
@@ -16,6 +17,9 @@ use crate::verifier::opening::build_folding_table;
 /// Folding costs about twice as much per point as a round's cross terms, however many challenges it
 /// applies, so it is batched. See `journal/prover-performance.md`.
 const ROUNDS_PER_FOLD: usize = 3;
+
+/// The number of rows that are committed between two checks for cancellation.
+const ROWS_PER_BATCH: usize = 1024;
 
 /// The number of generators that are cached for hidden messages, which covers common shapes.
 const CACHED_MESSAGE_GENERATOR_COUNT: usize = 512;
@@ -64,7 +68,15 @@ pub(crate) fn commit_digit_rows(rows: &[&[u8]], blindings: &[Field]) -> Vec<Comp
     });
     let blindings: Vec<_> = blindings.iter().copied().map(to_scalar).collect();
     let column_count = rows.iter().map(|row| row.len()).max().unwrap_or(0);
-    load_generators(column_count).commit_rows(rows, blinding_base, &blindings)
+    assert_eq!(blindings.len(), rows.len(), "blindings must have one entry per row");
+    let commit_batch = |(rows, blindings)| {
+        check_cancellation();
+        load_generators(column_count).commit_rows(rows, blinding_base, blindings)
+    };
+    rows.chunks(ROWS_PER_BATCH)
+        .zip(blindings.chunks(ROWS_PER_BATCH))
+        .flat_map(commit_batch)
+        .collect()
 }
 
 /// The generator vector of the inner-product argument, which each challenge halves.

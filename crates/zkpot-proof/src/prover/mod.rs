@@ -3,6 +3,7 @@
 //! [`prove_table`] lists the steps. They read the witness through [`DigitTable`] and send messages
 //! through [`Channel`], so a test can replace either one to build a cheating prover.
 
+pub(crate) mod cancellation;
 pub(crate) mod channel;
 #[cfg(test)]
 pub(crate) mod field_table;
