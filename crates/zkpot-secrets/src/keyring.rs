@@ -93,7 +93,8 @@ impl Keyring {
         self.lock_state().may_prompt
     }
 
-    pub(crate) fn get_last_passphrase(&self) -> Option<Passphrase> {
+    /// Returns the passphrase that was last added, or that last decrypted a file.
+    pub fn get_last_passphrase(&self) -> Option<Passphrase> {
         self.lock_state().passphrases.first().cloned()
     }
 

@@ -30,7 +30,7 @@ impl Decision {
         trees: Vec<SourceTree>,
         options: &ImportOptions,
     ) -> Result<SourceForest, ImportError> {
-        let is_second_positive = match self.classes {
+        let is_second_positive = match self.classes.or_else(|| options.classes.clone()) {
             Some(classes) => {
                 find_positive_class(&classes, options)
                     .ok_or(ImportError::PositiveClass { classes })?

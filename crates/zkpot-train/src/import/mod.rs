@@ -33,6 +33,8 @@ pub struct ImportOptions {
     pub input_columns: Vec<String>,
     /// The positive class, if the model's classes are not 1 and 0 or Boolean words.
     pub positive_label: Option<String>,
+    /// The labels of classes 0 and 1 in a LightGBM or XGBoost model, whose file lacks them.
+    pub classes: Option<[String; 2]>,
     /// Replaces the model's own decision rule.
     pub threshold: Option<Threshold>,
 }

@@ -20,6 +20,7 @@ use super::Arguments;
 use super::banks::{Banks, Cheat, Dataset, Request};
 use super::plan::{CUTOFF_ROUND, Plan, RELEASE_ROUND};
 use super::report::{Report, Response, RoundReport};
+use crate::runtime::get_program_path;
 use crate::terminal::create_progress_bar;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
@@ -41,7 +42,7 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
     eprintln!("Starting {} validator processes", plan.validator_count);
     consortium.settings.timing.start_time_ms =
         get_time_ms() + plan.startup_duration.as_millis() as u64;
-    let (layout, launcher) = (Layout::new(directory), Launcher::new(std::env::current_exe()?));
+    let (layout, launcher) = (Layout::new(directory), Launcher::new(get_program_path()?));
     let mut devnet =
         Devnet::create_without_clients(layout, &consortium, ApiScheme::Http, launcher)?;
     devnet.start_validators()?;

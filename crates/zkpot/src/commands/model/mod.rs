@@ -111,6 +111,7 @@ impl ImportArguments {
         let options = ImportOptions {
             input_columns: self.input_columns,
             positive_label: self.create.table_arguments.positive_label.clone(),
+            classes: None,
             threshold: self.create.threshold,
         };
         let model = import_model_file(&self.model, inputs.get_schema(), &options)

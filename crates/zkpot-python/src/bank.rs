@@ -1,0 +1,227 @@
+//! The native part of `zkpot.Bank`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use jiff::tz::TimeZone;
+use pyo3::prelude::*;
+use zkpot_bank::creation::ScoringRows;
+use zkpot_bank::{
+    AccountScope, BankError, ModelRefusal, Progress, ReceiptReport, RoundRange, SendOptions,
+    SendReport, build_leaderboard, fetch_benchmark, verify_receipt,
+};
+use zkpot_client::treasury::{ReportKind, write_report};
+use zkpot_client::{Client, ReadError, StoredReceipt};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{Round, Transaction};
+
+use crate::benchmark::Benchmark;
+use crate::errors::{Error, ErrorKind};
+use crate::execution::{LogLevel, Logger, run_async, run_blocking};
+use crate::model::Model;
+use crate::secrets::create_keyring;
+use crate::to_json;
+
+#[pyclass(frozen, module = "zkpot._native")]
+pub struct Bank {
+    bank: zkpot_bank::Bank,
+    options: SendOptions,
+}
+
+#[pymethods]
+impl Bank {
+    #[new]
+    fn new(
+        py: Python,
+        config: PathBuf,
+        passphrase: Option<String>,
+        retry_seconds: u32,
+    ) -> PyResult<Self> {
+        let retry_timeout = Some(Duration::from_secs(retry_seconds.into()));
+        let options = SendOptions { retry_timeout, ..SendOptions::default() };
+        // The files that it names must stay the same after a change of the working directory.
+        let config = std::path::absolute(config).map_err(Error::from_input)?;
+        run_blocking(py, move || {
+            Ok(Self {
+                bank: zkpot_bank::Bank::open_with_keyring(&config, create_keyring(passphrase)?)?,
+                options,
+            })
+        })
+    }
+
+    fn fetch_benchmark(&self, py: Python, round: Option<Round>) -> PyResult<Benchmark> {
+        let bank = self.bank.clone();
+        run_async(py, None, |_| async move {
+            bank.try_synchronize().await?;
+            let session = bank.get_session();
+            let benchmark =
+                fetch_benchmark(session, round.unwrap_or(session.get_next_round())).await?;
+            Ok(Benchmark(ScoringRows { benchmark, original_values: None }.into()))
+        })
+    }
+
+    fn fetch_metric(&self, py: Python) -> PyResult<String> {
+        let bank = self.bank.clone();
+        run_async(py, None, |_| async move {
+            bank.try_synchronize().await?;
+            let configuration =
+                bank.get_client().get_configuration(bank.get_session().get_next_round());
+            Ok(configuration.reward_rule.metric.to_string())
+        })
+    }
+
+    fn submit(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<String> {
+        let model_file = model.share_with(&self.bank);
+        self.send_transaction(py, timeout, |bank, options| async move {
+            bank.register_and_submit(&model_file, &options).await
+        })
+    }
+
+    fn register(&self, py: Python, model: &Model) -> PyResult<String> {
+        let model_file = model.share_with(&self.bank);
+        self.send_transaction(py, None, |bank, options| async move {
+            bank.register_once(&model_file, &options).await
+        })
+    }
+
+    fn resend(&self, py: Python, path: PathBuf) -> PyResult<String> {
+        self.send_transaction(py, None, |bank, options| async move {
+            Ok(options
+                .send_transaction(bank.get_session(), &Transaction::read_file(&path)?)
+                .await?)
+        })
+    }
+
+    fn explain_receipt(
+        &self,
+        py: Python,
+        path: PathBuf,
+        wait: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<String> {
+        let bank = self.bank.clone();
+        run_async(py, timeout, |logger| async move {
+            let (StoredReceipt(proof), client) =
+                (StoredReceipt::read_file(&path)?, bank.get_client());
+            bank.try_synchronize().await?;
+            if wait {
+                client.wait_for_round(verify_receipt(client, &proof)?.round).await?;
+            }
+            let report = ReceiptReport::explain_receipt(bank.get_session(), &proof).await?;
+            warn_if_provisional(client, &logger);
+            Ok(to_json(&report))
+        })
+    }
+
+    /// Returns the round and its rows.
+    fn fetch_leaderboard(
+        &self,
+        py: Python,
+        round: Option<Round>,
+        wait: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<(Round, String)> {
+        let bank = self.bank.clone();
+        run_async(py, timeout, |logger| async move {
+            bank.try_synchronize().await?;
+            let client = bank.get_client();
+            let round = match round {
+                Some(round) => round,
+                None if wait => bank.get_session().get_next_round(),
+                None => fetch_final_round(client, &logger).await?.max(1),
+            };
+            if wait {
+                client.wait_for_round(round).await?;
+            }
+            let final_record = client.fetch_record(round).await.map_err(|error| match error {
+                ReadError::Absent { .. } => Error::new(ErrorKind::NotFinal, error),
+                error => error.into(),
+            })?;
+            warn_if_provisional(client, &logger);
+            Ok((
+                round,
+                to_json(&build_leaderboard(&client.get_configuration(round), &final_record.record)),
+            ))
+        })
+    }
+
+    /// Returns the CSV of `zkpot ledger statement`. Each pair is a first and a last bound.
+    fn fetch_statement(
+        &self,
+        py: Python,
+        rounds: (Option<Round>, Option<Round>),
+        dates: (Option<String>, Option<String>),
+        time_zone: &str,
+        bank_name: Option<String>,
+    ) -> PyResult<Vec<u8>> {
+        let parse_date = |text: Option<String>| {
+            text.map(|text| text.parse()).transpose().map_err(Error::from_input)
+        };
+        let range = RoundRange {
+            first_round: rounds.0,
+            last_round: rounds.1,
+            first_date: parse_date(dates.0)?,
+            last_date: parse_date(dates.1)?,
+            time_zone: Some(TimeZone::get(time_zone).map_err(Error::from_input)?),
+        };
+        let bank = self.bank.clone();
+        run_async(py, None, |logger| async move {
+            let (session, client, mut csv) = (bank.get_session(), bank.get_client(), Vec::new());
+            session.synchronize().await?;
+            let final_round = fetch_final_round(client, &logger).await?;
+            let rounds =
+                range.select_final_rounds(client.get_configuration(1).timing, final_round)?;
+            let AccountScope { rounds, bank_id } =
+                AccountScope::new(session, rounds, bank_name.as_deref())?;
+            write_report(client, ReportKind::Statement, rounds, bank_id, &mut csv, drop).await?;
+            Ok(csv)
+        })
+    }
+}
+
+impl Bank {
+    /// Returns the report of `send` in the JSON of `zkpot submit`, also after a refusal.
+    fn send_transaction<F: Future<Output = Result<SendReport, BankError>> + Send + 'static>(
+        &self,
+        py: Python,
+        timeout: Option<f64>,
+        send: impl FnOnce(zkpot_bank::Bank, SendOptions) -> F,
+    ) -> PyResult<String> {
+        run_async(py, timeout, |logger| {
+            let bank = self.bank.clone().with_progress(move |progress| {
+                // Python shows a warning by default, and this wait can take an hour.
+                let is_waiting = matches!(progress, Progress::AwaitingHoldout { .. });
+                logger.log_message(
+                    if is_waiting { LogLevel::Warning } else { LogLevel::Info },
+                    progress,
+                );
+            });
+            let sending = send(bank.clone(), self.options.clone());
+            async move {
+                let report = match sending.await {
+                    Ok(report) => to_json(&report),
+                    Err(error) => to_json(&ModelRefusal::from_error(&error).ok_or(error)?),
+                };
+                bank.get_client().wait_for_deliveries().await;
+                Ok(report)
+            }
+        })
+    }
+}
+
+async fn fetch_final_round(client: &Client, logger: &Logger) -> Result<Round, Error> {
+    let read = client.fetch_final_round().await?.require_confirmation()?;
+    if !read.has_quorum() {
+        logger.log_message(LogLevel::Warning, "no quorum answered, so later rounds may be final");
+    }
+    Ok(read.value)
+}
+
+fn warn_if_provisional(client: &Client, logger: &Logger) {
+    if client.is_newest_record_provisional() {
+        logger.log_message(
+            LogLevel::Warning,
+            "too few validators answered to confirm the latest record",
+        );
+    }
+}

@@ -1,0 +1,72 @@
+//! The native part of `zkpot.Benchmark`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use zkpot_bank::creation::{SchemaSource, ScoringRows, create_benchmark};
+use zkpot_client::prepare_output_path;
+use zkpot_files::{FileFormat, IfExists};
+
+use crate::errors::Error;
+use crate::execution::run_blocking;
+use crate::rows::{RowArguments, Rows};
+use crate::to_json;
+
+#[pyclass(frozen, module = "zkpot._native")]
+pub struct Benchmark(pub Arc<ScoringRows>);
+
+#[pymethods]
+impl Benchmark {
+    /// Returns the benchmark and its report.
+    #[staticmethod]
+    fn create(
+        py: Python,
+        rows: RowArguments,
+        schema_from: Option<&Self>,
+        is_holdout: bool,
+    ) -> PyResult<(Self, String)> {
+        let rows = Rows::open(rows)?;
+        let schema = schema_from.map(|template| template.0.benchmark.get_schema().clone());
+        run_blocking(py, move || {
+            let source = SchemaSource::new(schema.as_ref(), rows.label_name.as_deref())
+                .ok_or_else(|| Error::from_input("label_column is required without schema_from"))?;
+            let (benchmark, report) =
+                rows.read_with(|path| create_benchmark(path, source, is_holdout, &rows.options))?;
+            Ok((Self(benchmark.into()), to_json(&report)))
+        })
+    }
+
+    #[staticmethod]
+    fn load(py: Python, path: PathBuf) -> PyResult<Self> {
+        run_blocking(py, move || Ok(Self(ScoringRows::read_benchmark(&path)?.into())))
+    }
+
+    fn save(&self, py: Python, path: PathBuf) -> PyResult<()> {
+        let rows = Arc::clone(&self.0);
+        run_blocking(py, move || {
+            let stored = zkpot_model::Benchmark::read_file(&path);
+            if stored.is_ok_and(|stored| stored.get_digest() == rows.benchmark.get_digest()) {
+                return Ok(());
+            }
+            prepare_output_path(&path)?;
+            Ok(rows.write_benchmark(&path, IfExists::Fail)?)
+        })
+    }
+
+    #[getter]
+    fn get_digest(&self) -> String {
+        hex::encode(self.0.benchmark.get_digest())
+    }
+
+    #[getter]
+    fn get_row_count(&self) -> usize {
+        self.0.benchmark.get_row_count()
+    }
+
+    #[getter]
+    fn get_feature_names(&self) -> Vec<&str> {
+        let columns = self.0.benchmark.get_schema().get_columns();
+        columns.iter().map(|column| column.name.as_str()).collect()
+    }
+}

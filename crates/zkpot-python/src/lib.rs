@@ -1,0 +1,38 @@
+//! `zkpot._native`: the bank library for `python/zkpot`, which adds DataFrames and model exporters.
+//!
+//! Reports cross the boundary as the JSON that the commands print. `_native.pyi` has the types.
+
+mod bank;
+mod benchmark;
+mod errors;
+mod execution;
+mod model;
+mod rows;
+mod secrets;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+mod _native {
+    use std::ffi::OsString;
+    use std::path::PathBuf;
+    use std::process::ExitCode;
+
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::{bank::Bank, benchmark::Benchmark, model::Model};
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    /// Runs the command line, and returns whether it succeeded. A usage error ends the process.
+    #[pyfunction]
+    fn run_command_line(py: Python, arguments: Vec<OsString>, script_path: PathBuf) -> bool {
+        py.detach(|| zkpot::run_command_line(arguments, Some(script_path))) == ExitCode::SUCCESS
+    }
+}
+
+fn to_json(report: &impl serde::Serialize) -> String {
+    serde_json::to_string(report).expect("a report's keys are strings")
+}

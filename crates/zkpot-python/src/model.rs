@@ -1,0 +1,136 @@
+//! The native part of `zkpot.Model`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use zkpot_bank::creation::{CreationError, ModelInputs, ModelReport, Origin};
+use zkpot_bank::{Passphrase, have_equal_parameters, read_model_file_with_keyring};
+use zkpot_client::prepare_output_path;
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_train::{ImportOptions, ModelFile, import_model};
+
+use crate::benchmark::Benchmark;
+use crate::errors::Error;
+use crate::execution::run_blocking;
+use crate::rows::{RowArguments, Rows};
+use crate::secrets::create_keyring;
+use crate::to_json;
+
+/// The attributes of `zkpot._exporters.ExportedModel`.
+#[derive(FromPyObject)]
+struct ExportedModel {
+    content: Vec<u8>,
+    input_columns: Vec<String>,
+    positive_label: Option<String>,
+    classes: Option<[String; 2]>,
+}
+
+#[pyclass(frozen, module = "zkpot._native")]
+pub struct Model {
+    file: Arc<ModelFile>,
+    /// The passphrase of the model's file, which every copy gets too.
+    passphrase: Option<Passphrase>,
+}
+
+impl Model {
+    /// Returns the model, after making `bank` encrypt its copies if the model's file is encrypted.
+    pub fn share_with(&self, bank: &zkpot_bank::Bank) -> Arc<ModelFile> {
+        let keyring = bank.get_session().get_keyring();
+        if let Some(passphrase) = &self.passphrase {
+            keyring.add_passphrase(passphrase.clone());
+        }
+        Arc::clone(&self.file)
+    }
+}
+
+#[pymethods]
+impl Model {
+    /// Returns the model and its report.
+    #[staticmethod]
+    fn create(
+        py: Python,
+        exported: ExportedModel,
+        benchmark: &Benchmark,
+        threshold: Option<f64>,
+        validation: Option<RowArguments>,
+        metric: Option<&str>,
+    ) -> PyResult<(Self, String)> {
+        let ExportedModel { content, input_columns, positive_label, classes } = exported;
+        let threshold =
+            threshold.map(|value| parse_parameter("threshold", &value.to_string())).transpose()?;
+        let options = ImportOptions { input_columns, positive_label, classes, threshold };
+        let validation = validation.map(Rows::open).transpose()?;
+        let mut inputs = ModelInputs::new(Arc::clone(&benchmark.0));
+        inputs.metric = metric.map(|text| parse_parameter("metric", text)).transpose()?;
+        run_blocking(py, move || {
+            let model =
+                import_model(&content, inputs.get_schema(), &options).map_err(Error::from_input)?;
+            if let Some(rows) = validation {
+                let label_name = rows.label_name.as_deref();
+                rows.read_with(|path| {
+                    inputs.read_validation_rows(path, label_name, &rows.options)
+                })?;
+            }
+            let (model_file, report) = inputs.create_model(model, Origin::Imported)?;
+            Ok((Self { file: model_file.into(), passphrase: None }, to_json(&report)))
+        })
+    }
+
+    #[staticmethod]
+    fn load(py: Python, path: PathBuf, passphrase: Option<String>) -> PyResult<Self> {
+        let keyring = create_keyring(passphrase)?;
+        run_blocking(py, move || {
+            let file = read_model_file_with_keyring(&path, &keyring)?.into();
+            Ok(Self { file, passphrase: keyring.get_last_passphrase() })
+        })
+    }
+
+    /// Returns the model that `path` then holds.
+    fn save(
+        &self,
+        py: Python,
+        path: PathBuf,
+        passphrase: Option<String>,
+        is_seed_replaceable: bool,
+    ) -> PyResult<Self> {
+        let (file, keyring) = (Arc::clone(&self.file), create_keyring(passphrase)?);
+        if let Some(passphrase) = self.passphrase.clone().filter(|_| !keyring.has_passphrase()) {
+            keyring.add_passphrase(passphrase);
+        }
+        run_blocking(py, move || {
+            let passphrase = keyring.get_last_passphrase();
+            let lacks_encryption = passphrase.is_some() && ModelFile::read_file(&path).is_ok();
+            if let Ok(stored) = read_model_file_with_keyring(&path, &keyring)
+                && !lacks_encryption
+                && have_equal_parameters(&stored, &file)
+                && (is_seed_replaceable || stored.get_private_model() == file.get_private_model())
+            {
+                return Ok(Self { file: stored.into(), passphrase: keyring.get_last_passphrase() });
+            }
+            prepare_output_path(&path)?;
+            match &passphrase {
+                Some(passphrase) => passphrase.write_file(&*file, &path, IfExists::Fail)?,
+                None => file.write_file(&path, IfExists::Fail)?,
+            }
+            Ok(Self { file, passphrase })
+        })
+    }
+
+    /// Returns the report, and the integer model's predictions as one byte for each row.
+    fn evaluate(&self, py: Python, benchmark: &Benchmark) -> PyResult<(String, Vec<u8>)> {
+        let (model_file, rows) = (Arc::clone(&self.file), Arc::clone(&benchmark.0));
+        run_blocking(py, move || {
+            let evaluation = rows.evaluate_model(&model_file).map_err(CreationError::from)?;
+            let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated());
+            Ok((to_json(&report), evaluation.predictions.into_iter().map(u8::from).collect()))
+        })
+    }
+}
+
+fn parse_parameter<T: std::str::FromStr<Err: std::fmt::Display>>(
+    name: &str,
+    text: &str,
+) -> Result<T, Error> {
+    text.parse().map_err(|cause| Error::from_input(format!("{name} is {text:?}: {cause}")))
+}

@@ -1,0 +1,71 @@
+//! Labelled rows, from a user's file or from a DataFrame in an anonymous Parquet file.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use pyo3::prelude::*;
+use zkpot_bank::creation::CreationError;
+use zkpot_train::table::{DecimalMark, TableOptions};
+
+use crate::errors::Error;
+
+/// The attributes of `zkpot._rows.Rows`.
+#[derive(FromPyObject)]
+pub struct RowArguments {
+    path: PathBuf,
+    is_dataframe: bool,
+    label_column: Option<String>,
+    positive_label: Option<String>,
+    ignore_columns: Vec<String>,
+    fill_missing: bool,
+    decimal_mark: Option<String>,
+}
+
+pub struct Rows {
+    path: PathBuf,
+    /// Python closes its descriptor after an interruption, while the reader may still need one.
+    dataframe_file: Option<File>,
+    pub label_name: Option<String>,
+    pub options: TableOptions,
+}
+
+impl Rows {
+    pub fn open(arguments: RowArguments) -> PyResult<Self> {
+        let decimal_mark = match arguments.decimal_mark.as_deref() {
+            None => None,
+            Some("point") => Some(DecimalMark::Point),
+            Some("comma") => Some(DecimalMark::Comma),
+            Some(mark) => Err(Error::from_input(format!(
+                "decimal_mark is {mark:?}, expected \"point\" or \"comma\""
+            )))?,
+        };
+        Ok(Self {
+            dataframe_file: arguments
+                .is_dataframe
+                .then(|| File::open(&arguments.path))
+                .transpose()?,
+            path: arguments.path,
+            label_name: arguments.label_column,
+            options: TableOptions {
+                ignored_names: arguments.ignore_columns,
+                positive_label: arguments.positive_label,
+                decimal_mark,
+                fills_missing_values: arguments.fill_missing,
+                ..TableOptions::default()
+            },
+        })
+    }
+
+    /// Calls `read` with the path of the rows.
+    pub fn read_with<T>(
+        &self,
+        read: impl FnOnce(&Path) -> Result<T, CreationError>,
+    ) -> Result<T, Error> {
+        let Some(file) = &self.dataframe_file else { return Ok(read(&self.path)?) };
+        read(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref()).map_err(|error| match error {
+            CreationError::Table(error) => Error::from_input(format!("DataFrame: {}", error.kind)),
+            error => error.into(),
+        })
+    }
+}

@@ -1,0 +1,93 @@
+"""Submissions, second runs and reads on a running consortium."""
+
+import re
+import subprocess
+import sys
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from conftest import create_model, generate_rows, run_command, run_devnet, run_process
+from zkpot import Bank, Model, WaitTimeoutError
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "model_to_receipt.py"
+
+
+def test_example_is_ranked_in_both_of_two_runs(fast_devnet, tmp_path):
+    generate_rows(1000, seed=1).to_csv(tmp_path / "rows.csv", index=False)
+    config = fast_devnet.allocate_config()
+    for _ in range(2):
+        arguments = [sys.executable, EXAMPLE, "rows.csv", "fraud", config]
+        output = subprocess.check_output(arguments, cwd=tmp_path, text=True)
+        assert re.search(rf"^ *1 +{config.parent.name} +0\.9", output, re.MULTILINE), output
+
+
+def test_second_run_gets_the_same_receipts(devnet, benchmark):
+    config = devnet.allocate_config()
+    for operation in [Bank.submit, Bank.register]:
+        first, second, other = (
+            operation(Bank(config), create_model(benchmark, seed)) for seed in (1, 1, 2)
+        )
+        assert first.submission_id == second.submission_id != other.submission_id
+    assert len(list(config.parent.glob("state/submissions/1/*.transaction"))) == 2
+
+
+def test_command_and_package_share_model_and_submission_files(devnet, benchmark, tmp_path):
+    config, path = devnet.allocate_config(), tmp_path / "model.zkm"
+    create_model(benchmark).save(path)
+    expected = run_command("submit", "--config", config, "--model", path)
+    bank = Bank(config)
+    assert bank.submit(Model.load(path)).submission_id == expected["submission_id"]
+    assert bank.resend(expected["submission_file"]).path == Path(expected["receipt_file"])
+    assert bank.fetch_metric() == bank.explain_receipt(expected["receipt_file"])["metric"]
+
+
+def test_leaderboard_and_statement_agree_with_the_command(fast_devnet, benchmark):
+    config = fast_devnet.allocate_config()
+    bank = Bank(config)
+    receipt = bank.submit(create_model(benchmark))
+    leaderboard = bank.fetch_leaderboard(receipt.round, wait=True)
+    entries = run_command("ledger", "show", "--config", config, "--round", receipt.round)["entries"]
+    assert leaderboard.to_dict("records") == [
+        {name: entry[name] for name in leaderboard.columns} for entry in entries
+    ]
+    reward = bank.explain_receipt(receipt, wait=True)["reward"]
+    statement = bank.fetch_statement(bank=config.parent.name)
+    columns = ["round", "bank", "submission_id", "reward"]
+    expected = [receipt.round, config.parent.name, receipt.submission_id, reward]
+    assert statement[columns].to_numpy().tolist() == [expected] and reward > 0
+
+    day = statement["deadline"][0].date()
+    assert bank.fetch_statement(day, receipt.round, bank=config.parent.name).equals(statement)
+    assert receipt.round in set(bank.fetch_statement(day - timedelta(days=1))["round"])
+
+    empty = bank.fetch_leaderboard(receipt.round + 1, wait=True)
+    assert empty.empty and empty.dtypes.equals(leaderboard.dtypes)
+    empty = bank.fetch_statement(receipt.round + 1, receipt.round + 1)
+    assert empty.empty and empty.dtypes.equals(statement.dtypes)
+
+
+def test_rolling_holdout_needs_no_separate_registration(benchmark, tmp_path, caplog):
+    (incoming := tmp_path / "incoming").mkdir()
+    for seed in range(100, 200):
+        generate_rows(300, seed).to_csv(incoming / f"{seed}.csv", index=False)
+    with run_devnet(tmp_path, benchmark, 1, "--curator") as devnet:
+        curator = "--config", devnet.directory / "curator" / "curator.toml"
+        inputs = "--directory", incoming, "--schema-from", tmp_path / "benchmark.zkb"
+        with run_process("curator", *curator, *inputs):
+            config = devnet.allocate_config()
+            bank = Bank(config)
+            while (holdout := bank.fetch_benchmark()).digest == benchmark.digest:
+                bank.fetch_leaderboard(wait=True)
+            with pytest.raises(WaitTimeoutError):
+                bank.submit(create_model(holdout), timeout=1)
+            assert "waiting" in caplog.text
+
+            # Each run imports the model again.
+            first = Bank(config).submit(create_model(holdout), timeout=60)
+            caplog.clear()
+            second = Bank(config).submit(create_model(holdout), timeout=60)
+            assert "waiting" not in caplog.text
+            assert len(list(config.parent.glob("state/registrations/*/*.receipt"))) == 1
+            for receipt in first, second:
+                assert bank.explain_receipt(receipt, wait=True)["rank"] == 1

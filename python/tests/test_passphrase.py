@@ -1,0 +1,35 @@
+"""Encrypted keys and models."""
+
+import pytest
+from conftest import create_model, run_command
+from zkpot import Bank, InputError, Model, PassphraseError
+
+
+def is_encrypted(path):
+    return path.read_bytes().startswith(b"age-encryption.org")
+
+
+def test_no_plain_copy_of_an_encrypted_model_is_written(devnet, benchmark, tmp_path):
+    path, config = tmp_path / "model.zkm", devnet.allocate_config()
+    create_model(benchmark).save(path, passphrase="secret")
+    with pytest.raises(PassphraseError, match="parameter passphrase"):
+        Model.load(path)
+    model = Model.load(path, passphrase="secret")
+    model.save(tmp_path / "copy.zkm")
+    Bank(config).submit(model)
+    (stored,) = config.parent.glob("state/models/*.zkm")
+    assert all(map(is_encrypted, [path, tmp_path / "copy.zkm", stored]))
+
+    create_model(benchmark).save(tmp_path / "plain.zkm")
+    with pytest.raises(InputError, match="already exists"):
+        create_model(benchmark).save(tmp_path / "plain.zkm", passphrase="secret")
+
+
+def test_bank_opens_an_encrypted_key(devnet, benchmark, tmp_path):
+    config = devnet.allocate_config()
+    (tmp_path / "passphrase").touch(0o600)
+    (tmp_path / "passphrase").write_text("secret")
+    run_command("encrypt", config.parent / "bank.key", "--passphrase-file", tmp_path / "passphrase")
+    with pytest.raises(PassphraseError, match="wrong passphrase"):
+        Bank(config, passphrase="other")
+    assert Bank(config, passphrase="secret").submit(create_model(benchmark)).round == 1

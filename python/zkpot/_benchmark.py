@@ -1,0 +1,71 @@
+"""The labelled rows on which models are scored."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+from typing import Any
+
+from zkpot import _native
+from zkpot._rows import DecimalMark, FilePath, Label, RowSource, open_rows
+
+
+class Benchmark:
+    """Quantized rows and their feature schema."""
+
+    report: dict[str, Any] | None
+    """After `from_rows`, the JSON of `zkpot benchmark create`."""
+
+    def __init__(self, native: _native.Benchmark, report: dict[str, Any] | None = None) -> None:
+        """Use `from_rows`, `load` or `Bank.fetch_benchmark` instead."""
+        self._native = native
+        self.report = report
+
+    @classmethod
+    def from_rows(
+        cls,
+        rows: RowSource,
+        label_column: str | None = None,
+        *,
+        schema_from: Benchmark | None = None,
+        holdout: bool = False,
+        positive_label: Label | None = None,
+        ignore_columns: Sequence[str] = (),
+        fill_missing: bool = False,
+        decimal_mark: DecimalMark | None = None,
+    ) -> Benchmark:
+        """Quantizes a DataFrame, or a CSV or Parquet file, as `zkpot benchmark create` does."""
+        template = schema_from._native if schema_from else None
+        with open_rows(
+            rows, label_column, positive_label, ignore_columns, fill_missing, decimal_mark
+        ) as file:
+            native, report = _native.Benchmark.create(file, template, holdout)
+        return cls(native, json.loads(report))
+
+    @classmethod
+    def load(cls, path: FilePath) -> Benchmark:
+        """Reads a benchmark file, and the unrounded values beside it."""
+        return cls(_native.Benchmark.load(path))
+
+    def save(self, path: FilePath) -> None:
+        """Writes the benchmark, unless `path` already holds it. Any other file is an error."""
+        self._native.save(path)
+
+    @property
+    def digest(self) -> str:
+        """The hexadecimal digest by which the ledger names the benchmark."""
+        return self._native.digest
+
+    @property
+    def row_count(self) -> int:
+        """The number of rows."""
+        return self._native.row_count
+
+    @property
+    def feature_names(self) -> list[str]:
+        """The columns, in the order that a model without column names must take."""
+        return self._native.feature_names
+
+    def __repr__(self) -> str:
+        shape = f"{self.row_count} rows, {len(self.feature_names)} features"
+        return f"<Benchmark {self.digest[:16]}: {shape}>"

@@ -1,0 +1,122 @@
+"""Serializes a fitted estimator with its own library, in a format that the importer reads."""
+
+from __future__ import annotations
+
+import copy
+import io
+import math
+import sys
+import warnings
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from zkpot._rows import create_memory_file
+from zkpot.errors import InputError
+
+
+class ExportedModel(NamedTuple):
+    """A model's serialization, and the options for importing it."""
+
+    content: bytes
+    input_columns: list[str]
+    positive_label: str | None
+    classes: list[str] | None
+
+
+def is_instance(value: object, module_name: str, class_name: str) -> bool:
+    """Calls `isinstance` without importing a library that the program does not use."""
+    module = sys.modules.get(module_name)
+    return module is not None and isinstance(value, getattr(module, class_name))
+
+
+def export_estimator(
+    estimator: Any, feature_names: list[str], input_columns: list[str], positive_label: str | None
+) -> ExportedModel:
+    """Serializes `estimator`. Without column names, it takes `input_columns` or `feature_names`."""
+    classes, column_count = None, len(input_columns or feature_names)
+    try:
+        # A hyperparameter search predicts with its best estimator.
+        estimator = getattr(estimator, "best_estimator_", estimator)
+        if is_instance(estimator, "lightgbm", "LGBMModel"):
+            content, classes = estimator.booster_.model_to_string().encode(), get_classes(estimator)
+        elif is_instance(estimator, "lightgbm", "Booster"):
+            content = estimator.model_to_string().encode()
+        elif is_instance(estimator, "xgboost", "XGBModel"):
+            content = export_xgboost_classifier(estimator)
+        elif is_instance(estimator, "xgboost", "Booster"):
+            content = export_xgboost_booster(estimator)
+        elif is_instance(estimator, "catboost", "CatBoost"):
+            content = export_catboost(estimator)
+        elif is_instance(estimator, "torch.nn", "Module"):
+            content = export_torch(estimator, column_count)
+        elif is_instance(estimator, "sklearn.base", "BaseEstimator"):
+            fitted_names = list(getattr(estimator, "feature_names_in_", []))
+            input_columns = input_columns or fitted_names
+            content = export_sklearn(estimator, fitted_names, column_count)
+        else:
+            raise TypeError(
+                "expected a model of scikit-learn, LightGBM, XGBoost, CatBoost or PyTorch"
+            )
+    except Exception as error:
+        raise InputError(f"{type(estimator).__name__} cannot be exported: {error}") from error
+    return ExportedModel(content, input_columns, positive_label, classes)
+
+
+def get_classes(estimator: Any) -> list[str] | None:
+    """Returns the labels of a binary classifier. The importer refuses any other model."""
+    classes = [str(label) for label in getattr(estimator, "classes_", [])]
+    return classes if len(classes) == 2 else None
+
+
+def export_xgboost_classifier(classifier: Any) -> bytes:
+    """Returns the JSON of the classifier's booster."""
+    if classifier.missing is not None and not math.isnan(classifier.missing):
+        raise ValueError(f"missing is {classifier.missing}, but a model file can only mean NaN")
+    return bytes(classifier.get_booster().save_raw("json"))
+
+
+def export_xgboost_booster(booster: Any) -> bytes:
+    """Returns the JSON of all trees, because `Booster.predict` ignores the best iteration."""
+    booster = booster.copy()
+    booster.set_attr(best_iteration=None)
+    return bytes(booster.save_raw("json"))
+
+
+def export_catboost(model: Any) -> bytes:
+    """Returns the JSON, which CatBoost writes only to a path."""
+    with create_memory_file() as path:
+        model.save_model(path, format="json")
+        return Path(path).read_bytes()
+
+
+def export_sklearn(estimator: Any, fitted_names: list[str], column_count: int) -> bytes:
+    """Returns the ONNX graph of a classifier or a pipeline."""
+    from skl2onnx import convert_sklearn
+    from skl2onnx.common.data_types import FloatTensorType
+    from sklearn.compose import ColumnTransformer
+    from sklearn.utils.validation import check_is_fitted
+
+    check_is_fitted(estimator)
+    parts = [estimator, *estimator.get_params(deep=True).values()]
+    if fitted_names and any(isinstance(part, ColumnTransformer) for part in parts):
+        # A ColumnTransformer selects the graph's inputs by name.
+        inputs = [(name, FloatTensorType([None, 1])) for name in fitted_names]
+    else:
+        width = getattr(estimator, "n_features_in_", column_count)
+        inputs = [("features", FloatTensorType([None, width]))]
+    content: bytes = convert_sklearn(estimator, initial_types=inputs).SerializeToString()
+    return content
+
+
+def export_torch(network: Any, column_count: int) -> bytes:
+    """Returns the ONNX graph of a copy of `network` in evaluation mode."""
+    import torch
+
+    network = copy.deepcopy(network).cpu().eval()
+    dtype = next((parameter.dtype for parameter in network.parameters()), torch.float32)
+    file = io.BytesIO()
+    with warnings.catch_warnings():
+        # The newer exporter needs another package, and takes seconds.
+        warnings.simplefilter("ignore", DeprecationWarning)
+        torch.onnx.export(network, (torch.zeros(1, column_count, dtype=dtype),), file, dynamo=False)
+    return file.getvalue()

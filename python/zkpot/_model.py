@@ -1,0 +1,103 @@
+"""A bank's private, provable model."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+from contextlib import ExitStack
+from typing import TYPE_CHECKING, Any
+
+from zkpot import _native
+from zkpot._benchmark import Benchmark
+from zkpot._exporters import export_estimator
+from zkpot._rows import (
+    DecimalMark,
+    FilePath,
+    Label,
+    RowSource,
+    format_label,
+    list_names,
+    open_rows,
+)
+from zkpot.errors import InputError
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
+
+class Model:
+    """An integer model, the estimator's own parameters, and the seed that blinds its commitment."""
+
+    report: dict[str, Any] | None
+    """After `from_estimator`, the JSON of `zkpot model import`."""
+
+    def __init__(self, native: _native.Model, report: dict[str, Any] | None = None) -> None:
+        """Use `from_estimator` or `load` instead."""
+        self._native = native
+        self.report = report
+
+    @classmethod
+    def from_estimator(
+        cls,
+        estimator: object,
+        benchmark: Benchmark,
+        *,
+        input_columns: Sequence[str] = (),
+        positive_label: Label | None = None,
+        threshold: float | None = None,
+        validation: RowSource | None = None,
+        metric: str | None = None,
+        label_column: str | None = None,
+        fill_missing: bool = False,
+        decimal_mark: DecimalMark | None = None,
+    ) -> Model:
+        """Quantizes a fitted binary classifier, as `zkpot model import` does.
+
+        It must take the benchmark's columns in their original units: by name if it was fitted on a
+        DataFrame, and otherwise in the order of `input_columns` or `benchmark.feature_names`.
+        `metric` chooses the threshold on the `validation` rows, which the last three parameters
+        describe.
+        """
+        if metric is not None and (validation is None or threshold is not None):
+            raise InputError("metric requires validation, and excludes threshold")
+        exported = export_estimator(
+            estimator,
+            benchmark.feature_names,
+            list_names(input_columns),
+            format_label(positive_label),
+        )
+        with ExitStack() as stack:
+            rows = None
+            if validation is not None:
+                options = label_column, positive_label, (), fill_missing, decimal_mark
+                rows = stack.enter_context(open_rows(validation, *options))
+            native, report = _native.Model.create(
+                exported, benchmark._native, threshold, rows, metric
+            )
+        return cls(native, json.loads(report))
+
+    @classmethod
+    def load(cls, path: FilePath, *, passphrase: str | None = None) -> Model:
+        """Reads a model file. If it has a passphrase, so will every copy of it."""
+        return cls(_native.Model.load(path, passphrase))
+
+    def save(self, path: FilePath, *, passphrase: str | None = None) -> None:
+        """Writes the model, unless `path` already holds it. Any other file is an error.
+
+        After `from_estimator`, a file with the same parameters counts, and supplies the seed.
+        """
+        self._native = self._native.save(
+            path, passphrase, is_seed_replaceable=self.report is not None
+        )
+
+    def evaluate(self, benchmark: Benchmark) -> dict[str, Any]:
+        """Returns the JSON of `zkpot model evaluate`, with the score that a proof would state."""
+        report: dict[str, Any] = json.loads(self._native.evaluate(benchmark._native)[0])
+        return report
+
+    def predict(self, benchmark: Benchmark) -> NDArray[np.bool_]:
+        """Returns whether the integer model predicts the positive class, for each row."""
+        import numpy as np
+
+        return np.frombuffer(self._native.evaluate(benchmark._native)[1], dtype=np.bool_).copy()
