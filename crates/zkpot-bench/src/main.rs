@@ -3,6 +3,7 @@
 mod clock;
 mod commands;
 mod faults;
+mod model_kind;
 mod network;
 mod population;
 mod proof_cache;

@@ -5,9 +5,11 @@ use rand::{Rng, RngExt};
 use zkpot_model::Benchmark;
 use zkpot_train::table::{TableOptions, read_dataset, read_quantized_dataset};
 use zkpot_train::{
-    ClassWeight, ModelFile, QuantizedDataset, SyntheticPopulation, TrainingOptions, train_model,
+    ClassWeight, ModelFile, QuantizedDataset, SyntheticPopulation, Threshold, TrainingOptions,
+    train_forest, train_model,
 };
 
+use crate::model_kind::ModelKind;
 use crate::scenario::create_rng;
 use crate::workload::{DataFiles, Workload};
 
@@ -72,23 +74,37 @@ impl Population {
     pub fn train_model(
         &self,
         bank: u32,
-        hidden_widths: &[usize],
+        kind: &ModelKind,
         variant: u64,
     ) -> anyhow::Result<ModelFile> {
+        // Training a forest draws no random number.
+        let forest_weight = ClassWeight::Ratio(1.0 + (variant % 64) as f32 / 16.0);
         match self {
-            Self::Synthetic { population, .. } => {
-                Ok(population.train_bank_model(bank, hidden_widths, variant)?)
-            }
+            Self::Synthetic { population, .. } => Ok(match kind {
+                ModelKind::Network(widths) => population.train_bank_model(bank, widths, variant)?,
+                &ModelKind::Forest(size) => {
+                    population.train_bank_forest(bank, size, forest_weight)?
+                }
+            }),
             Self::Files { benchmark, training_rows, seed } => {
                 let mut rng = create_rng(*seed, "training rows", bank.into());
                 let rows = training_rows.sample_rows(SAMPLING_DIVISOR, &mut rng);
+                let schema = benchmark.get_schema();
+                let hidden_widths = match kind {
+                    ModelKind::Network(widths) => widths.clone(),
+                    &ModelKind::Forest(size) => {
+                        let forest =
+                            train_forest(&rows, schema, size, forest_weight, Threshold::default())?;
+                        return Ok(ModelFile::from_source(forest, schema)?);
+                    }
+                };
                 let options = TrainingOptions {
-                    hidden_widths: hidden_widths.to_vec(),
+                    hidden_widths,
                     class_weight: ClassWeight::Ratio(1.0),
                     epoch_count: None,
                     seed: rng.random::<u64>() ^ variant,
                 };
-                Ok(ModelFile::create(train_model(&rows, &options)?, benchmark.get_schema()))
+                Ok(ModelFile::create(train_model(&rows, &options)?, schema))
             }
         }
     }
@@ -115,7 +131,12 @@ mod tests {
         let population = Population::new(&workload).unwrap();
         assert_eq!(population.create_public_benchmark().unwrap().get_labels(), rows.labels);
         let train = |bank| {
-            population.train_model(bank, &[4], 0).unwrap().into_private_model().model.clone()
+            population
+                .train_model(bank, &ModelKind::Network(vec![4]), 0)
+                .unwrap()
+                .into_private_model()
+                .model
+                .clone()
         };
         assert_eq!(train(0), train(0));
         assert_ne!(train(0), train(1));

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha256};
 use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
 use zkpot_ledger::{ModelLimit, Round, SecretKey, Signer, ValidatorIndex};
-use zkpot_model::{Architecture, Benchmark, ModelShape, PrivateModel};
+use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_proof::ProofContext;
 
 use crate::population::Population;
@@ -83,10 +83,7 @@ impl Scenario {
             Arc::clone(&public_benchmark),
         );
         for model in &workload.models {
-            let shape = ModelShape::from(Architecture::new(
-                public_benchmark.get_feature_count(),
-                &model.hidden,
-            )?);
+            let shape = model.kind.to_shape(public_benchmark.get_feature_count())?;
             if consortium.settings.check_model_size(&shape).is_err() {
                 let cost = shape.estimate_verification_cost();
                 consortium.settings.model_limit = ModelLimit::MaxVerificationCost(cost);
@@ -166,8 +163,8 @@ impl Scenario {
     /// Trains one of a bank's models. Variant 0 is that of its honest submissions.
     pub fn train_model(&self, bank: usize, variant: u64) -> anyhow::Result<PrivateModel> {
         let model_index = self.model_indexes[bank % self.model_indexes.len()];
-        let hidden_widths = &self.workload.models[model_index].hidden;
-        let file = self.population.train_model(bank as u32, hidden_widths, variant)?;
+        let kind = &self.workload.models[model_index].kind;
+        let file = self.population.train_model(bank as u32, kind, variant)?;
         let mut model = file.into_private_model();
         let mut rng = create_rng(self.workload.seed, &format!("blinding/{variant}"), bank as u64);
         model.blinding_seed = rng.random();

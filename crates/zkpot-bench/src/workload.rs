@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use zkpot_client::Route;
 use zkpot_ledger::{ACTIVATION_DELAY, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
-use zkpot_model::{Architecture, MAX_ROW_COUNT};
+use zkpot_model::MAX_ROW_COUNT;
+
+use crate::model_kind::ModelShare;
 
 const MAX_SECONDS: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 60_000.0;
@@ -63,13 +65,6 @@ pub struct DataFiles {
     pub benchmark: PathBuf,
     pub training: PathBuf,
     pub label_column: String,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ModelShare {
-    pub hidden: Vec<usize>,
-    pub share: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -281,7 +276,7 @@ impl Workload {
         check_shares("models", self.models.iter().map(|model| model.share))?;
         check_shares("arrivals", self.arrivals.iter().map(|arrival| arrival.share))?;
         check_entries("models", &self.models, |model| {
-            Ok(Architecture::new(self.feature_count, &model.hidden).map(drop)?)
+            model.kind.to_shape(self.feature_count).map(drop)
         })?;
         check_entries("arrivals", &self.arrivals, |entry| check_window(entry.from, entry.to))?;
         check_entries("traffic", &self.traffic, |traffic| self.validate_traffic(traffic))?;

@@ -25,7 +25,7 @@ mod trainer;
 pub use dataset::{Dataset, QuantizedDataset, view_features};
 pub use fidelity::{FidelityError, check_fidelity};
 pub use float_model::{FloatLayer, FloatModel, FloatModelError};
-pub use forest::{SourceForest, SourceForestError};
+pub use forest::{ForestSize, SourceForest, SourceForestError, train_forest};
 pub use import::{ImportError, ImportOptions, import_model, import_model_file};
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
 pub use original_values::OriginalValues;

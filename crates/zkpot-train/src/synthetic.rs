@@ -14,7 +14,10 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use zkpot_model::{Architecture, Benchmark, BenchmarkError, FeatureSchema};
 
-use crate::{ClassWeight, Dataset, ModelFile, TrainError, TrainingOptions, train_model};
+use crate::{
+    ClassWeight, Dataset, ForestSize, ModelFile, Threshold, TrainError, TrainingOptions,
+    train_forest, train_model,
+};
 
 const PATTERN_COUNT: usize = 8;
 const BENCHMARK_FRAUD_RATE: f64 = 0.05;
@@ -103,6 +106,19 @@ impl SyntheticPopulation {
             seed: training_seed ^ u64::from(bank_index) << 32,
         };
         Ok(ModelFile::create(train_model(&rows, &options)?, &self.schema))
+    }
+
+    /// Trains and quantizes a forest on a bank's private rows. Each `class_weight` gives other trees.
+    pub fn train_bank_forest(
+        &self,
+        bank_index: u32,
+        size: ForestSize,
+        class_weight: ClassWeight,
+    ) -> Result<ModelFile, TrainError> {
+        let rows = self.generate_bank_rows(bank_index).quantize_rows(&self.schema);
+        let forest = train_forest(&rows, &self.schema, size, class_weight, Threshold::default())?;
+        Ok(ModelFile::from_source(forest, &self.schema)
+            .expect("a forest on numbers fits the shape of its size"))
     }
 }
 

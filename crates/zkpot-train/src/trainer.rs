@@ -8,10 +8,10 @@ use ndarray::{Array, Array1, Array2, Axis, Dimension, Zip};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zkpot_model::{Architecture, ArchitectureError};
+use zkpot_model::{Architecture, ArchitectureError, ForestShapeError};
 
 use crate::dataset::STEPS_PER_DEVIATION;
-use crate::{FloatLayer, FloatModel, FloatModelError, QuantizedDataset};
+use crate::{FloatLayer, FloatModel, FloatModelError, QuantizedDataset, SourceForestError};
 
 pub(crate) const BATCH_SIZE: usize = 256;
 const WEIGHT_DECAY: f32 = 0.05;
@@ -33,6 +33,10 @@ pub enum TrainError {
     SingleClass { positive_count: usize, negative_count: usize },
     #[error("training diverged: {0}")]
     Diverged(#[from] FloatModelError),
+    #[error(transparent)]
+    ForestShape(#[from] ForestShapeError),
+    #[error(transparent)]
+    Forest(#[from] SourceForestError),
 }
 
 /// Parses a list of hidden layer widths, such as `32,16`. The empty list is logistic regression.
@@ -47,6 +51,25 @@ pub enum ClassWeight {
     Ratio(f32),
     /// The ratio that gives both classes the same total weight. It optimizes balanced accuracy.
     Balanced,
+}
+
+impl ClassWeight {
+    /// Returns the odds of a positive row in `dataset`, and the weight of such a row.
+    pub(crate) fn weigh_classes(
+        self,
+        dataset: &QuantizedDataset,
+    ) -> Result<(f32, f32), TrainError> {
+        let positive_count = dataset.get_positive_count();
+        let negative_count = dataset.labels.len() - positive_count;
+        if positive_count == 0 || negative_count == 0 {
+            return Err(TrainError::SingleClass { positive_count, negative_count });
+        }
+        let prior_odds = positive_count as f32 / negative_count as f32;
+        Ok(match self {
+            Self::Ratio(ratio) => (prior_odds, ratio),
+            Self::Balanced => (prior_odds, prior_odds.recip()),
+        })
+    }
 }
 
 impl FromStr for ClassWeight {
@@ -81,16 +104,7 @@ pub fn train_model(
 ) -> Result<FloatModel, TrainError> {
     let (row_count, feature_count) = dataset.features.dim();
     let architecture = Architecture::new(feature_count, &options.hidden_widths)?;
-    let positive_count = dataset.get_positive_count();
-    let negative_count = row_count - positive_count;
-    if positive_count == 0 || negative_count == 0 {
-        return Err(TrainError::SingleClass { positive_count, negative_count });
-    }
-    let prior_odds = positive_count as f32 / negative_count as f32;
-    let positive_weight = match options.class_weight {
-        ClassWeight::Ratio(ratio) => ratio,
-        ClassWeight::Balanced => prior_odds.recip(),
-    };
+    let (prior_odds, positive_weight) = options.class_weight.weigh_classes(dataset)?;
     let batch_count = row_count.div_ceil(BATCH_SIZE);
     let step_count = match options.epoch_count {
         Some(epoch_count) => batch_count * epoch_count.get() as usize,

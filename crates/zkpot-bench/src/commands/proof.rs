@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,11 +10,14 @@ use anyhow::Context;
 use clap::Args;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use zkpot_model::Benchmark;
+use zkpot_files::FileFormat;
+use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_output::Output;
 use zkpot_proof::{PREFERRED_BATCH_SIZE, ProofContext, ProofVersion, Prover, Statement, Verifier};
-use zkpot_train::{SyntheticPopulation, parse_hidden_widths};
+use zkpot_train::{ForestSize, ModelFile, SyntheticPopulation, parse_hidden_widths};
 
+use crate::model_kind::ModelKind;
+use crate::population::Population;
 use crate::statistics::{Percentiles, format_value};
 use crate::usage::Usage;
 
@@ -30,6 +34,21 @@ pub struct Arguments {
     /// The hidden layer widths, such as 32,16; `none` is logistic regression.
     #[arg(long, value_name = "WIDTHS", default_value = "16")]
     hidden: String,
+    /// Train this many trees instead of a network.
+    #[arg(long, value_name = "N", conflicts_with = "hidden")]
+    trees: Option<usize>,
+    /// The most leaves in a tree.
+    #[arg(long, value_name = "N", requires = "trees", default_value_t = ForestSize::DEFAULT_LEAF_COUNT)]
+    leaves: usize,
+    /// The most splits on a path of a tree.
+    #[arg(long, value_name = "N", requires = "trees", default_value_t = ForestSize::DEFAULT_DEPTH)]
+    depth: usize,
+    /// Prove this unencrypted model file instead of generated models.
+    #[arg(long, value_name = "FILE", requires = "benchmark", conflicts_with_all = ["rows", "features", "hidden", "trees", "seed"])]
+    model: Option<PathBuf>,
+    /// The benchmark of --model.
+    #[arg(long, value_name = "FILE", requires = "model")]
+    benchmark: Option<PathBuf>,
     /// The prover's threads [default: all cores]. The verifier uses one.
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -56,26 +75,51 @@ struct Report {
 }
 
 impl Arguments {
-    pub fn run(self, output: Output) -> anyhow::Result<bool> {
-        let widths = match self.hidden.trim() {
-            "0" | "none" => Box::default(),
-            text => parse_hidden_widths(text)
-                .with_context(|| format!("--hidden is {text:?}, expected widths such as 32,16"))?,
+    /// Returns the benchmark, and a model for the first proof and for each repeat.
+    fn prepare_inputs(&self) -> anyhow::Result<(Benchmark, Vec<PrivateModel>)> {
+        let bank_ids = 0..=self.repeats.get();
+        if let (Some(model), Some(benchmark)) = (&self.model, &self.benchmark) {
+            let model = ModelFile::read_file(model)?.into_private_model();
+            return Ok((
+                Benchmark::read_file(benchmark)?,
+                bank_ids.map(|_| model.clone()).collect(),
+            ));
+        }
+        let kind = match (self.trees, self.hidden.trim()) {
+            (Some(tree_count), _) => ModelKind::Forest(ForestSize {
+                tree_count,
+                leaf_count: self.leaves,
+                depth: self.depth,
+            }),
+            (None, "0" | "none") => ModelKind::Network(Vec::new()),
+            (None, text) => ModelKind::Network(
+                parse_hidden_widths(text)
+                    .with_context(|| {
+                        format!("--hidden is {text:?}, expected widths such as 32,16")
+                    })?
+                    .into(),
+            ),
         };
+        let population = SyntheticPopulation::new(self.seed, self.features)?;
+        let population = Population::Synthetic { population, row_count: self.rows };
+        let models =
+            bank_ids.map(|id| Ok(population.train_model(id, &kind, 0)?.into_private_model()));
+        Ok((population.create_public_benchmark()?, models.collect::<anyhow::Result<_>>()?))
+    }
+
+    pub fn run(self, output: Output) -> anyhow::Result<bool> {
         let thread_count = self.threads.map_or(0, NonZeroUsize::get);
         rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
-        let population = SyntheticPopulation::new(self.seed, self.features)?;
-        let benchmark =
-            Arc::new(population.generate_benchmark(0, self.rows, Benchmark::PUBLIC_SALT)?);
+        let (benchmark, models) = self.prepare_inputs()?;
+        let benchmark = Arc::new(benchmark);
         let (prover, verifier) = (Prover::new(Arc::clone(&benchmark)), Verifier::new(benchmark));
 
         let (mut cpu_seconds, mut wall_seconds, mut verify_ms) =
             (Vec::new(), Vec::new(), Vec::new());
-        let (mut models, mut proofs) = (Vec::new(), Vec::new());
-        for bank_id in 0..=self.repeats.get() {
-            let model = population.train_bank_model(bank_id, &widths, 0)?.into_private_model();
+        let mut proofs = Vec::new();
+        for (bank_id, model) in (0..).zip(&models) {
             let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
-            let (statement, proof) = prover.prove(&build_context(bank_id), &model)?;
+            let (statement, proof) = prover.prove(&build_context(bank_id), model)?;
             wall_seconds.push(start_time.elapsed().as_secs_f64());
             cpu_seconds.push(get_cpu_seconds() - start_cpu_seconds);
             for _ in 0..VERIFICATION_COUNT {
@@ -83,7 +127,6 @@ impl Arguments {
                 verifier.verify(&statement, &proof).context("an honest proof is invalid")?;
                 verify_ms.push(start_time.elapsed().as_secs_f64() * 1000.0);
             }
-            models.push(model);
             proofs.push((statement, proof));
         }
         let peak_rss_mib = Usage::read(std::process::id()).map(|usage| usage.peak_rss_mib);

@@ -11,7 +11,7 @@ use zkpot_client::RequestError;
 use zkpot_client::audit::{Source, audit_rounds};
 use zkpot_history::{BalancesEvent, StoredProofEvent};
 use zkpot_ledger::{Domain, Entry, Outcome, compute_hash};
-use zkpot_model::PrivateModel;
+use zkpot_model::{Model, PrivateModel, Tree};
 
 use super::session::{ReadScope, Session};
 use crate::scenario::create_rng;
@@ -176,8 +176,17 @@ async fn read_proofs(session: &Session, validator: usize, entries: &[Entry]) -> 
 }
 
 fn contains_secret(bytes: &[u8], model: &PrivateModel) -> bool {
-    let weights = &model.model.expect_network().get_layers()[0].weights;
-    let weights: Vec<_> = weights.iter().map(|weight| weight.cast_unsigned()).collect();
+    let weights: Vec<u8> = match &model.model {
+        Model::Network(network) => {
+            network.get_layers()[0].weights.iter().map(|weight| weight.cast_unsigned()).collect()
+        }
+        Model::Forest(forest) => forest
+            .get_trees()
+            .iter()
+            .flat_map(Tree::iter_leaf_values)
+            .flat_map(i32::to_le_bytes)
+            .collect(),
+    };
     let patterns = [weights.get(..WEIGHT_PATTERN_LENGTH), Some(&model.blinding_seed[..])];
     patterns
         .into_iter()

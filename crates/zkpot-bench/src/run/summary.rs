@@ -188,7 +188,7 @@ fn compute_group_figures(
     let models = &scenario.workload.models;
     for (index, model) in models.iter().enumerate().filter(|_| models.len() > 1) {
         let group = sample.filter_by(|entry| scenario.model_indexes[entry.request.bank] == index);
-        groups.insert(format!("hidden {:?}", model.hidden), group.compute_receipt_ms());
+        groups.insert(model.kind.to_string(), group.compute_receipt_ms());
     }
     let floods = measurements.iter().filter(|measurement| measurement.request.is_flood);
     let flooding_banks: BTreeSet<_> = floods.map(|measurement| measurement.request.bank).collect();

@@ -1,8 +1,10 @@
-//! Tree ensembles as their libraries define them, and their conversion to provable ones.
+//! Tree ensembles on unrounded values: their training, and their conversion to provable ones.
 
+mod boosting;
 mod builder;
 pub(crate) mod category_hash;
 mod cutting;
+mod histogram;
 pub(crate) mod input;
 mod quantizer;
 mod split_quantizer;
@@ -14,6 +16,7 @@ use ndarray::{Array2, Zip};
 use rayon::prelude::*;
 use zkpot_model::{Benchmark, Forest, Tree, to_code};
 
+pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
 use self::input::{CategoryIds, Cell, ForestInput};
 pub use self::quantizer::SourceForestError;

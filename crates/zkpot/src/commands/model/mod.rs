@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, value_parser};
 use zkpot_bank::creation::{ModelReport, Origin, ScoringRows, TableReport};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
@@ -16,8 +16,8 @@ use zkpot_model::Architecture;
 use zkpot_output::Output;
 use zkpot_train::table::read_quantized_dataset;
 use zkpot_train::{
-    ClassWeight, ImportOptions, SourceNetwork, TrainingOptions, import_model_file,
-    parse_hidden_widths, train_model,
+    ClassWeight, ForestSize, ImportOptions, SourceModel, SourceNetwork, TrainingOptions,
+    import_model_file, parse_hidden_widths, train_forest, train_model,
 };
 
 use self::create::CreateArguments;
@@ -57,6 +57,15 @@ pub struct TrainArguments {
     /// The units in each hidden layer, such as 32,16. An empty list is logistic regression.
     #[arg(long, value_name = "WIDTHS", default_value = "", value_parser = parse_hidden_widths)]
     hidden: Box<[usize]>,
+    /// Train this many gradient-boosted trees instead of a network.
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["hidden", "epochs", "seed"], value_parser = value_parser!(u16).range(1..))]
+    trees: Option<u16>,
+    /// The most leaves in a tree.
+    #[arg(long, value_name = "COUNT", requires = "trees", default_value_t = ForestSize::DEFAULT_LEAF_COUNT)]
+    leaves: usize,
+    /// The most splits on a path of a tree.
+    #[arg(long, value_name = "COUNT", requires = "trees", default_value_t = ForestSize::DEFAULT_DEPTH)]
+    depth: usize,
     /// The weight of a positive row relative to a negative one, or "balanced".
     #[arg(long, value_name = "WEIGHT", default_value = "1")]
     class_weight: ClassWeight,
@@ -74,7 +83,16 @@ impl TrainArguments {
     fn train_model(self) -> anyhow::Result<ModelReport> {
         let inputs = self.create.read_inputs()?;
         let schema = inputs.get_schema();
-        Architecture::new(schema.get_feature_count(), &self.hidden)?;
+        let forest_size = self.trees.map(|count| ForestSize {
+            tree_count: count.into(),
+            leaf_count: self.leaves,
+            depth: self.depth,
+        });
+        if let Some(size) = forest_size {
+            size.to_shape(schema.get_feature_count())?;
+        } else {
+            Architecture::new(schema.get_feature_count(), &self.hidden)?;
+        }
         let label_name = self.create.get_label_name(schema);
         let table_options = self.create.table_arguments.to_options(MAX_TRAINING_ROW_COUNT);
         let (rows, summary) =
@@ -85,8 +103,13 @@ impl TrainArguments {
             epoch_count: self.epochs,
             seed: self.seed,
         };
-        let model = SourceNetwork::from_trained(train_model(&rows, &options)?)
-            .with_min_logit(self.create.threshold.unwrap_or_default().to_logit());
+        let threshold = self.create.threshold.unwrap_or_default();
+        let model: SourceModel = match forest_size {
+            Some(size) => train_forest(&rows, schema, size, self.class_weight, threshold)?.into(),
+            None => SourceNetwork::from_trained(train_model(&rows, &options)?)
+                .with_min_logit(threshold.to_logit())
+                .into(),
+        };
         let training_data = Some(TableReport::new(rows.features.iter(), &rows.labels, summary));
         Ok(ModelReport { training_data, ..self.create.save_model(model, Origin::Trained, inputs)? })
     }
