@@ -98,10 +98,10 @@ run_case absorbed-benchmark each_part_of_the_benchmark "$failed" \
   transcript.rs 'instance.benchmark.get_digest()' 'instance.benchmark.get_schema().get_digest()'
 
 # The model commitment.
-hashed='(bank_id, architecture, schema_digest)'
+hashed='(bank_id, shape, schema_digest)'
 run_case hashed-architecture under_another_architecture "$accepted" statement.rs "$hashed" '(bank_id, schema_digest)'
-run_case hashed-bank under_another_bank_or_schema "$accepted" statement.rs "$hashed" '(architecture, schema_digest)'
-run_case hashed-schema under_another_bank_or_schema "$accepted" statement.rs "$hashed" '(bank_id, architecture)'
+run_case hashed-bank under_another_bank_or_schema "$accepted" statement.rs "$hashed" '(shape, schema_digest)'
+run_case hashed-schema under_another_bank_or_schema "$accepted" statement.rs "$hashed" '(bank_id, shape)'
 run_case hashed-rows rejects_change_to_each_model_row "$accepted" statement.rs 'model_rows.iter()' 'model_rows.iter().take(2)'
 
 # The hint.

@@ -142,9 +142,7 @@ impl Bank {
         model: &PrivateModel,
     ) -> Result<Transaction, BankError> {
         let (key, row_count) = (self.session.get_key()?, benchmark.get_row_count());
-        if let zkpot_model::Model::Network(network) = &model.model {
-            check_prover_memory(network.get_architecture(), row_count)?;
-        }
+        check_prover_memory(&model.model.get_shape(), row_count)?;
         (self.report_progress)(Progress::Proving { round, row_count });
         let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
         let configuration = self.get_client().get_configuration(round);

@@ -24,4 +24,9 @@ impl ProofFormat {
     pub const fn get_hint_length(self) -> usize {
         1 << self.hint_bits
     }
+
+    /// Returns the number of elements from `T1` to the end of a proof.
+    pub const fn count_opening_elements(self, column_bits: usize) -> usize {
+        2 + 2 * column_bits + self.get_hint_length() + 3
+    }
 }

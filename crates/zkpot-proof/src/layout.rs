@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use zkpot_model::{Architecture, LayerShape, ProofVersion};
+use zkpot_model::{Architecture, LayerShape};
 
 use crate::field::Field;
 use crate::format::ProofFormat;
@@ -32,27 +32,6 @@ pub(crate) const MAX_COLUMN_BITS: usize = 18;
 /// the verifier's start-up time and the prover's opening.
 const ROW_LIMITS: [(usize, usize); 6] =
     [(12, 16), (13, 32), (14, 64), (15, 128), (16, 1536), (17, 3072)];
-
-/// Returns the length in bytes of every proof of `version` for `architecture` on `row_count` rows.
-pub fn get_proof_length(
-    architecture: &Architecture,
-    row_count: usize,
-    version: ProofVersion,
-) -> usize {
-    Layout::new(architecture, row_count).get_proof_length(ProofFormat::new(version))
-}
-
-/// Returns about how many bytes the prover holds at its peak, for `architecture` on `row_count`
-/// benchmark rows.
-pub fn estimate_prover_memory(architecture: &Architecture, row_count: usize) -> u64 {
-    /// The digits of 16 lanes, their field element of five limbs, and a share of a gate's table.
-    const BYTES_PER_SAMPLE: u64 = 60;
-    /// The tables that all planes share.
-    const BYTES_PER_ROW: u64 = 200;
-    let layout = Layout::new(architecture, row_count);
-    let value_plane_count = (layout.plane_count - layout.model_plane_count) as u64;
-    row_count as u64 * (value_plane_count * BYTES_PER_SAMPLE + BYTES_PER_ROW)
-}
 
 /// The slots and planes of one layer.
 #[derive(Clone, Debug)]
@@ -154,10 +133,6 @@ impl Layout {
         &self.layers[self.layers.len() - 1]
     }
 
-    pub fn get_column_count(&self) -> usize {
-        1 << self.column_bits
-    }
-
     /// Returns the number of sample variables, which cover at least one matrix row.
     pub fn get_sample_bits(&self) -> usize {
         count_index_bits(self.sample_count).max(self.column_bits - LANE_BITS)
@@ -197,7 +172,7 @@ impl Layout {
             self.get_hidden_layers().iter().map(LayerLayout::get_output_group_count).sum();
         let hidden_message_count = self.get_variable_count() + 3;
         let masked_scalar_count = 1 + 3 * group_count;
-        let opening_length = 2 + 2 * self.column_bits + format.get_hint_length() + 3;
+        let opening_length = format.count_opening_elements(self.column_bits);
         let sumcheck_length =
             self.count_feature_sums(format) + hidden_message_count + masked_scalar_count;
         ELEMENT_LENGTH * (self.count_rows() + sumcheck_length + opening_length)
@@ -234,9 +209,9 @@ mod tests {
 
     #[test]
     fn reference_shape_has_the_specified_proof_lengths() {
-        let architecture = Architecture::new(30, &[16]).unwrap();
+        let shape = Architecture::new(30, &[16]).unwrap().into();
         let lengths =
-            crate::testing::PROOF_VERSIONS.map(|v| get_proof_length(&architecture, 50_000, v));
+            crate::testing::PROOF_VERSIONS.map(|v| crate::get_proof_length(&shape, 50_000, v));
         assert_eq!(lengths, [12_544, 11_456]);
     }
 }

@@ -8,6 +8,9 @@ use zkpot_model::{
 };
 
 use crate::field::encode_field;
+pub use crate::forest::testing::{
+    ForestDimensions, SplitStyle, generate_code_benchmark, generate_forest,
+};
 use crate::layout::Layout;
 use crate::prover::derive_model_blindings;
 use crate::{ProofContext, ProofVersion};
@@ -115,5 +118,8 @@ pub fn generate_model(
 /// Returns the encoded blinding factors of the model's rows, for tests that search for leaks.
 pub fn encode_model_blindings(model: &PrivateModel, bank_id: u32) -> Vec<[u8; 32]> {
     let layout = Layout::new(model.model.expect_network().get_architecture(), 1);
-    derive_model_blindings(&layout, model, bank_id).into_iter().map(encode_field).collect()
+    derive_model_blindings(layout.model_plane_count, model, bank_id)
+        .into_iter()
+        .map(encode_field)
+        .collect()
 }

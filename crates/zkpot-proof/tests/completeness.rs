@@ -19,7 +19,7 @@ fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
         assert_eq!(statement.score, expected_score);
         assert_eq!(statement.commitment, compute_commitment(model, statement.context.bank_id));
         let row_count = benchmark.get_row_count();
-        assert_eq!(proof.len(), get_proof_length(statement.get_architecture(), row_count, version));
+        assert_eq!(proof.len(), get_proof_length(&statement.shape, row_count, version));
         assert_eq!(verifier.verify(&statement, &proof), Ok(()));
         assert_eq!(verifier.verify_with_dalek(&statement, &proof), Ok(()));
     }

@@ -12,7 +12,7 @@ use crate::curve::split_scalar;
 pub use crate::curve::{MAX_COORDINATE_LIMB, compare_coordinate_arithmetic};
 pub use crate::self_test::list_boundary_encodings;
 use crate::{
-    Backend, ColumnProjection, EdwardsTerm, Field, GroupElement, IntegerColumns,
+    Backend, BitColumns, ColumnProjection, EdwardsTerm, Field, GroupElement, IntegerColumns,
     OUTER_PRODUCT_WIDTH, PointList, SECRET_SCALAR_COUNT, SecretScalars, SignedBit,
     is_edwards_sum_of_small_order, sum_outer_products,
 };
@@ -106,13 +106,7 @@ pub fn compare_column_extensions(
 ) -> Comparison {
     let evaluate_column = |column: usize| {
         let entries = entries[column..].iter().step_by(factors.len());
-        let mut table: Vec<_> = entries.map(|&entry| Field::from(entry)).collect();
-        for coordinate in point {
-            table.resize(table.len().next_multiple_of(2), Field::ZERO);
-            table =
-                table.chunks(2).map(|pair| pair[0] + (pair[1] - pair[0]) * coordinate).collect();
-        }
-        table[0]
+        evaluate_extension(entries.map(|&entry| Field::from(entry)).collect(), point)
     };
     let expected: Vec<_> = (0..factors.len()).map(evaluate_column).collect();
     let actual = IntegerColumns::new(backend, entries, factors.len()).evaluate_columns(point);
@@ -126,6 +120,43 @@ pub fn compare_column_extensions(
         let is_accepted = projection.are_values_correct(point, &values);
         require_match(is_accepted == (factor == 0), "column projections")
     })
+}
+
+/// Compares [`BitColumns`] on the low `bit_count` bits of the row-major matrix `entries`, which has
+/// one column for each of `weights`.
+pub fn compare_bit_extensions(
+    backend: Backend,
+    entries: &[i16],
+    bit_count: usize,
+    weights: &[Field],
+    point: &[Field],
+) -> Comparison {
+    let rows = || entries.chunks(weights.len());
+    let evaluate_bit = |bit: usize| {
+        let sum_row = |row: &[i16]| {
+            let terms = row.iter().zip(weights).filter(|(entry, _)| *entry >> bit & 1 == 1);
+            terms.map(|(_, weight)| weight).sum()
+        };
+        evaluate_extension(rows().map(sum_row).collect(), point)
+    };
+    let get_word = |column: usize, index: usize| {
+        let bits = rows()
+            .skip(64 * index)
+            .take(64)
+            .map(|row| row[column / bit_count] >> (column % bit_count) & 1);
+        bits.rev().fold(0, |word, bit| word << 1 | bit as u64)
+    };
+    let columns = BitColumns::new(backend, rows().len(), [weights.len(), bit_count], get_word);
+    let expected: Vec<_> = (0..bit_count).map(evaluate_bit).collect();
+    require_match(columns.evaluate_groups(weights, point) == expected, "bit column sums")
+}
+
+fn evaluate_extension(mut table: Vec<Field>, point: &[Field]) -> Field {
+    for coordinate in point {
+        table.resize(table.len().next_multiple_of(2), Field::ZERO);
+        table = table.chunks(2).map(|pair| pair[0] + (pair[1] - pair[0]) * coordinate).collect();
+    }
+    table[0]
 }
 
 /// Compares [`sum_outer_products`].

@@ -12,9 +12,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::differential::{
-    Comparison, MAX_COORDINATE_LIMB, compare_column_extensions, compare_coordinate_arithmetic,
-    compare_decoding, compare_edwards_sum, compare_outer_products, compare_public_sum,
-    compare_row_projections, compare_secret_sum,
+    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_column_extensions,
+    compare_coordinate_arithmetic, compare_decoding, compare_edwards_sum, compare_outer_products,
+    compare_public_sum, compare_row_projections, compare_secret_sum,
 };
 use crate::{Backend, Field, SecretScalars, SignedBit};
 
@@ -46,6 +46,7 @@ impl Backend {
         let values = array::from_fn(|_| Field::from_le_bytes_mod_order(&rng.random::<[u8; 32]>()));
         compare_outer_products(self, &[(&values, &values[..2]), (&values, &values[2..5])])?;
         let entries: Vec<_> = (0..2 * 700).map(|_| rng.random_range(-8191..=8191)).collect();
+        compare_bit_extensions(self, &entries, 3, &values[10..20], &values[..10])?;
         compare_column_extensions(self, &entries, &secret.seeds[..2], &values[..10])
     }
 }

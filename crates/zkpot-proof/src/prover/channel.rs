@@ -2,15 +2,15 @@
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::cancellation::check_cancellation;
-use super::generators::{get_message_generator, multiply_blinding_generator};
+use super::forest::rounds::{Summand, prove_polynomial};
+use super::generators::{commit_message, multiply_blinding_generator};
 use super::polynomial::Polynomial;
-use crate::field::{Field, encode_field, reduce_wide_bytes, to_scalar};
-use crate::layout::ELEMENT_LENGTH;
+use crate::field::{Field, ZERO, encode_field, reduce_wide_bytes};
+use crate::layout::{COEFFICIENT_COUNT, ELEMENT_LENGTH};
 use crate::statement::Instance;
 use crate::transcript::Transcript;
 
@@ -54,6 +54,10 @@ pub(crate) trait Channel {
         self.get_writer().transcript.draw_challenge()
     }
 
+    fn draw_point(&mut self, dimension: usize) -> Vec<Field> {
+        (0..dimension).map(|_| self.draw_challenge()).collect()
+    }
+
     /// Returns a secret, uniformly random field element.
     fn sample_mask(&mut self) -> Field {
         let mut bytes = [0; 64];
@@ -75,6 +79,24 @@ pub(crate) trait Channel {
         sums
     }
 
+    /// Sends the value of a benchmark's histogram, and returns that with which the prover continues.
+    fn send_histogram_value(&mut self, value: Field) -> Field {
+        self.send_scalars(&[value]);
+        value
+    }
+
+    /// Draws `theta`, and sends `values[k] + theta * masks[k]` for each `k`.
+    fn send_masked_values(&mut self, values: &[Field], masks: &[Field]) {
+        let theta = self.draw_challenge();
+        let masked = values.iter().zip(masks).map(|(value, mask)| theta * mask + value);
+        self.send_scalars(&masked.collect::<Vec<_>>());
+    }
+
+    /// Sends `inputs` as hidden values, and proves the value of `polynomial` at them.
+    fn prove_polynomial(&mut self, inputs: &[Field], degree: usize, polynomial: Summand) {
+        prove_polynomial(inputs, degree, polynomial, self);
+    }
+
     /// Sends `point + blinding * H` for a fresh `blinding`, which it returns.
     fn send_blinded(&mut self, point: RistrettoPoint) -> Field {
         let blinding = self.sample_mask();
@@ -85,16 +107,20 @@ pub(crate) trait Channel {
     /// Sends a commitment to `values` on the generators that follow those of the last message.
     fn send_hidden(&mut self, values: &[Field]) {
         let start: usize = self.get_writer().openings.iter().map(|open| open.values.len()).sum();
-        let blinding = self.send_blinded(RistrettoPoint::vartime_multiscalar_mul(
-            values.iter().copied().map(to_scalar),
-            (start..start + values.len()).map(get_message_generator),
-        ));
+        let blinding = self.send_blinded(commit_message(start, values));
         self.get_writer().openings.push(HiddenOpening { values: values.to_vec(), blinding });
     }
 
     /// Sends a sumcheck round's polynomial and returns the round's challenge.
     fn exchange_round(&mut self, polynomial: Polynomial) -> Field {
-        self.send_hidden(&polynomial.0);
+        self.exchange_padded_round(polynomial.0.into(), COEFFICIENT_COUNT - 1)
+    }
+
+    /// Likewise for `coefficients`, which are padded with zeros up to `degree`.
+    fn exchange_padded_round(&mut self, mut coefficients: Vec<Field>, degree: usize) -> Field {
+        assert!(coefficients.len() <= degree + 1, "the polynomial exceeds the degree {degree}");
+        coefficients.resize(degree + 1, ZERO);
+        self.send_hidden(&coefficients);
         self.draw_challenge()
     }
 }

@@ -74,6 +74,14 @@ impl DigitTable for FieldTable {
         sums
     }
 
+    fn sum_lanes(&self, plane: usize, first_sample: usize, weights: &[Field]) -> Lanes {
+        let mut sums = Lanes::default();
+        for (digits, &weight) in self.planes[plane][first_sample..].iter().zip(weights) {
+            add_scaled(&mut sums, weight, digits.iter().copied());
+        }
+        sums
+    }
+
     fn sum_gate_products(&self, gate: &Gate, weights: &[Field]) -> Vec<Vec<Field>> {
         let sum_lane = |lane: usize| {
             let samples = self.planes[gate.sign_plane].iter().zip(weights);
@@ -169,7 +177,7 @@ mod tests {
                     Instance { benchmark: &benchmark, statement: &statement, layout: &layout };
                 let create_proof = |table: &dyn DigitTable| {
                     let mut writer = ProofWriter::new(&instance, StdRng::seed_from_u64(5));
-                    let blindings = derive_model_blindings(&layout, &model, 3);
+                    let blindings = derive_model_blindings(layout.model_plane_count, &model, 3);
                     prove_table(&instance, table, &blindings, &mut writer);
                     writer.bytes
                 };

@@ -5,6 +5,7 @@ use std::sync::{LazyLock, OnceLock};
 use ark_ff::PrimeField;
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 use rayon::prelude::*;
 use zkpot_simd::{Backend, BlindingBase, MsmTerm, PointList};
 
@@ -43,6 +44,22 @@ pub(crate) fn load_generators(column_count: usize) -> &'static PointList {
             PointList::from_uniform_bytes(Backend::select(), 1 << column_bits, &derive_column_seed)
         })
     })
+}
+
+/// Returns `sum_k values[k] * G[start + k]`.
+pub(crate) fn commit_message(start: usize, values: &[Field]) -> RistrettoPoint {
+    let columns = start..start + values.len();
+    if columns.end <= CACHED_MESSAGE_GENERATOR_COUNT {
+        let scalars = values.iter().copied().map(to_scalar);
+        return RistrettoPoint::vartime_multiscalar_mul(
+            scalars,
+            columns.map(get_message_generator),
+        );
+    }
+    let terms: Vec<_> =
+        columns.clone().zip(values.iter().map(|value| value.into_bigint().0)).collect();
+    let [point] = load_generators(columns.end).compute_msms([&terms]);
+    point
 }
 
 /// Returns `G[column]` for a column that hidden messages use.

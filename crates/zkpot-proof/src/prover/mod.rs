@@ -7,6 +7,7 @@ pub(crate) mod cancellation;
 pub(crate) mod channel;
 #[cfg(test)]
 pub(crate) mod field_table;
+pub(crate) mod forest;
 pub(crate) mod generators;
 pub(crate) mod lane_rounds;
 pub(crate) mod opening;
@@ -19,22 +20,26 @@ pub(crate) mod witness;
 
 use std::sync::Arc;
 
-use curve25519_dalek::ristretto::CompressedRistretto;
 use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
-use zkpot_model::{Benchmark, PrivateModel};
+use zkpot_model::{Benchmark, ConfusionMatrix, Forest, IntegerModel, Model, PrivateModel};
 
 use self::channel::{Channel, ProofWriter};
+use self::forest::witness::{EncodedForest, ForestWitness, count_score};
 use self::generators::{commit_digit_rows, load_generators};
 use self::table::DigitTable;
 use self::witness::Witness;
 use crate::benchmark_sums::BenchmarkSums;
 use crate::constraints::Constraints;
 use crate::field::{Field, reduce_wide_bytes};
+use crate::forest::layout::ForestLayout;
 use crate::layout::Layout;
-use crate::statement::{Instance, ProofContext, Statement, encode_value, hash_model_rows};
+use crate::matrix::MatrixLayout;
+use crate::statement::{
+    Instance, ProofContext, ProofVersion, Statement, encode_value, hash_model_rows,
+};
 
 /// The fewest field multiplications for which a parallel task pays.
 const MIN_TASK_LENGTH: usize = 1024;
@@ -43,7 +48,7 @@ const MIN_TASK_LENGTH: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ProveError {
-    #[error("this release cannot prove a forest")]
+    #[error("a forest needs a proof of version 2, but the round admits version 1")]
     UnsupportedFamily,
     #[error("the model has {actual} features, but the benchmark has {expected}")]
     FeatureCount { expected: usize, actual: usize },
@@ -82,49 +87,82 @@ impl Prover {
         model: &PrivateModel,
     ) -> Result<(Statement, Vec<u8>), ProveError> {
         self.check_model(model)?;
+        if context.proof_version == ProofVersion::V1 && matches!(model.model, Model::Forest(_)) {
+            return Err(ProveError::UnsupportedFamily);
+        }
         // On a worker, a parallel step starts at once instead of waiting for another thread to wake.
-        Ok(rayon::scope(|_| self.prove_checked_model(context, model)))
+        Ok(rayon::scope(|_| match &model.model {
+            Model::Network(network) => self.prove_network(context, model, network),
+            Model::Forest(forest) => self.prove_forest(context, model, forest),
+        }))
     }
 
-    fn prove_checked_model(
+    fn prove_network(
         &self,
         context: &ProofContext,
         model: &PrivateModel,
+        network: &IntegerModel,
     ) -> (Statement, Vec<u8>) {
-        let architecture = model.model.expect_network().get_architecture();
-        let layout = Layout::new(architecture, self.benchmark.get_row_count());
-        let commit_to_model = || {
-            // The model's commitment then finds its generators among these.
-            load_generators(layout.get_column_count());
-            compute_commitment(model, context.bank_id)
+        let layout = Layout::new(network.get_architecture(), self.benchmark.get_row_count());
+        let (commitment, witness) = rayon::join(
+            || commit_to_model(&layout, model, context.bank_id),
+            || Witness::new(&layout, network, &self.benchmark),
+        );
+        let score = witness.count_score(&layout, &self.benchmark);
+        let blindings = derive_model_blindings(layout.model_plane_count, model, context.bank_id);
+        self.write_proof(context, model, &layout, (commitment, score), |instance, writer| {
+            prove_table(instance, &witness, &blindings, writer);
+        })
+    }
+
+    fn prove_forest(
+        &self,
+        context: &ProofContext,
+        model: &PrivateModel,
+        forest: &Forest,
+    ) -> (Statement, Vec<u8>) {
+        let layout = ForestLayout::new(forest.get_shape(), self.benchmark.get_row_count());
+        let compute_witness = || {
+            let witness = ForestWitness::new(&layout, forest, &self.benchmark);
+            let margins = witness.compute_margins(&layout);
+            let table = witness.build_table(&layout, &margins);
+            (witness, table, count_score(&self.benchmark, &margins))
         };
-        let (commitment, witness) = rayon::join(commit_to_model, || {
-            Witness::new(&layout, model.model.expect_network(), &self.benchmark)
-        });
+        let (commitment, (witness, table, score)) =
+            rayon::join(|| commit_to_model(&layout, model, context.bank_id), compute_witness);
+        let blindings = derive_model_blindings(layout.count_model_rows(), model, context.bank_id);
+        self.write_proof(context, model, &layout, (commitment, score), |instance, writer| {
+            forest::prove_table(instance, &witness, &table, &blindings, writer);
+        })
+    }
+
+    fn write_proof<L>(
+        &self,
+        context: &ProofContext,
+        model: &PrivateModel,
+        layout: &L,
+        (commitment, score): ([u8; 32], ConfusionMatrix),
+        send_messages: impl FnOnce(&Instance<L>, &mut ProofWriter),
+    ) -> (Statement, Vec<u8>) {
         let statement = Statement {
             context: context.clone(),
-            shape: architecture.clone().into(),
+            shape: model.model.get_shape(),
             commitment,
-            score: witness.count_score(&layout, &self.benchmark),
+            score,
         };
-        let instance =
-            Instance { benchmark: &self.benchmark, statement: &statement, layout: &layout };
-        let model_blindings = derive_model_blindings(&layout, model, context.bank_id);
+        let instance = Instance { benchmark: &self.benchmark, statement: &statement, layout };
         // Two restorations of one process snapshot would draw the same masks from `rand::rng()`,
         // and two proofs with the same masks are not zero-knowledge.
         let rng = StdRng::try_from_rng(&mut SysRng);
         let rng = rng.expect("the operating system provides random bytes");
         let mut writer = ProofWriter::new(&instance, rng);
-        prove_table(&instance, &witness, &model_blindings, &mut writer);
+        send_messages(&instance, &mut writer);
         (statement, writer.bytes)
     }
 
     fn check_model(&self, model: &PrivateModel) -> Result<(), ProveError> {
-        if matches!(model.model, zkpot_model::Model::Forest(_)) {
-            return Err(ProveError::UnsupportedFamily);
-        }
         let expected = self.benchmark.get_feature_count();
-        let actual = model.model.expect_network().get_architecture().get_feature_count();
+        let actual = model.model.get_shape().get_feature_count();
         if actual != expected {
             return Err(ProveError::FeatureCount { expected, actual });
         }
@@ -136,15 +174,32 @@ impl Prover {
     }
 }
 
+/// Calls [`compute_commitment`], which then finds its generators among those of `layout`.
+fn commit_to_model(layout: &dyn MatrixLayout, model: &PrivateModel, bank_id: u32) -> [u8; 32] {
+    load_generators(1 << layout.get_column_bits());
+    compute_commitment(model, bank_id)
+}
+
 /// Returns the commitment that every proof of `model` by `bank_id` states, on any benchmark.
 pub fn compute_commitment(model: &PrivateModel, bank_id: u32) -> [u8; 32] {
-    let architecture = model.model.expect_network().get_architecture();
-    // The model's planes do not depend on the number of benchmark rows.
-    let layout = Layout::new(architecture, 1);
-    let planes = witness::encode_model(&layout, model.model.expect_network());
-    let rows: Vec<&[u8]> = planes.iter().map(|plane| plane.as_flattened()).collect();
-    let rows = commit_digit_rows(&rows, &derive_model_blindings(&layout, model, bank_id));
-    hash_model_rows(bank_id, architecture, &model.schema_digest, &rows)
+    let commit_rows = |rows: &[&[u8]]| {
+        commit_digit_rows(rows, &derive_model_blindings(rows.len(), model, bank_id))
+    };
+    // The model's rows do not depend on the number of benchmark rows.
+    match &model.model {
+        Model::Network(network) => {
+            let architecture = network.get_architecture();
+            let planes = witness::encode_model(&Layout::new(architecture, 1), network);
+            let rows =
+                commit_rows(&Vec::from_iter(planes.iter().map(|plane| plane.as_flattened())));
+            hash_model_rows(bank_id, architecture, &model.schema_digest, &rows)
+        }
+        Model::Forest(forest) => {
+            let layout = ForestLayout::new(forest.get_shape(), 1);
+            let rows = commit_rows(&EncodedForest::new(&layout, forest).list_rows(&layout));
+            hash_model_rows(bank_id, forest.get_shape(), &model.schema_digest, &rows)
+        }
+    }
 }
 
 /// Returns the blinding factor of each model row.
@@ -152,16 +207,14 @@ pub fn compute_commitment(model: &PrivateModel, bank_id: u32) -> [u8; 32] {
 /// Two different rows with one blinding factor would reveal their difference. The factors therefore
 /// depend on the whole model, which makes it safe to use a seed twice.
 pub(crate) fn derive_model_blindings(
-    layout: &Layout,
+    row_count: usize,
     model: &PrivateModel,
     bank_id: u32,
 ) -> Vec<Field> {
     let encoding = Zeroizing::new(encode_value(&(bank_id, model)));
     let hasher = Sha512::new_with_prefix(b"zkpot/blinding/v1").chain_update(&*encoding);
     let derive_blinding = |row: u32| hasher.clone().chain_update(row.to_le_bytes()).finalize();
-    (0..layout.model_plane_count as u32)
-        .map(|row| reduce_wide_bytes(&derive_blinding(row).into()))
-        .collect()
+    (0..row_count as u32).map(|row| reduce_wide_bytes(&derive_blinding(row).into())).collect()
 }
 
 /// Sends a proof that `table` satisfies the constraints of `instance`, whether or not it does.
@@ -171,18 +224,26 @@ pub(crate) fn prove_table(
     model_blindings: &[Field],
     channel: &mut dyn Channel,
 ) {
-    let layout = instance.layout;
-    let mut row_blindings = model_blindings.to_vec();
-    row_blindings.resize_with(layout.count_rows(), || channel.sample_mask());
-    let rows: Vec<CompressedRistretto> = table.commit_rows(layout, &row_blindings);
-    channel.send_points(&rows);
-
+    let row_blindings = send_rows(instance.layout, table, model_blindings, channel);
     let constraints = draw_constraints(instance, channel);
     let lanes = lane_rounds::run_lane_rounds(instance, &constraints, table, channel);
     let samples = sample_rounds::run_sample_rounds(instance, &constraints, lanes, channel);
     plane_rounds::run_plane_rounds(instance, &constraints, samples, channel);
     let claim = opening::derive_claim(instance, channel);
     opening::prove_opening(instance, &claim, table, &row_blindings, channel);
+}
+
+/// Sends the commitments to the rows of `table`, and returns their blinding factors.
+pub(crate) fn send_rows(
+    layout: &dyn MatrixLayout,
+    table: &dyn DigitTable,
+    model_blindings: &[Field],
+    channel: &mut dyn Channel,
+) -> Vec<Field> {
+    let mut row_blindings = model_blindings.to_vec();
+    row_blindings.resize_with(layout.list_rows().len(), || channel.sample_mask());
+    channel.send_points(&table.commit_rows(layout, &row_blindings));
+    row_blindings
 }
 
 /// Draws `tau`, sends the feature sums if the proof has them, and draws `alpha`.

@@ -49,7 +49,5 @@ fn prove_products(digit: Field, gate_factors: &[[Field; 3]], channel: &mut dyn C
     channel.send_hidden(
         &[&[digit], &range_polynomial.0[..5], &gate_polynomial.0[1..4], &masks].concat(),
     );
-    let theta = channel.draw_challenge();
-    let masked = factors.iter().zip(masks).map(|(factor, mask)| mask * theta + factor);
-    channel.send_scalars(&masked.collect::<Vec<_>>());
+    channel.send_masked_values(&factors, &masks);
 }

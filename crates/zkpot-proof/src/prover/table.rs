@@ -38,6 +38,9 @@ pub(crate) trait DigitTable: Sync {
     /// Returns `sum_i weights[i] V(., i)`, with one weight for each sample.
     fn sum_values(&self, planes: Range<usize>, weights: &[Field]) -> Lanes;
 
+    /// Returns `sum_k weights[k] D(., first_sample + k, plane)`.
+    fn sum_lanes(&self, plane: usize, first_sample: usize, weights: &[Field]) -> Lanes;
+
     /// Returns the matrix of `sum_i weights[i] s(a, i) h(b, i)`, indexed by `[a][b]`.
     fn sum_gate_products(&self, gate: &Gate, weights: &[Field]) -> Vec<Vec<Field>>;
 
@@ -124,6 +127,19 @@ impl DigitTable for Witness {
             combine_integer_rows(Backend::select(), terms, LANE_COUNT)
         });
         std::array::from_fn(|lane| sums[lane])
+    }
+
+    fn sum_lanes(&self, plane: usize, first_sample: usize, weights: &[Field]) -> Lanes {
+        let samples = self.planes[plane][first_sample..].par_chunks(SAMPLES_PER_TASK);
+        let blocks = weights.par_chunks(SAMPLES_PER_TASK).zip(samples).map(|(weights, samples)| {
+            let terms: Vec<_> =
+                weights.iter().zip(samples.iter().map(|lanes| &lanes[..])).collect();
+            let sums = combine_integer_rows(Backend::select(), &terms, LANE_COUNT);
+            std::array::from_fn(|lane| sums[lane])
+        });
+        blocks.reduce(Lanes::default, |left, right| {
+            std::array::from_fn(|lane| left[lane] + right[lane])
+        })
     }
 
     fn sum_gate_products(&self, gate: &Gate, weights: &[Field]) -> Vec<Vec<Field>> {

@@ -166,6 +166,6 @@ impl<'a> BlockInference<'a> {
 }
 
 #[inline(always)]
-fn extract_digit(value: i64, index: usize) -> u8 {
+pub(super) fn extract_digit(value: i64, index: usize) -> u8 {
     (value >> (2 * index) & 3) as u8
 }

@@ -52,9 +52,14 @@ impl<'a, 'proof> Sumcheck<'a, 'proof> {
         (0..round_count).map(run_round).collect()
     }
 
+    /// Ends a sumcheck, and returns its last claim.
+    pub fn take_claim(&mut self) -> Affine {
+        std::mem::replace(&mut self.claim, ZERO.into())
+    }
+
     /// Ends a sumcheck whose last claim must equal `summand`.
     pub fn require_summand(&mut self, summand: impl Into<Affine>) {
-        let claim = std::mem::replace(&mut self.claim, ZERO.into());
+        let claim = self.take_claim();
         self.relation.require_equal(claim, summand);
     }
 
@@ -73,6 +78,26 @@ impl<'a, 'proof> Sumcheck<'a, 'proof> {
             Ok(scalar)
         };
         values.iter().zip(masks).map(read_value).collect()
+    }
+
+    /// Returns `input_count` new hidden values, and the value of `polynomial` at them.
+    ///
+    /// The prover commits to the inputs, to a mask for each, and to `polynomial(inputs + theta masks)`
+    /// as a polynomial of `degree` in `theta`. It then reveals the masked inputs.
+    pub fn check_polynomial(
+        &mut self,
+        input_count: usize,
+        degree: usize,
+        polynomial: impl Fn(&[Field]) -> Field,
+    ) -> Result<(Vec<Unknown>, Unknown), VerifyError> {
+        let mut inputs = self.read_hidden(2 * input_count + degree + 1);
+        let coefficients = inputs.split_off(2 * input_count);
+        let masks = inputs.split_off(input_count);
+        let theta = self.reader.draw_challenge();
+        let masked_inputs = self.read_masked_values(&inputs, &masks, theta)?;
+        let value = Affine::evaluate_polynomial(&coefficients, theta);
+        self.relation.require_equal(value, polynomial(&masked_inputs));
+        Ok((inputs, coefficients[0]))
     }
 
     /// Adds the recorded equations to the Hyrax opening `D(point) - digit = 0` of `rows`.

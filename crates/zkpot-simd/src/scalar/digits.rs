@@ -6,6 +6,7 @@ use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
 
 use super::packed::{Limbs, PackedField, ProductSum, convert_to_limbs};
+use super::records::{join_records, split_into_records};
 use super::rounds::compute_range_round;
 use super::{Field, FieldVector, PaddedChunks};
 use crate::backend::{Backend, Lanes, Word, build_array, dispatch, propagate_carries};
@@ -166,10 +167,10 @@ impl Histogram {
                         }
                         let weights =
                             sample_weights.load_chunk(index) * PackedField::splat(half_weight);
-                        W::scatter(change_radix(&weights.0, 52, 32), |lane, weight| {
+                        split_into_records(weights, |lane, weight| {
                             if let Some(sample) = samples.get(lane) {
                                 let entry = &mut self.0[get_pattern(sample, half)];
-                                *entry = Lanes(build_array!(8, |i| entry.0[i] + weight.0[i]));
+                                *entry = W::add_lanes(entry, &weight);
                             }
                         });
                     }
@@ -184,7 +185,7 @@ fn merge_entries<W: Word>(histograms: &[Histogram], start: usize) -> ProductSum<
     W::run(
         #[inline(always)]
         || {
-            let mut limbs = [W::splat(0); 9];
+            let mut limbs = [W::splat(0); 8];
             for histogram in histograms {
                 for (limb, entry) in
                     limbs.iter_mut().zip(W::gather(|lane| &histogram.0[start + lane]))
@@ -192,35 +193,7 @@ fn merge_entries<W: Word>(histograms: &[Histogram], start: usize) -> ProductSum<
                     *limb = *limb + entry;
                 }
             }
-            for i in 0..8 {
-                limbs[i + 1] = limbs[i + 1] + (limbs[i] >> 32);
-                limbs[i] = limbs[i] & W::splat(u32::MAX.into());
-            }
-            ProductSum(change_radix(&limbs, 32, 52))
+            join_records(limbs)
         },
     )
-}
-
-/// Regroups `limbs` of `input_bits` bits into the first `N` limbs of `output_bits` bits.
-#[inline(always)]
-fn change_radix<W: Word, const N: usize>(
-    limbs: &[W],
-    input_bits: usize,
-    output_bits: usize,
-) -> [W; N] {
-    let get_limb = |index: usize| limbs.get(index).copied();
-    build_array!(N, |i| {
-        let (first, skipped_bits) = (i * output_bits / input_bits, i * output_bits % input_bits);
-        let mut bits = get_limb(first).unwrap_or(W::splat(0)) >> skipped_bits as u32;
-        // Neither radix is twice the other, so an output limb overlaps at most three input limbs.
-        for offset in 1..3 {
-            let shift = offset * input_bits - skipped_bits;
-            if shift < output_bits
-                && let Some(limb) = get_limb(first + offset)
-            {
-                bits = bits | limb << shift as u32;
-            }
-        }
-        bits & W::splat((1 << output_bits) - 1)
-    })
 }

@@ -8,13 +8,14 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use zkpot_model::Benchmark;
 use zkpot_simd::differential::KernelMismatch;
 use zkpot_simd::{
-    Backend, ColumnProjection, GroupElement, IntegerColumns, PointList, SecretScalars,
+    Backend, BitColumns, ColumnProjection, GroupElement, IntegerColumns, PointList, SecretScalars,
     sum_outer_products,
 };
 
 use super::{Factor, GroupBackend, HintKey, HintSeeds, OuterProduct, Renewable, Weight};
 use crate::benchmark_sums::BenchmarkSums;
 use crate::field::Field;
+use crate::forest::code_sums::{CodeSums, pack_code_bits};
 use crate::verifier::secret::{declassify_verdict, fill_secret};
 
 /// The vector kernels and the reference libraries disagree on this machine.
@@ -89,6 +90,7 @@ pub(in crate::verifier) struct PackedBenchmark {
     benchmark: Arc<Benchmark>,
     features: OnceLock<IntegerColumns>,
     labels: OnceLock<IntegerColumns>,
+    code_bits: OnceLock<BitColumns>,
     feature_key: Renewable<FeatureKey>,
 }
 
@@ -128,11 +130,18 @@ impl FeatureKey {
 impl PackedBenchmark {
     pub fn new(benchmark: Arc<Benchmark>) -> Self {
         let feature_key = Renewable::new(FeatureKey::generate(&benchmark));
-        Self { benchmark, features: OnceLock::new(), labels: OnceLock::new(), feature_key }
+        Self {
+            benchmark,
+            features: OnceLock::new(),
+            labels: OnceLock::new(),
+            code_bits: OnceLock::new(),
+            feature_key,
+        }
     }
 
     pub fn build_columns(&self) {
         self.get_labels();
+        self.get_code_bits();
         self.load_feature_key().get_projection(&self.benchmark);
         self.get_features();
     }
@@ -148,6 +157,10 @@ impl PackedBenchmark {
     fn get_features(&self) -> &IntegerColumns {
         let (features, count) = (self.benchmark.get_features(), self.benchmark.get_feature_count());
         self.features.get_or_init(|| IntegerColumns::new(Backend::select(), features, count))
+    }
+
+    fn get_code_bits(&self) -> &BitColumns {
+        self.code_bits.get_or_init(|| pack_code_bits(&self.benchmark))
     }
 
     fn get_labels(&self) -> &IntegerColumns {
@@ -170,6 +183,12 @@ impl BenchmarkSums for PackedBenchmark {
     fn are_feature_sums_correct(&self, point: &[Field], sums: &[Field]) -> bool {
         let key = self.load_feature_key();
         declassify_verdict(key.get_projection(&self.benchmark).are_values_correct(point, sums))
+    }
+}
+
+impl CodeSums for PackedBenchmark {
+    fn sum_code_bits(&self, feature_weights: &[Field], point: &[Field]) -> Vec<Field> {
+        self.get_code_bits().evaluate_groups(feature_weights, point)
     }
 }
 

@@ -70,7 +70,8 @@ impl Forgery {
             plane.push([ZERO; LANE_COUNT]);
         }
         let score = model.model.compute_score(&benchmark).unwrap();
-        let model_blindings = derive_model_blindings(&layout, &model, CONTEXT.bank_id);
+        let model_blindings =
+            derive_model_blindings(layout.model_plane_count, &model, CONTEXT.bank_id);
         Self { benchmark: Arc::new(benchmark), model, model_blindings, layout, table, score }
     }
 

@@ -131,8 +131,10 @@ fn commitment_hides_the_weights() {
     assert_ne!(compute_commitment(&honest.model, 3), compute_commitment(&reseeded, 3));
 
     // Each row has its own factor, which is not zero and depends on the seed and on the bank.
-    let blindings = [(&honest.model, 3), (&reseeded, 3), (&honest.model, 4)]
-        .map(|(model, bank_id)| derive_model_blindings(&honest.layout, model, bank_id));
+    let blindings =
+        [(&honest.model, 3), (&reseeded, 3), (&honest.model, 4)].map(|(model, bank_id)| {
+            derive_model_blindings(honest.layout.model_plane_count, model, bank_id)
+        });
     let distinct: BTreeSet<Field> = blindings.concat().into_iter().chain([ZERO]).collect();
     assert_eq!(distinct.len(), 3 * honest.layout.model_plane_count + 1);
 }

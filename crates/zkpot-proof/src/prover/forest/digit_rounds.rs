@@ -1,0 +1,149 @@
+//! The sumcheck of the range check and of the linear forms, over the digit table.
+
+use rayon::prelude::*;
+use zkpot_simd::{Backend, FieldVector};
+
+use crate::field::{Field, ONE, ZERO};
+use crate::forest::ForestInstance;
+use crate::forest::constraints::{Challenges, evaluate_range_polynomial};
+use crate::forest::digit_forms::{ArrayForm, DigitForms};
+use crate::forest::layout::{ForestLayout, MARGIN_PLANE, MODEL_PLANE, SIGN_LANE};
+use crate::layout::{LANE_BITS, LANE_COUNT};
+use crate::matrix::MatrixLayout;
+use crate::multilinear::{build_eq_table, evaluate_eq};
+use crate::prover::MIN_TASK_LENGTH;
+use crate::prover::channel::Channel;
+use crate::prover::polynomial::{
+    Polynomial, bind_variable, build_long_eq_table, build_packed_eq_table, iter_pairs,
+    sum_products, sum_range_checks,
+};
+use crate::prover::table::DigitTable;
+
+/// `sum_{j,k} lane_weights[j] sample_weights[k] D(j, first_sample + k, plane)`.
+struct LinearTerm {
+    plane: usize,
+    first_sample: usize,
+    sample_weights: Vec<Field>,
+    lane_weights: Vec<Field>,
+}
+
+/// Draws `sigma` and `beta`, runs the rounds and proves the range polynomial.
+pub(super) fn run_digit_sumcheck(
+    instance: &ForestInstance,
+    table: &dyn DigitTable,
+    challenges: &Challenges,
+    channel: &mut dyn Channel,
+) {
+    let layout = instance.layout;
+    let sigma = channel.draw_point(layout.get_variable_count());
+    let forms = DigitForms::new(instance, challenges, channel.draw_challenge());
+    let mut point = Vec::new();
+    let build_eq_line = |point: &[Field]| {
+        Polynomial::build_eq_line(sigma[point.len()]) * evaluate_eq(&sigma[..point.len()], point)
+    };
+
+    let mut terms = list_terms(instance, &forms);
+    let sum_lanes = |term: &LinearTerm| {
+        table.sum_lanes(term.plane, term.first_sample, &term.sample_weights).to_vec()
+    };
+    let mut lane_sums: Vec<_> = terms.par_iter().map(sum_lanes).collect();
+    let range_rounds = table.start_range_rounds(layout, &sigma);
+    for _ in 0..LANE_BITS {
+        let linear =
+            terms.iter().zip(&lane_sums).map(|(term, sums)| sum_products(&term.lane_weights, sums));
+        let range = build_eq_line(&point) * range_rounds.compute_round(&point);
+        let challenge = channel.exchange_round(range + linear.sum());
+        for lanes in terms.iter_mut().map(|term| &mut term.lane_weights).chain(&mut lane_sums) {
+            *lanes = bind_variable(lanes, challenge);
+        }
+        point.push(challenge);
+    }
+
+    let mut planes = range_rounds.bind_lanes(&point);
+    let mut weights = sum_term_weights(terms);
+    let (_, sigma_sample, sigma_plane) = layout.split_point(&sigma);
+    let plane_weights = build_eq_table(sigma_plane);
+    let model_sample_count = layout.count_model_rows() << (layout.get_column_bits() - LANE_BITS);
+    for round in 0..sigma_sample.len() {
+        let pair_count = model_sample_count.max(layout.sample_count).div_ceil(2 << round);
+        let pair_weights = build_packed_eq_table(&sigma_sample[round + 1..], pair_count);
+        let eq_line = build_eq_line(&point);
+        let sum_plane = |((plane, weights), &scale): ((&FieldVector, _), &Field)| {
+            eq_line * scale * Polynomial::new(&plane.compute_range_round(&pair_weights))
+                + Polynomial::new(&plane.compute_product_round(weights, None))
+        };
+        let polynomial = planes.par_iter().zip(&weights).zip(&plane_weights).map(sum_plane).sum();
+        let challenge = channel.exchange_round(polynomial);
+        planes.par_iter_mut().chain(&mut weights).for_each(|table| table.bind_variable(challenge));
+        point.push(challenge);
+    }
+
+    let [values, weights] = [planes, weights]
+        .map(|tables| Vec::from_iter(tables.iter().map(|table| table.get_element(0))));
+    let range = build_eq_line(&point) * sum_range_checks(iter_pairs(&values), &[ONE]);
+    let challenge = channel.exchange_round(range + sum_products(&values, &weights));
+    channel.prove_polynomial(&bind_variable(&values, challenge), 4, &evaluate_range_polynomial);
+}
+
+fn list_terms(instance: &ForestInstance, forms: &DigitForms) -> Vec<LinearTerm> {
+    let layout = instance.layout;
+    let build_margin_term = |sample_weights, lane_weights| LinearTerm {
+        plane: MARGIN_PLANE,
+        first_sample: 0,
+        sample_weights,
+        lane_weights,
+    };
+    let labels = instance.benchmark.get_labels().iter();
+    let label_weights = labels.map(|&label| forms.label_weights[usize::from(label)]).collect();
+    let sign_lane = (0..LANE_COUNT).map(|lane| Field::from(lane == SIGN_LANE)).collect();
+    let mut terms = vec![
+        build_margin_term(
+            build_long_eq_table(&forms.tau, layout.sample_count),
+            forms.margin_weights.into(),
+        ),
+        build_margin_term(label_weights, sign_lane),
+    ];
+    terms.par_extend(forms.array_forms.par_iter().map(|form| convert_form(layout, form)));
+    terms
+}
+
+fn convert_form(layout: &ForestLayout, form: &ArrayForm) -> LinearTerm {
+    let (lane_bits, sample_bits) = form.bit_weights.split_at(LANE_BITS);
+    let entry_weights = expand_bit_weights(sample_bits);
+    let first_address = form.first_array << form.bit_weights.len();
+    let weight_count = form.array_weights.len() * entry_weights.len();
+    let compute_weight = |index: usize| {
+        form.array_weights[index >> sample_bits.len()] * entry_weights[index % entry_weights.len()]
+    };
+    let indexes = (0..weight_count).into_par_iter().with_min_len(MIN_TASK_LENGTH);
+    let weights: Vec<_> = indexes.map(compute_weight).collect();
+
+    // The samples in a model row's unused columns have no weight.
+    let first_sample = layout.locate_model_sample(first_address);
+    let mut sample_weights = Vec::with_capacity(weight_count);
+    for (address, weight) in (first_address..).step_by(LANE_COUNT).zip(weights) {
+        sample_weights.resize(layout.locate_model_sample(address) - first_sample, ZERO);
+        sample_weights.push(weight);
+    }
+    let lane_weights = expand_bit_weights(lane_bits);
+    LinearTerm { plane: MODEL_PLANE, first_sample, sample_weights, lane_weights }
+}
+
+fn expand_bit_weights(bit_weights: &[[Field; 2]]) -> Vec<Field> {
+    bit_weights.iter().fold(vec![ONE], |table, weights| {
+        weights.iter().flat_map(|weight| table.iter().map(move |entry| *entry * weight)).collect()
+    })
+}
+
+/// Returns the weights of the samples of each plane, once the lane is bound.
+fn sum_term_weights(terms: Vec<LinearTerm>) -> Vec<FieldVector> {
+    let mut planes = [Vec::new(), Vec::new()];
+    for LinearTerm { plane, first_sample, sample_weights, lane_weights } in terms {
+        let sums = &mut planes[plane];
+        sums.resize(sums.len().max(first_sample + sample_weights.len()), ZERO);
+        let pairs =
+            sums[first_sample..].par_iter_mut().zip(sample_weights).with_min_len(MIN_TASK_LENGTH);
+        pairs.for_each(|(sum, weight)| *sum += lane_weights[0] * weight);
+    }
+    planes.iter().map(|sums| FieldVector::from_fields(Backend::select(), sums)).collect()
+}

@@ -1,0 +1,200 @@
+//! A tree in terms of its slots, and the nodes that the rows of a tile reach.
+
+use std::ops::Range;
+
+use zkpot_model::{Node, Slot, Tree};
+use zkpot_simd::{TILE_LENGTH, TileBitmap};
+
+use crate::forest::code_bitmaps::{CodeBitmaps, EMPTY_BITMAP, combine_bitmaps};
+
+/// A slot's index and its coefficient, 1 or -1.
+pub(crate) type SlotTerm = (usize, i8);
+
+struct SlottedNode {
+    level: usize,
+    /// The left and the right child of a branch.
+    children: Option<[usize; 2]>,
+    /// The sum of these terms is 1 if a row goes left, and otherwise 0.
+    terms: Vec<SlotTerm>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Leaf {
+    pub value: i64,
+    /// The terms of the literals of all levels.
+    pub path: Vec<SlotTerm>,
+    /// Bit `d` is set if the path goes left at level `d`, whose literal then has no constant term.
+    pub left_levels: u64,
+    /// The nodes from the root to the leaf.
+    nodes: Vec<usize>,
+}
+
+pub(crate) struct SlottedTree {
+    /// In ascending order of their levels.
+    pub slots: Vec<Slot>,
+    pub leaves: Vec<Leaf>,
+    nodes: Vec<SlottedNode>,
+}
+
+impl SlottedTree {
+    /// Converts `tree`, and adds `bias` to every leaf.
+    pub fn new(tree: &Tree, bias: i32) -> Self {
+        let slots = tree.list_slots();
+        let (mut leaves, mut nodes) = (Vec::new(), Vec::new());
+        let mut paths = vec![Leaf::default(); tree.get_nodes().len()];
+        for (index, node) in tree.get_nodes().iter().enumerate() {
+            let mut path = std::mem::take(&mut paths[index]);
+            let level = path.nodes.len();
+            path.nodes.push(index);
+            nodes.push(match node {
+                &Node::Leaf(value) => {
+                    leaves.push(Leaf { value: i64::from(value) + i64::from(bias), ..path });
+                    SlottedNode { level, children: None, terms: Vec::new() }
+                }
+                Node::Branch { split, left, right } => {
+                    let find_slot = |(predicate, sign)| {
+                        let index = slots.binary_search(&Slot { level, predicate });
+                        (index.expect("the tree has a slot for each predicate"), sign)
+                    };
+                    let terms: Vec<_> =
+                        split.list_predicates().into_iter().map(find_slot).collect();
+                    let [left, right] = [*left as usize, *right as usize];
+                    paths[left] =
+                        Leaf { left_levels: path.left_levels | 1 << level, ..path.clone() };
+                    paths[left].path.extend(&terms);
+                    path.path.extend(terms.iter().map(|&(slot, sign)| (slot, -sign)));
+                    paths[right] = path;
+                    SlottedNode { level, children: Some([left, right]), terms }
+                }
+            });
+        }
+        Self { slots, leaves, nodes }
+    }
+
+    pub fn get_depth(&self) -> usize {
+        self.slots.last().map_or(0, |slot| slot.level + 1)
+    }
+
+    /// Returns the indexes of the slots of `level`.
+    pub fn find_slots(&self, level: usize) -> Range<usize> {
+        let [start, end] =
+            [level, level + 1].map(|level| self.slots.partition_point(|slot| slot.level < level));
+        start..end
+    }
+
+    /// Returns the rows of `tile` that satisfy each of the first `slot_count` slots.
+    pub fn evaluate_slots(
+        &self,
+        codes: &CodeBitmaps,
+        tile: usize,
+        slot_count: usize,
+    ) -> Vec<TileBitmap> {
+        let mut bitmaps = vec![EMPTY_BITMAP; slot_count];
+        codes.evaluate_predicates(
+            tile,
+            self.slots.iter().map(|slot| &slot.predicate),
+            &mut bitmaps,
+        );
+        bitmaps
+    }
+
+    pub fn build_frontier(&self, level: usize) -> Frontier<'_> {
+        let is_member = |node: &SlottedNode| {
+            node.level == level || node.level < level && node.children.is_none()
+        };
+        let mut member_count = 0;
+        let assign_index = |node| {
+            is_member(node).then(|| {
+                member_count += 1;
+                member_count - 1
+            })
+        };
+        let member_indexes = self.nodes.iter().map(assign_index).collect();
+        Frontier { tree: self, level, member_indexes, member_count }
+    }
+}
+
+/// The nodes of one level and the leaves above it. Every row reaches exactly one member. Below the
+/// deepest split, member `k` is leaf `k`.
+pub(crate) struct Frontier<'a> {
+    tree: &'a SlottedTree,
+    level: usize,
+    /// For each node.
+    member_indexes: Vec<Option<usize>>,
+    pub member_count: usize,
+}
+
+impl Frontier<'_> {
+    /// Returns the member on the path to `leaf`.
+    pub fn find_ancestor(&self, leaf: &Leaf) -> usize {
+        let node = leaf.nodes[self.level.min(leaf.nodes.len() - 1)];
+        self.member_indexes[node].expect("every path crosses the frontier")
+    }
+
+    /// Returns the member of a row that satisfies the slots whose bits are set in `pattern`.
+    pub fn find_member(&self, pattern: usize) -> usize {
+        let mut index = 0;
+        loop {
+            if let Some(member) = self.member_indexes[index] {
+                return member;
+            }
+            let SlottedNode { children, terms, .. } = &self.tree.nodes[index];
+            let parity = terms.iter().fold(0, |parity, (slot, _)| parity ^ pattern >> slot & 1);
+            index = children.expect("every path crosses the frontier")[1 - parity];
+        }
+    }
+
+    /// Returns the member of each row of a tile, given the bitmaps of the slots above the frontier.
+    pub fn find_members(&self, slots: &[TileBitmap]) -> [u16; TILE_LENGTH] {
+        let mut index_bits =
+            vec![EMPTY_BITMAP; self.member_count.next_power_of_two().ilog2() as usize];
+        let mut pending = vec![(0, [u8::MAX; TILE_LENGTH / 8])];
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            || {
+                while let Some((mut index, mut rows)) = pending.pop() {
+                    while self.member_indexes[index].is_none() {
+                        let SlottedNode { children, terms, .. } = &self.tree.nodes[index];
+                        let [left, right] = children.expect("every path crosses the frontier");
+                        // The terms sum to 0 or 1, so their parity decides.
+                        let mut is_left = EMPTY_BITMAP;
+                        for &(slot, _) in terms {
+                            is_left = combine_bitmaps(&is_left, &slots[slot], |a, b| a ^ b);
+                        }
+                        pending.push((right, combine_bitmaps(&rows, &is_left, |a, b| a & !b)));
+                        (index, rows) = (left, combine_bitmaps(&rows, &is_left, |a, b| a & b));
+                    }
+                    let member = self.member_indexes[index].unwrap_or_default();
+                    for (bit, bitmap) in index_bits.iter_mut().enumerate() {
+                        let mask = ((member >> bit & 1) as u64).wrapping_neg();
+                        *bitmap = combine_bitmaps(bitmap, &rows, |a, b| a | b & mask);
+                    }
+                }
+            },
+        );
+        let mut members = [0; TILE_LENGTH];
+        append_bits(&mut members, &index_bits);
+        members
+    }
+}
+
+/// Shifts each row's index left, and sets its bit `k` if the row is in `bitmaps[k]`.
+pub(crate) fn append_bits(indexes: &mut [u16; TILE_LENGTH], bitmaps: &[TileBitmap]) {
+    const LANE_BITS: [u16; 16] =
+        [1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192, 16384, 32768];
+    pulp::Arch::new().dispatch(
+        #[inline(always)]
+        || {
+            for (word, stored) in indexes.as_chunks_mut::<16>().0.iter_mut().enumerate() {
+                let mut lanes = *stored;
+                for bitmap in bitmaps.iter().rev() {
+                    let bits = u16::from_le_bytes(bitmap.as_chunks().0[word]);
+                    for (lane, mask) in lanes.iter_mut().zip(LANE_BITS) {
+                        *lane = *lane << 1 | u16::from(bits & mask != 0);
+                    }
+                }
+                *stored = lanes;
+            }
+        },
+    );
+}

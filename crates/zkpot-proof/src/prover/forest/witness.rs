@@ -1,0 +1,139 @@
+//! A forest's digits and its margins on a benchmark.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use zkpot_model::{Benchmark, ConfusionMatrix, Forest, Node, Slot, Tree};
+use zkpot_simd::TILE_LENGTH;
+
+use super::tree::SlottedTree;
+use crate::forest::code_bitmaps::CodeBitmaps;
+use crate::forest::layout::{ForestLayout, SIGN_LANE, VALUE_OFFSET};
+use crate::layout::{LANE_BITS, LANE_COUNT};
+use crate::matrix::MatrixLayout;
+use crate::prover::witness::{Witness, extract_digit};
+
+/// The trees in the order of their commitment, and their arrays of digits.
+pub(crate) struct EncodedForest {
+    pub trees: Vec<SlottedTree>,
+    /// By address.
+    pub digits: Vec<u8>,
+}
+
+impl EncodedForest {
+    pub fn new(layout: &ForestLayout, forest: &Forest) -> Self {
+        // The first tree absorbs the bias, so there must be one.
+        let constant_tree = [Tree::new(vec![Node::Leaf(0)]).expect("a leaf is a tree")];
+        let trees = if forest.get_trees().is_empty() { &constant_tree } else { forest.get_trees() };
+        let convert_tree =
+            |(index, tree)| SlottedTree::new(tree, if index == 0 { forest.get_bias() } else { 0 });
+        let mut trees: Vec<_> = trees.par_iter().enumerate().map(convert_tree).collect();
+        // A round of the sample sumcheck costs what the deeper of two adjacent trees does.
+        trees.sort_by_key(|tree| Reverse(tree.get_depth()));
+
+        let mut digits = vec![0; layout.count_model_digits()];
+        write_leaves(layout, &trees, &mut digits);
+        write_slots(layout, &trees, &mut digits);
+        Self { trees, digits }
+    }
+
+    /// Returns the model's rows of the matrix, without their unused columns.
+    pub fn list_rows(&self, layout: &ForestLayout) -> Vec<&[u8]> {
+        self.digits.chunks(1 << layout.model_column_bits).collect()
+    }
+}
+
+/// A padding leaf has the value 0, and its literals are all 1.
+fn write_leaves(layout: &ForestLayout, trees: &[SlottedTree], digits: &mut [u8]) {
+    let (arrays, bits) = (&layout.leaf_arrays, layout.leaf_bits + layout.tree_bits);
+    digits[..arrays.constants.end << bits].fill(1);
+    digits[(arrays.values.end - 1) << bits..arrays.values.end << bits].fill(1);
+    for (tree_index, tree) in trees.iter().enumerate() {
+        for (index, leaf) in (tree_index << layout.leaf_bits..).zip(&tree.leaves) {
+            let mut write_digit = |array: usize, digit| digits[array << bits | index] = digit;
+            for &(slot, sign) in &leaf.path {
+                write_digit(arrays.paths.start + slot, (1 + sign) as u8);
+            }
+            for (level, array) in arrays.constants.clone().enumerate() {
+                write_digit(array, u8::from(leaf.left_levels >> level & 1 == 0));
+            }
+            for (digit, array) in arrays.values.clone().enumerate() {
+                write_digit(array, extract_digit(leaf.value + VALUE_OFFSET, digit));
+            }
+        }
+    }
+}
+
+/// A padding slot has no level.
+fn write_slots(layout: &ForestLayout, trees: &[SlottedTree], digits: &mut [u8]) {
+    let (arrays, bits) = (&layout.slot_arrays, layout.slot_bits + layout.tree_bits);
+    for (tree_index, tree) in trees.iter().enumerate() {
+        for (index, Slot { level, predicate }) in
+            (tree_index << layout.slot_bits..).zip(&tree.slots)
+        {
+            let numbers = [
+                (arrays.masks.clone(), u64::from(predicate.mask)),
+                (arrays.lower..arrays.lower + 1, predicate.has_lower_blocks.into()),
+                (arrays.missing..arrays.missing + 1, predicate.has_missing.into()),
+                (arrays.blocks.clone(), predicate.block_index.into()),
+                (arrays.features.clone(), predicate.feature_index.into()),
+                (arrays.levels.clone(), 1 << level),
+            ];
+            for (arrays, number) in numbers {
+                for (bit, array) in arrays.enumerate() {
+                    digits[array << bits | index] = (number >> bit & 1) as u8;
+                }
+            }
+        }
+    }
+}
+
+/// Everything that the sumchecks before the digit sumcheck read.
+pub(crate) struct ForestWitness {
+    pub model: EncodedForest,
+    pub codes: CodeBitmaps,
+}
+
+impl ForestWitness {
+    pub fn new(layout: &ForestLayout, forest: &Forest, benchmark: &Benchmark) -> Self {
+        let (model, codes) =
+            rayon::join(|| EncodedForest::new(layout, forest), || CodeBitmaps::new(benchmark));
+        Self { model, codes }
+    }
+
+    pub fn compute_margins(&self, layout: &ForestLayout) -> Vec<i64> {
+        let trees = &self.model.trees;
+        let frontiers: Vec<_> =
+            trees.iter().map(|tree| tree.build_frontier(layout.depth)).collect();
+        let mut margins = vec![0i64; layout.sample_count];
+        margins.par_chunks_mut(TILE_LENGTH).enumerate().for_each(|(tile, margins)| {
+            for (tree, frontier) in trees.iter().zip(&frontiers) {
+                let slots = tree.evaluate_slots(&self.codes, tile, tree.slots.len());
+                for (margin, leaf) in margins.iter_mut().zip(frontier.find_members(&slots)) {
+                    *margin += tree.leaves[usize::from(leaf)].value;
+                }
+            }
+        });
+        margins
+    }
+
+    /// Returns the model plane and the plane of `margins`.
+    pub fn build_table(&self, layout: &ForestLayout, margins: &[i64]) -> Witness {
+        let mut model_plane = Vec::new();
+        for (index, row) in self.model.list_rows(layout).into_iter().enumerate() {
+            model_plane.resize(index << (layout.get_column_bits() - LANE_BITS), [0; LANE_COUNT]);
+            model_plane.extend_from_slice(row.as_chunks().0);
+        }
+        let encode_margin = |margin: &i64| {
+            let mut digits = std::array::from_fn(|lane| extract_digit(margin + VALUE_OFFSET, lane));
+            digits[SIGN_LANE + 1] = 3 * digits[SIGN_LANE];
+            digits
+        };
+        Witness { planes: vec![model_plane, margins.iter().map(encode_margin).collect()] }
+    }
+}
+
+pub(crate) fn count_score(benchmark: &Benchmark, margins: &[i64]) -> ConfusionMatrix {
+    let predictions = margins.iter().map(|&margin| margin >= 0);
+    ConfusionMatrix::count_outcomes(benchmark.get_labels().iter().copied().zip(predictions))
+}
