@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use zkpot_files::FileFormat;
-use zkpot_model::{Architecture, Benchmark};
+use zkpot_model::{Architecture, Benchmark, ForestShape, ModelShape};
 use zkpot_proof::testing::{
-    PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark,
+    generate_code_benchmark, generate_forest, generate_model,
 };
 use zkpot_proof::{ProofVersion, Prover, Statement, Verifier};
 
@@ -36,6 +37,17 @@ const MUTATED_SHAPE: &str = "padding-lanes";
 /// The number of committed rows in that vector.
 const MUTATED_ROW_COUNT: usize = 15;
 
+/// The name, row count, feature count and trees of each valid vector of a forest. The invalid ones
+/// are derived from the first.
+const FORESTS: [(&str, usize, usize, &str); 6] = [
+    ("mixed-splits", 300, 5, "20x6d4m"),
+    ("one-row", 1, 1, "1x1d0"),
+    ("many-rows", 4500, 2, "3x5d3"),
+    ("oblivious", 512, 16, "20x64d6o"),
+    ("more-slots-than-leaves", 40, 3, "2x16d12m"),
+    ("most-features", 9, 512, "16x9d5"),
+];
+
 #[derive(Clone)]
 struct Vector {
     benchmark: Arc<Benchmark>,
@@ -52,7 +64,12 @@ const MUTATIONS: [(&str, Mutation); 17] = [
     ("bank-key", |vector| vector.statement.context.bank_key[0] ^= 1),
     ("commitment", |vector| vector.statement.commitment[0] ^= 1),
     ("architecture", |vector| {
-        vector.statement.shape = Architecture::new(5, &[13]).expect("a valid shape").into();
+        vector.statement.shape = match vector.statement.shape {
+            ModelShape::Network(_) => Architecture::new(5, &[13]).expect("a valid shape").into(),
+            ModelShape::Forest(_) => {
+                ModelShape::Forest(ForestShape::new(5, 16, 32, 16, 8).expect("a valid shape"))
+            }
+        };
     }),
     ("inflated-score", |vector| {
         vector.statement.score.true_positives += 1;
@@ -86,7 +103,32 @@ fn get_element_from_end(vector: &mut Vector, position: usize) -> &mut [u8] {
 fn main() -> Result<()> {
     let output_directory = std::env::args_os().nth(1).map(PathBuf::from);
     let output_directory = output_directory.ok_or("usage: write_test_vectors OUTPUT_DIRECTORY")?;
+    write_forest_vectors(&output_directory.join("forest"))?;
     PROOF_VERSIONS.into_iter().try_for_each(|version| write_vectors(&output_directory, version))
+}
+
+fn write_forest_vectors(output_directory: &Path) -> Result<()> {
+    for (name, row_count, feature_count, dimensions) in FORESTS {
+        let benchmark = Arc::new(generate_code_benchmark(row_count, feature_count, 1));
+        let model = generate_forest(benchmark.get_schema(), dimensions.parse()?, 2);
+        let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model)?;
+        let mut vector = Vector { benchmark, statement, proof };
+        write_vector(&output_directory.join("valid").join(name), &vector, true)?;
+        if name == FORESTS[0].0 {
+            write_mutations(output_directory, &vector)?;
+            vector.statement.context.proof_version = ProofVersion::V1;
+            write_vector(&output_directory.join("invalid/as-version-1"), &vector, false)?;
+        }
+    }
+    Ok(())
+}
+
+fn write_mutations(output_directory: &Path, original: &Vector) -> Result<()> {
+    MUTATIONS.into_iter().try_for_each(|(name, mutate)| {
+        let mut vector = original.clone();
+        mutate(&mut vector);
+        write_vector(&output_directory.join("invalid").join(name), &vector, false)
+    })
 }
 
 fn write_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
@@ -111,11 +153,7 @@ fn write_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
             )?;
         }
         if name == MUTATED_SHAPE {
-            for (name, mutate) in MUTATIONS {
-                let mut vector = vector.clone();
-                mutate(&mut vector);
-                write_vector(&output_directory.join("invalid").join(name), &vector, false)?;
-            }
+            write_mutations(&output_directory, &vector)?;
         }
     }
     Ok(())

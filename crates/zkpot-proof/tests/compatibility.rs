@@ -6,19 +6,36 @@ use std::sync::Arc;
 
 use zkpot_files::FileFormat;
 use zkpot_model::Benchmark;
-use zkpot_proof::testing::PROOF_VERSIONS;
-use zkpot_proof::{Statement, Verifier};
+use zkpot_proof::testing::{CONTEXT, generate_forest};
+use zkpot_proof::{ProofVersion, Statement, Verifier, compute_commitment};
+
+fn load_vector(name: &str) -> (Benchmark, Statement, Vec<u8>) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/vectors").join(name);
+    let read_file = |name: &str| std::fs::read(directory.join(name)).unwrap();
+    let statement = serde_json::from_slice(&read_file("statement.json")).unwrap();
+    (
+        Benchmark::decode_file(&read_file("benchmark.bin")).unwrap(),
+        statement,
+        read_file("proof.bin"),
+    )
+}
+
+/// A registered commitment stays provable only while the order of trees, leaves and slots is the same.
+#[test]
+fn forest_has_its_stored_commitment() {
+    let (benchmark, statement, _) = load_vector("forest");
+    let model = generate_forest(benchmark.get_schema(), "20x6d4m".parse().unwrap(), 2);
+    assert_eq!(compute_commitment(&model, CONTEXT.bank_id), statement.commitment);
+}
 
 #[test]
 fn verifies_stored_proofs() {
-    for version in PROOF_VERSIONS {
-        let directory =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/vectors/v{version}"));
-        let read_file = |name: &str| std::fs::read(directory.join(name)).unwrap();
-        let statement: Statement = serde_json::from_slice(&read_file("statement.json")).unwrap();
+    for (name, version) in
+        [("v1", ProofVersion::V1), ("v2", ProofVersion::V2), ("forest", ProofVersion::V2)]
+    {
+        let (benchmark, statement, proof) = load_vector(name);
         assert_eq!(statement.context.proof_version, version);
-        let benchmark = Benchmark::decode_file(&read_file("benchmark.bin")).unwrap();
-        let (verifier, proof) = (Verifier::new(Arc::new(benchmark)), read_file("proof.bin"));
+        let verifier = Verifier::new(Arc::new(benchmark));
         assert_eq!(verifier.verify(&statement, &proof), Ok(()));
         assert_eq!(verifier.verify_with_dalek(&statement, &proof), Ok(()));
     }

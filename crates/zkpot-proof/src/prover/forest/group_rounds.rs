@@ -17,6 +17,7 @@ use crate::field::{Field, ONE, ZERO, iter_powers};
 use crate::forest::code_bitmaps::EMPTY_BITMAP;
 use crate::forest::constraints::{Challenges, multiply_inputs};
 use crate::forest::layout::ForestLayout;
+use crate::prover::cancellation::check_cancellation;
 use crate::prover::channel::Channel;
 
 const TILES_PER_TASK: usize = 8;
@@ -142,6 +143,7 @@ impl<Key: Copy + Ord + Send + Sync> GroupSum<'_, Key> {
         }
         let lines = MaskedSums::new(Backend::select(), tables);
         let sum_tiles = |start: usize| {
+            check_cancellation();
             let source = |tile: usize, bitmaps: &mut [TileBitmap]| {
                 (self.write_bitmaps)(tile, &keys, bitmaps)
             };

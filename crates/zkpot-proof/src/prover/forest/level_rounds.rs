@@ -14,6 +14,7 @@ use crate::field::{Field, ONE, ZERO, iter_powers};
 use crate::forest::code_bitmaps::CodeBitmaps;
 use crate::forest::constraints::Challenges;
 use crate::forest::layout::ForestLayout;
+use crate::prover::cancellation::check_cancellation;
 use crate::prover::channel::Channel;
 
 /// With up to this many unbound slots, rows that satisfy the same ones are merged.
@@ -93,6 +94,7 @@ impl<'a> TreeState<'a> {
     }
 
     fn compute_round(&mut self, context: &Context, level: usize, slot_count: usize) -> Vec<Field> {
+        check_cancellation();
         let (frontier, slots) = (self.tree.build_frontier(level), self.tree.find_slots(level));
         let sums = match self.leaf_sums.take() {
             Some(sums) if slots.is_empty() => sums,
