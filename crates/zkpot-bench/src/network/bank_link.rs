@@ -12,11 +12,11 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use zkpot_client::{ByteStream, Connector};
 use zkpot_ledger::Validator;
 
-use super::peer_link::{CHUNK_LENGTH, FaultyStream, LinkConditions};
+use super::peer_link::{CHUNK_LENGTH, FaultyStream, LinkConditions, TIMER_EXCESS};
 
 /// The path from one bank to every validator.
 #[derive(Debug)]
@@ -42,18 +42,34 @@ impl<C: Connector> Connector for BankLink<C> {
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
+            let mut timer = LinkTimer::default();
             // The TCP handshake.
-            sleep(self.round_trip).await;
+            timer.sleep_until(Instant::now() + self.round_trip).await;
             let stream = self.connector.connect(validator, address).await?;
             let (reader, writer) = tokio::io::split(stream);
             let (delay, (chunks, receiver)) = (self.round_trip / 2, mpsc::unbounded_channel());
-            tokio::spawn(deliver_chunks(receiver, writer));
+            tokio::spawn(deliver_chunks(receiver, writer, timer));
             let writer = DelayedWriter { chunks, delay, uplink: Arc::clone(&self.uplink) };
             let conditions =
                 LinkConditions { delay_us: delay.as_micros() as u64, ..LinkConditions::default() };
             let stream = Box::new(tokio::io::join(reader, writer));
             Ok(Box::new(FaultyStream::new(stream, watch::channel(conditions).1)) as _)
         })
+    }
+}
+
+/// Shortens each delay of a connection by what Tokio's rounding added to the previous one.
+#[derive(Default)]
+struct LinkTimer {
+    excess: Duration,
+}
+
+impl LinkTimer {
+    async fn sleep_until(&mut self, due_time: Instant) {
+        let due_time = due_time - self.excess;
+        sleep_until(due_time).await;
+        // Anything beyond the rounding is an overload of this process, which must stay visible.
+        self.excess = due_time.elapsed().min(2 * TIMER_EXCESS);
     }
 }
 
@@ -119,15 +135,17 @@ impl AsyncWrite for DelayedWriter {
     }
 }
 
+/// The connection closes once this has ended and the reading half is dropped.
 async fn deliver_chunks(
     mut chunks: mpsc::UnboundedReceiver<(Instant, Vec<u8>)>,
     mut writer: impl AsyncWrite + Unpin,
+    mut timer: LinkTimer,
 ) -> io::Result<()> {
     while let Some((due_time, bytes)) = chunks.recv().await {
-        sleep_until(due_time).await;
+        timer.sleep_until(due_time).await;
         writer.write_all(&bytes).await?;
     }
-    writer.shutdown().await
+    Ok(())
 }
 
 #[cfg(test)]

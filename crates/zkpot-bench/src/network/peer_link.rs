@@ -30,7 +30,7 @@ const FAST_RETRANSMIT_SEGMENT_COUNT: usize = 3;
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Tokio rounds a timer up to a millisecond tick, and its wait up to a millisecond again. Bytes
 /// that are due within the mean of that excess are delivered at once.
-const TIMER_EXCESS: Duration = Duration::from_millis(1);
+pub(super) const TIMER_EXCESS: Duration = Duration::from_millis(1);
 
 /// The state of one direction of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
