@@ -19,7 +19,11 @@ mod workload;
 use std::process::ExitCode;
 
 use clap::Parser;
+use zkpot_node::BurstAllocator;
 use zkpot_output::{Output, parse_arguments};
+
+#[global_allocator]
+static ALLOCATOR: BurstAllocator = BurstAllocator;
 
 /// Measures zkpot under load and faults, and checks its promises.
 #[derive(Parser)]

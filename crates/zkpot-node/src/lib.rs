@@ -40,6 +40,7 @@ mod transport;
 mod view;
 mod workers;
 
+pub use allocator::BurstAllocator;
 pub use config::{ApiAccess, PeerAddress, ValidatorConfig};
 pub use environment::{
     ByteStream, Environment, MessageDecorator, ResponseDecorator, ResponseFuture, StreamDecorator,

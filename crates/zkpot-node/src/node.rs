@@ -12,7 +12,7 @@ use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
 
-use crate::allocator::{configure_allocator, prefault_heap};
+use crate::allocator::{BurstAllocator, prefault_heap};
 use crate::api::{self, ApiSettings};
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
@@ -43,7 +43,7 @@ const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
 /// Runs a validator until a signal or a failure. It must not be called inside a Tokio runtime.
 pub fn run_validator(config: &ValidatorConfig, environment: Environment) -> Result<(), NodeError> {
-    configure_allocator();
+    BurstAllocator::enable();
     let node = Node::start(config, environment)?;
     let wait_for_end = run_until_signal(node.supervisor.wait_for_failure());
     if node.runtimes[0].block_on(wait_for_end).map_err(NodeError::Resources)?.is_none() {

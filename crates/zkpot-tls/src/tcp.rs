@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
 /// The timeout of each address. It is short because the kernel doubles the interval between its
@@ -40,17 +40,20 @@ async fn connect_after_lookup(
 }
 
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
-    let stream = timeout(ADDRESS_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    // The client speaks first, so its first bytes can carry the last ACK of the TCP handshake.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_quickack(false);
+    timeout(ADDRESS_TIMEOUT, socket.connect(address)).await.map_err(|_| {
         let message = format!("{address} did not answer within {ADDRESS_TIMEOUT:?}");
         io::Error::new(io::ErrorKind::TimedOut, message)
-    })??;
-    stream.set_nodelay(true)?;
-    Ok(stream)
+    })?
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::net::TcpListener;
     use tokio::time::{Instant, sleep};
 
     use super::*;

@@ -15,10 +15,14 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use zkpot_node::BurstAllocator;
 use zkpot_output::{Output, parse_argument_list};
 
 use crate::arguments::PassphraseArgument;
 use crate::commands::Command;
+
+#[global_allocator]
+static ALLOCATOR: BurstAllocator = BurstAllocator;
 
 /// A Zero-Knowledge Proof of Training ledger.
 #[derive(Parser)]

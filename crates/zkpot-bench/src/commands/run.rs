@@ -71,6 +71,7 @@ impl Arguments {
         let cache_directory = self.cache.get_directory()?;
         let schedule = build_shard_schedule(&scenario, index, count);
         let requests = prepare_requests(&scenario, schedule, &cache_directory)?;
+        zkpot_node::BurstAllocator::enable();
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -7,6 +7,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use zkpot_ledger::Validator;
 use zkpot_tls::connect_tcp;
 
+use super::socket::ResettingStream;
+
 /// An ordered, reliable stream of bytes.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -42,7 +44,7 @@ impl Connector for TcpConnector {
             // Each response is followed by a request or the close, which can carry its ACK.
             #[cfg(target_os = "linux")]
             let _ = stream.set_quickack(false);
-            Ok(Box::new(stream) as Box<dyn ByteStream>)
+            Ok(Box::new(ResettingStream::new(stream)) as Box<dyn ByteStream>)
         })
     }
 }

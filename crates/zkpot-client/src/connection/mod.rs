@@ -4,6 +4,7 @@ mod connector;
 mod corked;
 mod pool;
 mod proxy;
+mod socket;
 
 use std::error::Error;
 use std::time::Duration;

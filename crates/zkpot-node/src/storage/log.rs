@@ -10,6 +10,9 @@
 //!
 //! Damaged and missing bytes are never reused. A replay skips them, and their values are appended
 //! again.
+//!
+//! While the validator runs, a *reserve* of zeros follows the last frame. A commit that overwrites
+//! them changes no metadata, so its `fdatasync` takes a third of the time.
 
 use std::io;
 use std::ops::Range;
@@ -226,6 +229,7 @@ pub(super) struct LogWriter {
     file: Arc<dyn DiskFile>,
     watermark_file: Arc<dyn DiskFile>,
     length: u64,
+    reserve_length: u64,
 }
 
 impl LogWriter {
@@ -238,7 +242,7 @@ impl LogWriter {
         mut replay_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
     ) -> Result<(Self, bool), StorageError> {
         let length = read_watermark(&*watermark_file)?.max(start_offset);
-        let mut writer = Self { file, watermark_file, length };
+        let mut writer = Self { file, watermark_file, length, reserve_length: 0 };
         let (file, file_length) = (Arc::clone(&writer.file), writer.file.get_length()?);
         if file_length < length {
             writer.restore_length()?;
@@ -252,8 +256,10 @@ impl LogWriter {
             writer.length += frame.get_length();
         }
         if writer.length < file_length {
-            let length = file_length - writer.length;
-            tracing::warn!(length, "discarding an interrupted log write");
+            let mut header = [0; FRAME_HEADER_LENGTH];
+            if file.read_at(writer.length, &mut header).is_err() || header != [0; _] {
+                tracing::warn!(offset = writer.length, "discarding an interrupted log write");
+            }
             file.set_length(writer.length)?;
             file.sync()?;
         }
@@ -274,14 +280,36 @@ impl LogWriter {
         self.file.write_at(offset, &frame.0)?;
         self.file.sync()?;
         self.length += frame.get_length();
+        self.reserve_length = self.reserve_length.saturating_sub(frame.get_length());
         self.check_length()?;
         Ok(offset)
     }
 
+    pub fn get_reserve_length(&self) -> u64 {
+        self.reserve_length
+    }
+
+    /// Adds `length` durable zeros to the reserve.
+    pub fn extend_reserve(&mut self, length: usize) -> Result<(), StorageError> {
+        self.check_length()?;
+        self.file.write_at(self.length + self.reserve_length, &vec![0; length])?;
+        self.reserve_length += length as u64;
+        Ok(self.file.sync()?)
+    }
+
+    /// Ends the file with its last frame, unless its length is wrong.
+    pub fn discard_reserve(mut self) -> io::Result<()> {
+        if self.check_length().is_ok() && self.reserve_length > 0 {
+            self.file.set_length(self.length)?;
+        }
+        Ok(())
+    }
+
     /// Fails if another process has truncated, extended or deleted the log.
-    fn check_length(&self) -> Result<(), StorageError> {
-        let (expected, actual) = (self.length, self.file.get_length()?);
-        if actual < expected {
+    fn check_length(&mut self) -> Result<(), StorageError> {
+        let (expected, actual) = (self.length + self.reserve_length, self.file.get_length()?);
+        self.reserve_length = self.reserve_length.min(actual.saturating_sub(self.length));
+        if actual < self.length {
             return Err(StorageError::describe_damage(actual, "it was truncated or deleted"));
         }
         if actual > expected {

@@ -16,6 +16,8 @@ use crate::supervisor::Supervisor;
 /// How long after a record the index is updated, so that it does not share the disk with the
 /// commits that finality and the next receipts wait for on all validators at once.
 const INDEX_DELAY: Duration = Duration::from_secs(2);
+/// The log's reserve grows by a step whenever there has been no commit for this long.
+const RESERVE_DELAY: Duration = Duration::from_millis(200);
 const READER_THREAD_COUNT: usize = 2;
 
 enum Commit {
@@ -89,7 +91,16 @@ fn run_writer(
     inbox: &Inbox,
     metrics: &Metrics,
 ) -> Result<(), StorageError> {
-    for commit in commits {
+    loop {
+        let step = writer.find_reserve_step();
+        let commit = match commits.recv_timeout(step.map_or(Duration::MAX, |_| RESERVE_DELAY)) {
+            Ok(commit) => commit,
+            Err(RecvTimeoutError::Timeout) => {
+                writer = writer.extend_reserve(step.unwrap_or_default())?;
+                continue;
+            }
+            Err(RecvTimeoutError::Disconnected) => break,
+        };
         let has_history = match commit {
             Commit::Writes(writes) => {
                 let start = Instant::now();
@@ -112,10 +123,10 @@ fn run_writer(
     }
     // This is the last moment at which the journal is in memory.
     if !writer.get_store().is_head_intact()? {
-        writer.commit_repair(Repair::Checkpoint)?;
+        writer = writer.commit_repair(Repair::Checkpoint)?;
         let _ = index_requests.try_send(());
     }
-    Ok(())
+    writer.close()
 }
 
 fn run_indexer(store: &Store, requests: &Receiver<()>) -> Result<(), StorageError> {

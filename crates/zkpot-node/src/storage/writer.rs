@@ -12,6 +12,13 @@ use super::log::{Frame, Key, LogWriter, encode_value};
 use super::replay::{RecordResult, replay_record};
 use super::{StorageError, Store, StoreFiles};
 
+/// The log's reserve holds a round's submissions, up to [`MAX_RESERVE_LENGTH`].
+const RESERVE_LENGTH_PER_BANK: usize = 16 << 10;
+/// A larger round has larger commits, so each submission pays less for the file's growth.
+const MAX_RESERVE_LENGTH: usize = 16 << 20;
+/// The reserve grows in steps, because a commit may have to wait for one.
+const RESERVE_STEP_COUNT: usize = 16;
+
 /// A new copy of damaged data, which the caller has verified.
 pub(crate) enum Repair {
     /// The ledger state and the journal, from memory. A replay needs nothing before them.
@@ -101,6 +108,25 @@ impl StoreWriter {
         self.store.apply_frame(offset, &frame, replay_record)?;
         self.log.sync_watermark()?;
         Ok(self)
+    }
+
+    /// Returns the bytes that [`Self::extend_reserve`] would add, unless the reserve is complete.
+    pub fn find_reserve_step(&self) -> Option<usize> {
+        let target = MAX_RESERVE_LENGTH.min(self.store.count_banks() * RESERVE_LENGTH_PER_BANK);
+        let step = target / RESERVE_STEP_COUNT;
+        (self.log.get_reserve_length() + (step as u64) < target as u64).then_some(step)
+    }
+
+    /// Makes later commits faster. It leaves a truncated log to the next commit.
+    pub fn extend_reserve(mut self, length: usize) -> Result<Self, StorageError> {
+        match self.log.extend_reserve(length) {
+            Ok(()) | Err(StorageError::DamagedLog { .. }) => Ok(self),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn close(self) -> Result<(), StorageError> {
+        Ok(self.log.discard_reserve()?)
     }
 
     /// If the log has lost its end, the journal is stored again before `frame`.

@@ -118,6 +118,38 @@ fn discards_a_write_that_is_torn_at_any_offset() {
 }
 
 #[test]
+fn commits_into_the_reserve_and_past_it_and_recovers_without_it() {
+    let scenario = Scenario::new(2);
+    let expected_log = build_disk(&scenario, 0).get_content(LOG);
+    for reserve_length in [1, expected_log.len() / 2, 2 * expected_log.len()] {
+        let disk = SimulatedDisk::default();
+        let mut writer =
+            scenario.open_writer(&disk).unwrap().extend_reserve(reserve_length).unwrap();
+        for count in 1..=scenario.batches.len() {
+            writer = scenario.commit_batches(writer, count - 1..count);
+            let restarted_disk = disk.copy_after_power_loss();
+            let expected = scenario.compute_expected(count);
+            assert_eq!(scenario.recover_content(&restarted_disk).unwrap(), expected);
+            assert!(expected_log.starts_with(&restarted_disk.get_content(LOG)));
+        }
+        assert_eq!(disk.get_content(LOG).len(), reserve_length.max(expected_log.len()));
+        writer.close().unwrap();
+        assert_eq!(disk.get_content(LOG), expected_log);
+    }
+}
+
+#[test]
+fn a_truncation_within_the_reserve_is_no_damage() {
+    let (scenario, disk) = (Scenario::new(1), SimulatedDisk::default());
+    let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..2);
+    let length = disk.get_content(LOG).len();
+    let writer = writer.extend_reserve(1 << 20).unwrap();
+    disk.edit_file(LOG, |bytes| bytes.truncate(length + 1));
+    let _writer = scenario.commit_batches(writer, 2..);
+    assert_eq!(disk.get_content(LOG), build_disk(&scenario, 0).get_content(LOG));
+}
+
+#[test]
 fn never_returns_a_value_with_a_flipped_bit_from_the_indexed_log() {
     let scenario = Scenario::new(1);
     let disk = build_disk(&scenario, scenario.batches.len());
