@@ -124,6 +124,12 @@ pub struct FaultSpec {
     pub client_behavior: Option<ClientBehavior>,
 }
 
+impl FaultSpec {
+    pub fn get_clock_offset_ms(&self) -> Option<i64> {
+        self.offset_seconds.map(|seconds| (seconds * 1000.0) as i64)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

@@ -71,10 +71,11 @@ impl Event {
     /// Returns whether the [`Checker`](crate::Checker) may have signatures to verify in it.
     pub fn has_signatures(&self) -> bool {
         match self {
-            Self::Submit { .. } | Self::Message(_, Message::Transactions(..)) => true,
+            Self::Submit { .. }
+            | Self::Message(_, Message::Transactions(..) | Message::Records(_)) => true,
             Self::Direct { request, .. } => !matches!(request, DirectRequest::Poll { .. }),
             Self::Message(_, Message::Round(_, message)) => {
-                !matches!(message, RoundMessage::Drained)
+                !matches!(message, RoundMessage::Drained | RoundMessage::Reopened)
             }
             _ => false,
         }

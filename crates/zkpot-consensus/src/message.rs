@@ -75,7 +75,8 @@ impl Message {
                 RoundMessage::Announcement(_)
                 | RoundMessage::Pending(_)
                 | RoundMessage::ShortAttempt(..)
-                | RoundMessage::AttemptRequest(..),
+                | RoundMessage::AttemptRequest(..)
+                | RoundMessage::Reopened,
             ) => 3,
             _ => WIRE_VERSION,
         }
@@ -176,6 +177,8 @@ pub enum RoundMessage {
     ShortAttempt(SignedAttempt, PublicKey),
     /// Asks the gateway of a `ShortAttempt` for the whole `Attempt`.
     AttemptRequest(TransactionId, AttemptId),
+    /// The deadline has not passed for the sender, which withdraws any `Drained` and `Closed`.
+    Reopened,
 }
 
 impl RoundMessage {

@@ -283,8 +283,8 @@ impl Replica {
             if record.header.round <= self.ledger.get_round() {
                 continue;
             }
-            let committee = self.rounds.get_next().scope.get_committee();
-            let certificate = committee.verify_certificate(certificate)?.into_inner();
+            let checker = &self.rounds.get_next().scope.checker;
+            let certificate = checker.check_certificate(certificate)?.into_inner();
             if certificate.claim.record_hash != record.header.compute_hash() {
                 return Err(InvalidMessage::MismatchedCertificate("record"));
             }

@@ -177,6 +177,8 @@ pub struct Fault {
     pub validators: Vec<usize>,
     /// When it was in force.
     pub time: TimeRange,
+    /// How far a [`FaultEffect::ClockSkew`] set their clocks ahead, if that is known.
+    pub clock_offset_ms: Option<i64>,
 }
 
 /// The classes of fault that the promises distinguish.

@@ -137,6 +137,11 @@ impl<C: Claim> QuorumCollector<C> {
         })
     }
 
+    /// Forgets the claim of `signer`.
+    pub fn remove_claim(&mut self, signer: ValidatorIndex) {
+        self.claims.remove(&signer);
+    }
+
     /// Returns the claim of `signer`.
     pub fn get_claim(&self, signer: ValidatorIndex) -> Option<&Verified<Signed<C>>> {
         self.claims.get(&signer)

@@ -39,6 +39,9 @@ pub enum Action {
     SlowDisks(HostSet, u64),
     /// The hosts verify one proof at a time, each for this long. A healthy host may be that slow.
     SlowVerifiers(HostSet, u64),
+    /// The hosts answer one handshake or direct request at a time, each after this long. A healthy
+    /// host may be that slow.
+    SlowIntakes(HostSet, u64),
     /// Whether half of the hosts' verifications end without a verdict.
     FailVerifiers(HostSet, bool),
     /// The wall clocks of the hosts jump to this offset from the true time.

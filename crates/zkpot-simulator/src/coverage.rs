@@ -58,6 +58,9 @@ pub enum Counter {
     FalseAnswerSent,
     // Paths of the replicas.
     Input,
+    IntakeQueued,
+    OnTimeByNotice,
+    NoticeTimedOut,
     ProofQueued,
     ProofDemoted,
     RoundClosedEarly,

@@ -61,6 +61,7 @@ impl MessageKind {
             RoundMessage::Ack(_) => Self::Ack,
             RoundMessage::Pending(_)
             | RoundMessage::Drained
+            | RoundMessage::Reopened
             | RoundMessage::Announcement(_)
             | RoundMessage::Closed(_) => Self::Closed,
             RoundMessage::ClosedCertificate(_) => Self::ClosedCertificate,

@@ -132,7 +132,9 @@ impl<'a> Injector<'a> {
         let (kind, round) = (planned.spec.kind, planned.spec.round);
         eprintln!("round {round}: {kind} of validators {validators:?}");
         let time = TimeRange { start_us: get_time_us(), end_us: u64::MAX };
-        let fault = Fault { effect: classify_fault(kind), validators: validators.clone(), time };
+        let clock_offset_ms = planned.spec.get_clock_offset_ms();
+        let effect = classify_fault(kind);
+        let fault = Fault { effect, validators: validators.clone(), time, clock_offset_ms };
         self.log.faults.insert(index, InjectedFault { kind, round, fault });
         self.reconcile_processes(supervisor)?;
         for target in validators.into_iter().filter(|index| self.processes.contains_key(index)) {

@@ -162,7 +162,7 @@ impl<'a> FaultPlan<'a> {
             else {
                 continue;
             };
-            conditions.clock_offset_ms += (spec.offset_seconds.unwrap_or(0.0) * 1000.0) as i64;
+            conditions.clock_offset_ms += spec.get_clock_offset_ms().unwrap_or(0);
             if spec.kind == FaultKind::Byzantine {
                 let default = Behavior::VARIANTS[position % Behavior::VARIANTS.len()];
                 conditions.behavior = Some(spec.behavior.unwrap_or(default));

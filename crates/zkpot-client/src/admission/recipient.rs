@@ -60,6 +60,8 @@ pub(super) struct Recipient {
     pub timer: Duration,
     pub request_timeout: Duration,
     pub failure_count: u32,
+    /// Whether it has sent a false signature, so that the quorum must be found among the others.
+    pub is_faulty: bool,
 }
 
 impl Recipient {
@@ -73,6 +75,7 @@ impl Recipient {
             timer: Duration::ZERO,
             request_timeout: REQUEST_TIMEOUT,
             failure_count: 0,
+            is_faulty: false,
         }
     }
 
@@ -92,7 +95,13 @@ impl Recipient {
             // Even a validator that refused the attempt acknowledges a certificate (rule A8).
             _ if demand.has_certificate => (RequestKind::Admission, true),
             Phase::Unprobed => (RequestKind::Probe, demand.needs_holder),
-            Phase::Reachable if now >= self.timer => (RequestKind::Probe, demand.needs_holder),
+            // Near the deadline, a new notice would replace one that is on time.
+            Phase::Reachable
+                if now >= self.timer
+                    && (schedule.is_on_time_at(now) || schedule.deadline.is_zero()) =>
+            {
+                (RequestKind::Probe, demand.needs_holder)
+            }
             Phase::Reachable => (RequestKind::Attempt(goal), demand.needs_holder),
             Phase::Holding => (
                 RequestKind::Poll(goal),
@@ -115,7 +124,7 @@ impl Recipient {
 
     /// Returns whether it holds the transaction or its certificate, or an attempt is in flight.
     pub fn is_participating(&self) -> bool {
-        matches!(self.phase, Phase::Holding | Phase::Acked)
+        matches!(self.phase, Phase::Holding | Phase::Acked) && !self.is_faulty
     }
 
     pub fn has_failed(&self) -> bool {

@@ -23,6 +23,9 @@ pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
     pub deadline: Duration,
+    /// From when every validator gets a large transaction that has no receipt yet. Its holders may be
+    /// too busy to name it to the others in time for rule A4.
+    pub broadcast_time: Duration,
     /// Until when a refused or unsent attempt is repeated.
     pub retry_end_time: Duration,
     /// Until when an unanswered attempt is repeated. The repetition joins the standby that the
@@ -49,6 +52,10 @@ impl Schedule {
         let end_time = options.timeout.unwrap_or(default_timeout.max(2 * REQUEST_TIMEOUT));
         Self {
             deadline,
+            broadcast_time: match deadline {
+                Duration::ZERO => Duration::MAX,
+                _ => deadline.saturating_sub(ON_TIME_MARGIN).max(2 * POLL_INTERVAL),
+            },
             retry_end_time: retry_timeout.min(deadline),
             resend_end_time: retry_timeout,
             record_time: ((deadline + next_deadline) / 2).max(REQUEST_TIMEOUT),
@@ -64,10 +71,9 @@ impl Schedule {
         time + ON_TIME_MARGIN <= self.deadline
     }
 
-    /// Returns whether a probe that starts at `start_time` may be on time, and its repetition after a
-    /// timeout at `timeout_time` may not.
-    pub fn is_last_probe(&self, start_time: Duration, timeout_time: Duration) -> bool {
-        start_time < self.deadline && !self.is_on_time_at(timeout_time + MAX_REQUEST_INTERVAL)
+    /// Returns whether the repetition of a probe that times out at `timeout_time` could be late.
+    pub fn is_last_probe(&self, timeout_time: Duration) -> bool {
+        !self.is_on_time_at(timeout_time + MAX_REQUEST_INTERVAL)
     }
 
     /// Returns when to contact a validator again after its failure number `failure_count`, from 1.

@@ -14,16 +14,22 @@ pub(super) struct SignatureCollector<C> {
     /// `Some` once a batch has failed. From then on each signature is checked alone, so that f
     /// false ones cost one failed batch in all.
     verified: Option<QuorumCollector<C>>,
+    /// The signers of the false signatures that have been found and not taken.
+    false_signers: Vec<ValidatorIndex>,
 }
 
 impl<C: Claim> SignatureCollector<C> {
     pub fn new(claim: C) -> Self {
-        Self { claim, unverified: BTreeMap::new(), verified: None }
+        Self { claim, unverified: BTreeMap::new(), verified: None, false_signers: Vec::new() }
     }
 
     /// Discards the signatures, which were made for another committee.
     pub fn clear(&mut self) {
         *self = Self::new(self.claim.clone());
+    }
+
+    pub fn take_false_signers(&mut self) -> Vec<ValidatorIndex> {
+        std::mem::take(&mut self.false_signers)
     }
 
     /// Adds what `signer` presents as its signature on the claim, and returns the certificate if
@@ -46,7 +52,9 @@ impl<C: Claim> SignatureCollector<C> {
         let (round, verified) = (committee.get_round(), self.verified.get_or_insert_default());
         std::mem::take(&mut self.unverified).into_iter().find_map(|(signer, signature)| {
             let signed = Signed { round, claim: self.claim.clone(), signer, signature };
-            verified.add_claim(committee, committee.verify_signed(signed).ok()?)
+            let signed = committee.verify_signed(signed);
+            self.false_signers.extend(signed.is_err().then_some(signer));
+            verified.add_claim(committee, signed.ok()?)
         })
     }
 

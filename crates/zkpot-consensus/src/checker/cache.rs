@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use zkpot_ledger::{Digest, PublicKey, Signature, SignatureScheme, SignedDigest};
 
 /// A valid signature is remembered until at least this many others have followed it.
-const GENERATION_SIZE: usize = 12_000;
+pub(super) const GENERATION_SIZE: usize = 12_000;
 
 /// A signature scheme that remembers recent valid signatures.
 #[derive(Debug)]

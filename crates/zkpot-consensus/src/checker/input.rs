@@ -120,6 +120,7 @@ pub(crate) enum CheckedDecline {
 #[derive(Debug)]
 pub(crate) enum SealingInput {
     Drained,
+    Reopened,
     Announcement(IdSet),
     Closed(Verified<Signed<Closed>>),
     ClosedCertificate(Verified<Certificate<Closed>>),

@@ -4,8 +4,9 @@
 //! if they are valid. The second checks each event by itself against that cache, so after a failed
 //! batch the invalid event fails alone.
 //!
-//! Fetched records and recovery answers pass unchecked, because the committee that signed them is
-//! known only once the replica has applied what precedes them.
+//! The committee of a fetched record is known only once the replica has applied what precedes it. So
+//! the first pass assumes an open round's configuration, and the replica makes the second. Recovery
+//! answers pass unchecked: they matter only while the replica serves nobody.
 
 mod cache;
 mod input;
@@ -72,6 +73,12 @@ impl Checker {
         };
         self.scheme.cache_votes_if_valid(list_signatures(true));
         self.scheme.cache_if_valid(list_signatures(false));
+        for event in &events {
+            if let Event::Message(_, Message::Records(records)) = event {
+                let lists = rounds.values().map(|round| round.list_finality_signatures(records));
+                self.scheme.cache_if_valid(lists.flatten().collect());
+            }
+        }
         let last_round = rounds.last_key_value().map(|(round, _)| *round);
         let check = |event: Event| match find_round(&event) {
             None if event.get_round() > last_round => Input::Premature(event),

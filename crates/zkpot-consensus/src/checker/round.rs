@@ -6,12 +6,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
-    Admission, Certificate, CertificateError, Claim, Digest, DirectRequest, HeaderError, PublicKey,
-    RoundContext, SignatureScheme, Signed, SignedAttempt, SignedDigest, SignedHeader, Transaction,
-    TransactionId, Verified,
+    Admission, Certificate, CertificateError, Claim, Committee, Digest, DirectRequest, FinalRecord,
+    HeaderError, PublicKey, RoundContext, SignatureScheme, Signed, SignedAttempt, SignedDigest,
+    SignedHeader, Transaction, TransactionId, Verified,
 };
 
-use super::cache::CachingScheme;
+use super::cache::{CachingScheme, GENERATION_SIZE};
 use super::{
     AdmissionInput, CheckedAdmission, CheckedDecline, CheckedProposal, DecisionInput, RoundInput,
     SealingInput, StoreInput, VerifiedBallot, VerifiedBallotCertificate,
@@ -74,6 +74,18 @@ impl RoundChecker {
         }
     }
 
+    /// Returns the signatures that finalize those `records`, from this round on, that have this
+    /// round's configuration.
+    pub(super) fn list_finality_signatures(&self, records: &[FinalRecord]) -> Vec<SignedDigest> {
+        let own = self.rules.get_committee();
+        let certificates = records.iter().map(|record| &record.certificate);
+        let signatures = certificates.filter(|entry| entry.round >= own.get_round()).map(|entry| {
+            let configuration = Arc::clone(own.get_configuration());
+            Committee::new(entry.round, configuration, own.get_scheme()).extract_signatures(entry)
+        });
+        signatures.flatten().flatten().take(GENERATION_SIZE).collect()
+    }
+
     pub(super) fn check_message(
         &self,
         peer: PublicKey,
@@ -132,6 +144,7 @@ impl RoundChecker {
             RoundMessage::Ack(ack) => Admission(AdmissionInput::Ack(self.check_signed(peer, ack)?)),
             RoundMessage::Pending(ids) => Admission(AdmissionInput::Pending(ids)),
             RoundMessage::Drained => Sealing(SealingInput::Drained),
+            RoundMessage::Reopened => Sealing(SealingInput::Reopened),
             RoundMessage::Announcement(ids) => Sealing(SealingInput::Announcement(ids)),
             RoundMessage::Closed(closed) => {
                 Sealing(SealingInput::Closed(self.check_signed(peer, closed)?))
@@ -221,7 +234,7 @@ impl RoundChecker {
         }))
     }
 
-    fn check_certificate<C: Claim>(
+    pub fn check_certificate<C: Claim>(
         &self,
         certificate: Certificate<C>,
     ) -> Result<Verified<Certificate<C>>, CertificateError> {

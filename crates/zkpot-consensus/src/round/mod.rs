@@ -34,7 +34,9 @@ pub(crate) use self::window::OpenRounds;
 use crate::checker::{Request, RoundInput, StoreInput};
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
-use crate::{IdSet, JournalEntry, Phase, Refusal, RequestId, RoundStatus, Timestamp, Verdict};
+use crate::{
+    IdSet, JournalEntry, Phase, Refusal, RequestId, RoundMessage, RoundStatus, Timestamp, Verdict,
+};
 
 pub(crate) struct OpenRound {
     pub scope: RoundScope,
@@ -70,6 +72,7 @@ impl OpenRound {
 
     pub fn is_awaiting_request(&self, arrival: Timestamp, context: &Context) -> bool {
         self.sealer.is_closing() && self.sealer.is_on_time(arrival, &self.scope, context)
+            || self.admitter.has_deferred_attempts() && self.scope.is_within_skew(arrival, context)
     }
 
     pub fn get_status(&self, ledger: &LedgerState) -> RoundStatus {
@@ -179,6 +182,10 @@ impl OpenRound {
         let (admitter, mut round) = self.borrow_admitter(context);
         admitter.resend_requests(peer, &mut round);
         self.store.send_inventory(peer, &self.scope, context);
+        // An earlier run of this process may have closed the round by a wrong clock (rule S1).
+        if self.scope.can_sign(context) && !self.sealer.is_deadline_passed() {
+            self.scope.send_message(&[peer], RoundMessage::Reopened, context);
+        }
         self.resend_closing_state(&[peer], context);
     }
 

@@ -8,8 +8,9 @@ use zkpot_ledger::{
 };
 
 use crate::checker::RoundChecker;
+use crate::clock::convert_to_ms;
 use crate::context::Context;
-use crate::{IdSet, JournalEntry, Message, Refusal, RoundMessage, TrafficClass, Write};
+use crate::{IdSet, JournalEntry, Message, Refusal, RoundMessage, Timestamp, TrafficClass, Write};
 
 pub(crate) struct RoundScope {
     pub rules: Arc<RoundContext>,
@@ -53,6 +54,12 @@ impl RoundScope {
 
     pub fn get_drain_timeout(&self, context: &Context) -> Duration {
         context.parameters.min_drain_timeout.max(self.get_round_duration() / 10)
+    }
+
+    /// Returns whether `arrival` precedes the deadline plus `max_clock_skew` (rule A4).
+    pub fn is_within_skew(&self, arrival: Timestamp, context: &Context) -> bool {
+        let skew_ms = convert_to_ms(context.parameters.max_clock_skew);
+        context.clock.remove_jump(arrival).wall_ms < self.get_deadline_ms().saturating_add(skew_ms)
     }
 
     pub fn is_in_committee(&self) -> bool {

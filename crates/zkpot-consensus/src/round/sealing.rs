@@ -46,7 +46,7 @@ pub(super) struct ClosingLimit {
 pub(super) struct Sealer {
     /// Since when this validator has treated the deadline as passed.
     deadline_passed_at: Option<Duration>,
-    /// When it learned that a quorum has closed the round.
+    /// Since when it has followed a quorum that closed the round.
     closed_by_peers_at: Option<Duration>,
     /// When it last had a backlog that was shrinking.
     backlog_seen_at: Duration,
@@ -170,6 +170,12 @@ impl Sealer {
     ) -> Result<(), InvalidMessage> {
         match input {
             SealingInput::Drained => drop(self.drained_validators.insert(peer)),
+            SealingInput::Reopened => {
+                self.drained_validators.remove(&peer);
+                self.closed_validators.remove(&peer);
+                let index = scope.get_committee().find_index(&peer);
+                index.inspect(|&index| self.closed_claims.remove_claim(index));
+            }
             SealingInput::Announcement(ids) => self.handle_announcement(peer, &ids, store)?,
             SealingInput::Closed(closed) => {
                 self.drained_validators.insert(peer);
@@ -195,8 +201,18 @@ impl Sealer {
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        let clock = &mut context.clock;
+        let Context { clock, parameters, .. } = context;
         let (now, deadline_ms) = (clock.get_time(), scope.get_deadline_ms());
+        if self.certificate.is_some() && self.closed_by_peers_at.is_none() {
+            // Rule S1 [M]: within the skew, the own clock may be the right one. Rule S4 then makes
+            // the quorum wait for this validator.
+            match deadline_ms.saturating_sub(clock.get_wall_ms()) {
+                lead_ms if (1..=convert_to_ms(parameters.max_clock_skew)).contains(&lead_ms) => {
+                    clock.wake_at(now + Duration::from_millis(lead_ms));
+                }
+                _ => self.closed_by_peers_at = Some(now),
+            }
+        }
         let may_close = scope.get_round() <= last_round || clock.is_settled();
         let next_deadline_ms =
             scope.rules.get_configuration().timing.get_deadline_ms(final_round + 2);
@@ -204,6 +220,11 @@ impl Sealer {
             || may_close
                 && clock.has_reached_wall_time(deadline_ms)
                 && (clock.get_wall_ms() < next_deadline_ms || clock.is_settled());
+        // Rule S1 [M]: the peers must wait again for a validator whose clock was ahead.
+        if self.is_deadline_passed() && !has_passed {
+            (self.own_closed, self.has_sent_drained) = (None, false);
+            scope.send_message(&scope.validators, RoundMessage::Reopened, context);
+        }
         self.deadline_passed_at = has_passed.then(|| self.deadline_passed_at.unwrap_or(now));
     }
 
@@ -217,6 +238,10 @@ impl Sealer {
     ) {
         self.announced_ids.append(&mut status.announced_ids);
         let is_overdue = self.poll_drain_timeout(&status, scope, context);
+        // Rule S2: a gateway that reports a backlog and shows no progress may be faulty.
+        let idle_since = self.deadline_passed_at.unwrap_or_default().max(status.last_progress_at);
+        status.has_busy_gateway = status.has_busy_gateway
+            && !context.clock.has_reached(idle_since + context.parameters.min_drain_timeout);
         if self.own_closed.is_none() {
             self.try_close(is_overdue, &status, scope, context);
         }
@@ -374,7 +399,6 @@ impl Sealer {
         if self.certificate.is_none() && scope.is_in_committee() {
             let certificate = certificate.into_inner();
             self.certificate = Some((certificate.clone(), context.clock.get_time()));
-            self.closed_by_peers_at.get_or_insert(context.clock.get_time());
             // Rule S3 [M]: a faulty validator may have sent its `Closed` to this one only.
             scope.send_message(&scope.peers, RoundMessage::ClosedCertificate(certificate), context);
         }

@@ -2,6 +2,7 @@
 
 use zkpot_consensus::{Event, Message, RoundMessage};
 use zkpot_ledger::claims::Closed;
+use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Committee, DirectRequest, Ed25519, Goal};
 
 use crate::bank::Bank;
@@ -67,4 +68,17 @@ fn the_only_holders_backlog_costs_no_submission() {
     let bank = Bank::new(cluster.sign_submission(0, 1));
     bank.send_standbys(&mut cluster, [0]);
     assert_eq!(cluster.wait_for_report(1, seconds(20)), [bank.id]);
+}
+
+#[test]
+fn a_gateway_without_progress_delays_a_ten_minute_round_by_ten_seconds() {
+    let mut consortium = TestConsortium::new(1, 4, 1);
+    consortium.settings.timing.round_duration_ms = 600_000;
+    let mut cluster = Cluster::start_with(consortium, milliseconds(1));
+    cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
+    cluster.run_to(seconds(600) - milliseconds(1));
+    let message = RoundMessage::Pending([[9; 32].into()].into_iter().collect());
+    let event = Event::Message(cluster.get_key(3), Message::Round(1, message));
+    (0..3).for_each(|index| cluster.deliver(index, event.clone()));
+    cluster.wait_for_report(1, seconds(14));
 }

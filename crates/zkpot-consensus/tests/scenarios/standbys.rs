@@ -2,7 +2,9 @@
 
 use zkpot_consensus::{Event, Message, NEWEST_WIRE_VERSION, Refusal, Response, RoundMessage};
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{DirectRequest, Goal, Signer};
+use zkpot_ledger::{
+    Admission, Committee, DirectRequest, Ed25519, Goal, Progress, QuorumCollector, Signer,
+};
 use zkpot_model::MAX_PROOF_LENGTH;
 
 use crate::bank::{Bank, collect_acks};
@@ -76,6 +78,73 @@ fn different_transactions_for_each_validator_end_in_declines() {
         Response::Refused(Refusal::SubmissionLimit)
     );
     assert_eq!(cluster.wait_for_report(1, milliseconds(500)).len(), 11);
+}
+
+#[test]
+fn a_bank_and_ten_faulty_validators_get_at_most_15_transactions_admitted() {
+    let mut cluster = Cluster::start(31);
+    let sign = |score| Bank::new(cluster.consortium.sign_submission(0, 1, score, VALID_PROOF));
+    let banks: Vec<_> = (0..16).map(sign).collect();
+    // The faulty validators vote for everything, so each needs 11 of the 21 × 8 correct votes.
+    let committee = Committee::new(1, cluster.genesis.clone(), &Ed25519);
+    let mut vote_counts = Vec::new();
+    for (index, bank) in banks.iter().enumerate() {
+        let mut voters: Vec<_> = (11 * index..11 * index + 11).map(|slot| slot % 21).collect();
+        // The last one is offered to every validator.
+        voters.extend(
+            (0..21).filter(|other| index == 15 && !voters.contains(other)).collect::<Vec<_>>(),
+        );
+        let responses = voters.into_iter().map(|voter| bank.request_vote(&mut cluster, voter));
+        let mut votes: Vec<_> = responses
+            .filter_map(|response| match response {
+                Response::Progress(Progress::Vote { vote, .. }) => Some(vote),
+                response => {
+                    assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
+                    None
+                }
+            })
+            .collect();
+        vote_counts.push(votes.len());
+        let claim = votes[0].claim;
+        let keys = cluster.nodes[21..].iter().map(|node| &node.key);
+        votes.extend(keys.map(|key| committee.sign_claim(key, claim).unwrap().into_inner()));
+        let mut collector = QuorumCollector::default();
+        let mut votes = votes.into_iter().map(|vote| committee.verify_signed(vote).unwrap());
+        if let Some(certificate) = votes.find_map(|vote| collector.add_claim(&committee, vote)) {
+            let (header, certificate) =
+                (bank.transaction.get_header().clone(), certificate.into_inner());
+            collect_acks(&mut cluster, &Admission { header, certificate }, 0..21);
+        }
+    }
+    assert_eq!(vote_counts, [[11; 15].as_slice(), &[3]].concat());
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, seconds(1)).len(), 15);
+}
+
+#[test]
+fn certificates_that_a_bank_releases_one_by_one_do_not_pace_the_standbys() {
+    let mut cluster = Cluster::start_with(TestConsortium::new(1, 4, 120), milliseconds(5));
+    cluster.run_to(ROUND_DURATION - milliseconds(490));
+    let banks: Vec<_> =
+        (0..120).map(|index| Bank::new(cluster.sign_submission(index, 1))).collect();
+    let requests = banks.iter().map(|bank| {
+        let send_attempt = |index| {
+            let request = bank.build_attempt(&cluster, index, Goal::Vote);
+            cluster.send_request(index, request)
+        };
+        (0..3).map(send_attempt).collect()
+    });
+    let requests: Vec<Vec<_>> = requests.collect();
+    let admissions =
+        banks.iter().zip(requests).map(|(bank, ids)| bank.build_admission(&mut cluster, ids));
+    let admissions: Vec<_> = admissions.collect();
+    for (step, admission) in (0..6).zip(admissions) {
+        cluster.run_to(ROUND_DURATION - milliseconds(1) + step * milliseconds(100));
+        for index in 0..3 {
+            cluster.send_request(index, DirectRequest::Admission(admission.clone()));
+        }
+    }
+    assert_eq!(cluster.wait_for_report(1, milliseconds(1)).len(), 120);
 }
 
 #[test]

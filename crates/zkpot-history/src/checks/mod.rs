@@ -2,6 +2,7 @@
 
 mod admission;
 mod benchmarks;
+mod clocks;
 mod entries;
 mod reads;
 mod records;

@@ -4,6 +4,7 @@ use zkpot_api::ErrorCode;
 use zkpot_ledger::{Header, Submission};
 
 use super::admission::has_too_many_faulty_clocks;
+use super::clocks::may_close_early;
 use super::entries::{collect_registrations, find_cutoff_record_hash};
 use super::{TransactionFacts, Violations};
 use crate::{AttemptAnswer, AttemptEvent, FaultEffect, Promise, TimeRange};
@@ -116,6 +117,7 @@ impl TransactionFacts<'_> {
         let mut effects = self.history.iterate_effects(attempt.gateway, time);
         attempt.time.end_us + self.history.clock_tolerance_us < deadline_us
             && !effects.any(|effect| effect == FaultEffect::ClockSkew)
-            && !has_too_many_faulty_clocks(self.history, &self.committee, attempt.time)
+            && !(has_too_many_faulty_clocks(self.history, &self.committee, attempt.time)
+                && may_close_early(self.history, &self.committee))
     }
 }

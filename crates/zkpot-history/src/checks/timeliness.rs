@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use zkpot_api::ErrorCode;
 
-use super::admission::has_too_many_faulty_clocks;
+use super::clocks::{has_punctual_quorum, may_close_early};
 use super::{TransactionFacts, Violations};
-use crate::{Promise, SubmissionEvent, TimeRange};
+use crate::{Promise, SubmissionEvent};
 
 pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violations) {
     if facts.calls.iter().any(|call| is_wrongly_late(facts, call)) {
@@ -24,14 +24,13 @@ pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violat
 
 fn is_wrongly_late(facts: &TransactionFacts, call: &SubmissionEvent) -> bool {
     let (history, round) = (facts.history, call.header.round);
-    let time = TimeRange { start_us: 0, end_us: history.get_deadline_us(round) };
     call.refusal == Some(ErrorCode::Late)
         && call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us))
-        && !has_too_many_faulty_clocks(history, &facts.committee, time)
+        && !may_close_early(history, &facts.committee)
 }
 
-/// Returns whether on-time calls wrote the transaction to a quorum of validators that had no fault
-/// from the round's opening until they showed its record.
+/// Returns whether on-time calls wrote the transaction to a quorum of validators that kept its round
+/// open until the deadline.
 fn has_reached_quorum(facts: &TransactionFacts) -> bool {
     let (history, round) = (facts.history, facts.committee.get_round());
     let opening_us = history.get_deadline_us(round - 1);
@@ -42,15 +41,10 @@ fn has_reached_quorum(facts: &TransactionFacts) -> bool {
         .calls
         .iter()
         .filter(|call| call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us)));
-    let mut recipients: BTreeSet<_> = on_time_calls
+    let recipients: BTreeSet<_> = on_time_calls
         .flat_map(|call| &call.attempts)
         .filter(|attempt| write_times.contains(&attempt.time.start_us))
         .map(|attempt| attempt.gateway)
         .collect();
-    recipients.retain(|&validator| {
-        let end_us = history.find_report_us(validator, round, 0).unwrap_or(u64::MAX);
-        let time = TimeRange { start_us: opening_us, end_us };
-        history.iterate_effects(validator, time).next().is_none()
-    });
-    recipients.len() >= facts.committee.get_quorum_size()
+    has_punctual_quorum(history, &facts.committee, &recipients)
 }

@@ -53,6 +53,22 @@ fn detects_an_on_time_submission_that_ends_as_late() {
 }
 
 #[test]
+fn excuses_a_lost_submission_only_if_no_quorum_is_within_the_skew_of_a_punctual_clock() {
+    let violations = [Promise::OnTimeIsNotLate, Promise::DeliveredIsRecorded];
+    for (fast_validators, offset_ms, is_excused) in
+        [(&[1, 2][..], 2_000, false), (&[1, 2], 2_001, true), (&[1, 2, 3], 1_000, true)]
+    {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.add_fault(FaultEffect::Byzantine, &[0]);
+        fixture.add_fault(FaultEffect::ClockSkew, fast_validators).clock_offset_ms = Some(offset_ms);
+        let call = fixture.submit(2, 1, 59, AttemptAnswer::Unanswered);
+        set_answers(call, &[AttemptAnswer::Unanswered; 4]);
+        call.refusal = Some(ErrorCode::Late);
+        fixture.assert_broken(if is_excused { &[] } else { &violations });
+    }
+}
+
+#[test]
 fn accepts_a_partial_refusal_only_if_more_than_f_validators_found_the_proof_invalid() {
     for (answers, expected) in [
         ([INVALID, INVALID, ACCEPTED], &[][..]),

@@ -149,9 +149,9 @@ impl Fixture {
         self
     }
 
-    fn add_fault(&mut self, effect: FaultEffect, validators: &[usize]) {
-        let time = create_time(0, 100);
-        self.history.faults.push(Fault { effect, validators: validators.to_vec(), time });
+    fn add_fault(&mut self, effect: FaultEffect, validators: &[usize]) -> &mut Fault {
+        let (validators, time) = (validators.to_vec(), create_time(0, 100));
+        self.history.faults.push_mut(Fault { effect, validators, time, clock_offset_ms: None })
     }
 
     #[track_caller]

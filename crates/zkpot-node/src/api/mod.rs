@@ -218,6 +218,17 @@ impl Api {
         }
         // A recovering validator may not have seen the change that added the key.
         check_recovered(view.reported_round)?;
+        // Nor may one that lags. With f liars, its answer would be a false proof of refusal (rule B3).
+        let (timing, final_round) =
+            (view.ledger.get_configuration().timing, view.ledger.get_round());
+        let open_round = timing.get_round_at(self.inbox.get_clock().get_timestamp().wall_ms);
+        if open_round > final_round + 2 {
+            let message = format!(
+                "key {key} is unknown here, but this validator lacks the configuration of round \
+                 {open_round}"
+            );
+            return Err(ApiError::new(ErrorCode::Recovering, message));
+        }
         Err(ApiError::new(unknown_key_code, format!("key {key} is not in the configuration")))
     }
 

@@ -49,6 +49,19 @@ fn serves_the_ledger_only_to_members() {
 }
 
 #[test]
+fn a_validator_that_lacks_the_open_rounds_configuration_calls_no_key_unknown() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Members);
+    cluster.start_nodes(0..4);
+    let request = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
+    (1..4).for_each(|index| cluster.stop_node(index));
+    let endpoint = cluster.connect_as(0, Some(&derive_key(0, "new member", 0)));
+    for (round, expected) in [(1, ErrorCode::UnknownBank), (2, ErrorCode::Recovering)] {
+        cluster.pass_deadline(round);
+        assert_eq!(cluster.expect_code(endpoint.send_attempt(&request, TIMEOUT)), expected);
+    }
+}
+
+#[test]
 fn serves_the_ledger_to_anyone_if_it_is_public() {
     let cluster = start_with_access(ApiAccess::Public);
     cluster.finalize_round(1);

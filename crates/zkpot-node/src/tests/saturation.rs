@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use zkpot_api::ErrorCode;
+use zkpot_api::{AttemptRequest, ErrorCode, NOTICE_HEADER};
 use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{FinalRecord, Transaction};
@@ -83,6 +83,17 @@ impl TestCluster {
     }
 }
 
+fn write_attempt(stream: &mut impl Write, request: &AttemptRequest) {
+    let body = borsh::to_vec(request).unwrap();
+    let head = format!("POST /v1/attempts HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len());
+    stream.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+}
+
+fn exchange_attempt(stream: &mut (impl Read + Write), request: &AttemptRequest) -> String {
+    write_attempt(stream, request);
+    std::io::read_to_string(stream).unwrap()
+}
+
 fn check_blocked_api(access: ApiAccess) {
     let cluster = TestCluster::start_in_real_time(access);
     let transactions: Vec<_> = (0..BANK_COUNT).map(|bank| cluster.prove_score(bank, 1)).collect();
@@ -95,15 +106,13 @@ fn check_blocked_api(access: ApiAccess) {
         ("late on a queued handshake", (Some(-1_800), 100), Err(ErrorCode::Late)),
     ];
     // A client of release 0.1 sends no notice, and uses a connection that is open.
-    let request = borsh::to_vec(&cluster.sign_attempt(0, &transactions[6])).unwrap();
+    let request = cluster.sign_attempt(0, &transactions[6]);
     let mut stream = cluster.open_served_stream(Some(&cluster.consortium.bank_keys[6])).unwrap();
     let block_api = async {
         cluster.sleep_until_offset(-2_000).await;
         let _senders = cluster.block_api_threads();
         cluster.sleep_until_offset(-1_500).await;
-        let head =
-            format!("POST /v1/attempts HTTP/1.0\r\ncontent-length: {}\r\n\r\n", request.len());
-        stream.write_all(&[head.as_bytes(), &request].concat()).unwrap();
+        write_attempt(&mut stream, &request);
         cluster.sleep_until_offset(3_000).await;
     };
     let submissions = (cases.iter().enumerate())
@@ -112,8 +121,7 @@ fn check_blocked_api(access: ApiAccess) {
         cluster.runtime.block_on(async { tokio::join!(join_all(submissions), block_api) });
     let actual: Vec<_> = cases.iter().map(|case| case.0).zip(results).collect();
     assert_eq!(actual, cases.map(|(name, _, expected)| (name, expected)));
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
+    let response = std::io::read_to_string(stream).unwrap();
     assert!(response.contains("HTTP/1.0 200"), "{response}");
     assert_recorded(&cluster.fetch_first_record(), &[0, 1, 2, 3, 6].map(|i| &transactions[i]));
 }
@@ -126,4 +134,27 @@ fn blocked_api_threads_make_no_submission_late_on_tls() {
 #[test]
 fn blocked_api_threads_make_no_submission_late_on_plaintext() {
     check_blocked_api(ApiAccess::Plaintext);
+}
+
+#[test]
+fn a_notice_covers_only_its_transaction_and_a_silent_client_delays_the_record_briefly() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let transactions = [0, 1, 2].map(|bank| cluster.prove_score(bank, 1));
+    let requests = transactions.each_ref().map(|transaction| cluster.sign_attempt(0, transaction));
+    let notice = requests[0].attempt.attempt.compute_notice();
+    cluster.runtime.block_on(cluster.sleep_until_offset(-700));
+    // All three connections have the first transaction's notice. The last stays silent.
+    let mut streams = [0, 1, 2].map(|bank| {
+        let mut stream = cluster.open_stream(0, Some(&cluster.consortium.bank_keys[bank]));
+        write!(stream, "GET /health HTTP/1.1\r\n{NOTICE_HEADER}: {notice}\r\n\r\n").unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    });
+    cluster.runtime.block_on(cluster.sleep_until_offset(100));
+    assert!(exchange_attempt(&mut streams[1], &requests[1]).contains("\"late\""));
+    assert!(exchange_attempt(&mut streams[0], &requests[0]).contains("HTTP/1.0 200"));
+    assert_recorded(&cluster.fetch_first_record(), &[&transactions[0]]);
+    // The drain timeout is 10 s.
+    let delay_ms = cluster.get_deadline_offset_ms();
+    assert!((1_300..6_000).contains(&delay_ms), "final after {delay_ms} ms");
 }

@@ -31,6 +31,7 @@ impl Attack<'_> {
         let content_hash = ids.compute_hash();
         let transaction_id = ids.as_slice().first().copied().unwrap_or(TransactionId([0; 32]));
         match self.attacker.random.random_range(0..15) {
+            0 if self.attacker.random.random() => RoundMessage::Reopened,
             0 => RoundMessage::Drained,
             1 => RoundMessage::Candidate(content_hash),
             2 => RoundMessage::Candidate(Digest(self.attacker.random.random())),

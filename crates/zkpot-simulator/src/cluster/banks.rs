@@ -11,7 +11,7 @@ use zkpot_client::{RequestError, SubmitOutcome};
 use zkpot_consensus::Response;
 use zkpot_ledger::{Attempt, Committee, DirectRequest, DirectResponse, Signer, Transaction};
 
-use super::{Cluster, Input, TICK_MS, Task};
+use super::{Cluster, TICK_MS, Task};
 use crate::consortium::{START_TIME_MS, find_validator};
 use crate::crypto::{PlainScheme, PlainSigner};
 use crate::{BankFault, Counter, HostIndex, Submission, Violation, get_validator_signer};
@@ -39,14 +39,16 @@ pub struct BankProcess {
     is_stale: bool,
     /// The number of the request in flight to each validator.
     in_flight: BTreeMap<HostIndex, u64>,
+    /// The probes whose connections have carried no request yet.
+    probes: BTreeMap<HostIndex, Caller>,
     request_count: u64,
     timer_at_ms: u64,
 }
 
 /// Identifies one request of one bank process.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Caller {
-    process_index: usize,
+    pub process_index: usize,
     request_number: u64,
 }
 
@@ -91,6 +93,7 @@ impl Cluster {
             outcome: None,
             is_stale,
             in_flight: BTreeMap::new(),
+            probes: BTreeMap::new(),
             request_count: 0,
             timer_at_ms: u64::MAX,
         });
@@ -102,7 +105,15 @@ impl Cluster {
             BankTask::Timer(index) if self.banks[index].timer_at_ms > self.get_time_ms() => Ok(()),
             BankTask::Timer(index) => {
                 self.banks[index].timer_at_ms = u64::MAX;
-                if self.banks[index].submission.fault == BankFault::CrashAfterSending {
+                let bank = &self.banks[index];
+                // Such a bank survives until its queued handshakes have let it send.
+                let is_queued = |host: &HostIndex| {
+                    self.hosts[*host].intake_busy_until_ms + self.setup.bank_latency_ms.end()
+                        >= self.get_time_ms()
+                };
+                if bank.submission.fault == BankFault::CrashAfterSending
+                    && !bank.probes.keys().any(is_queued)
+                {
                     self.stop_bank_process(index, Counter::BankCrash);
                 }
                 self.advance_bank_process(index)
@@ -166,12 +177,16 @@ impl Cluster {
             let find_host =
                 |key| find_validator(&key).expect("a committee has only simulated keys");
             match action {
-                None => bank.machine = None,
+                None => self.exit_bank_process(index),
                 Some(Action::Send { validator, request }) => {
                     self.send_bank_request(index, find_host(validator), request);
                 }
                 Some(Action::Cancel { validator }) => {
-                    bank.in_flight.remove(&find_host(validator));
+                    let host = find_host(validator);
+                    bank.in_flight.remove(&host);
+                    if let Some(probe) = bank.probes.remove(&host) {
+                        self.close_probe(host, probe);
+                    }
                 }
                 Some(Action::ReadRecord) => self.schedule_bank_task(0, BankTask::ReadRecord(index)),
                 Some(Action::Finish(outcome)) => {
@@ -208,7 +223,12 @@ impl Cluster {
             (Request::Direct(DirectRequest::Admission(_)), BankFault::WithholdCertificate) => {
                 return self.withhold_certificate(caller, &request);
             }
+            (Request::Probe(_), _) => {
+                bank.probes.insert(host, caller);
+                self.monitor.observe_notice(bank.transaction.get_header().compute_id());
+            }
             (Request::Direct(DirectRequest::Attempt { attempt, transaction, .. }), _) => {
+                bank.probes.remove(&host);
                 let Attempt { transaction_id, nonce, .. } = attempt.attempt;
                 let direct =
                     Attempt::new_direct(transaction_id, transaction.get_header().sender, nonce);
@@ -237,9 +257,17 @@ impl Cluster {
     }
 
     fn stop_bank_process(&mut self, index: usize, cause: Counter) {
-        if self.banks[index].machine.take().is_some() {
+        if self.banks[index].machine.is_some() {
+            self.exit_bank_process(index);
             self.write_trace(format_args!("bank process {index} stops: {cause}"));
             self.monitor.coverage.increment(cause);
+        }
+    }
+
+    fn exit_bank_process(&mut self, index: usize) {
+        self.banks[index].machine = None;
+        for (host, probe) in std::mem::take(&mut self.banks[index].probes) {
+            self.close_probe(host, probe);
         }
     }
 
@@ -263,9 +291,7 @@ impl Cluster {
             return Ok(());
         }
         match request {
-            Request::Probe(_) => {
-                self.deliver(host, self.hosts[host].boot_count, Input::Probe(caller))
-            }
+            Request::Probe(_) => self.receive_probe(host, caller),
             // The request is in the validator's socket, and a retry can overtake it.
             Request::Direct(_)
                 if self.hosts[host].has_unstable_bank_links && self.random.random() =>

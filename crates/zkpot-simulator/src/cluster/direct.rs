@@ -5,6 +5,7 @@ use zkpot_consensus::{Event, Refusal, RequestId, Response};
 use zkpot_ledger::{DirectRequest, Progress, TransactionId};
 
 use super::banks::Caller;
+use super::intake::Arrival;
 use super::{Cluster, Input};
 use crate::adversary::Interception;
 use crate::{HostIndex, Violation};
@@ -20,17 +21,12 @@ pub(super) struct DirectLog {
     pub transaction_id: TransactionId,
     /// `None` if the adversary sent it.
     pub caller: Option<Caller>,
-    pub arrived_at_ms: u64,
-    /// The host's wall clock at that time.
-    pub arrival_wall_ms: u64,
-    /// Whether that was before the deadline, by any clock that the host can believe in.
-    pub is_before_deadline: bool,
-    /// Whether the host was then in a healthy quorum that could admit the transaction.
+    /// That of its notice, if it is an attempt that has one.
+    pub arrival: Arrival,
+    /// Whether it is an attempt, and the host was then in a healthy quorum that could admit it.
     pub is_host_ready: bool,
     /// Whether it is a valid attempt that such a host got well inside the round.
     is_receipt_owed: bool,
-    /// Whether no quorum could have closed the round by then.
-    was_round_open: bool,
     /// When it left the host's queue.
     passed_at_ms: Option<u64>,
     /// Whether it has left that queue, and the host's `Closed` must wait for it.
@@ -52,43 +48,40 @@ impl Cluster {
         request: DirectRequest,
         caller: Option<Caller>,
     ) -> Result<(), Violation> {
-        let (now_ms, round) = (self.get_time_ms(), request.get_round());
+        let (index, round) = (self.direct_requests.len(), request.get_round());
+        let request_id = FIRST_DIRECT_REQUEST_ID + index as RequestId;
         let transaction_id = request.get_transaction_id();
         let is_attempt = caller.is_some() && matches!(request, DirectRequest::Attempt { .. });
+        let arrival = self.stamp_request((host, round), request_id, caller, is_attempt);
         let log = DirectLog {
             host,
             boot_count: self.hosts[host].boot_count,
             request: request.clone(),
             transaction_id,
             caller,
-            arrived_at_ms: now_ms,
-            arrival_wall_ms: self.hosts[host].read_wall_clock(now_ms),
-            is_before_deadline: self.is_before_deadline(host, round),
-            is_host_ready: is_attempt && self.list_ready_hosts(round).contains(host),
+            arrival,
+            is_host_ready: is_attempt && arrival.is_host_ready,
             is_receipt_owed: is_attempt
-                && self.list_obliged_gateways(round).contains(host)
+                && arrival.is_host_obliged
                 && self.monitor.is_admissible(transaction_id),
             passed_at_ms: None,
-            was_round_open: self.monitor.get_round(round).is_some_and(|log| {
-                !log.is_quorum(self.monitor.list_closed_hosts(round) | self.setup.byzantine)
-            }),
             is_accepted: false,
             is_answered_on_arrival: false,
             is_answered: false,
         };
-        let index = self.direct_requests.len();
         self.direct_requests.push(log);
         let interception = (self.hosts[host].is_byzantine)
             .then(|| self.adversary.intercept_request(host, &request, &mut self.monitor));
-        match interception.flatten() {
-            Some(Interception::Silence) => Ok(()),
-            Some(Interception::Lie(response)) => self.handle_direct_response(index, *response),
-            None => {
-                let request_id = FIRST_DIRECT_REQUEST_ID + index as RequestId;
-                let input =
-                    Input::Request(request_id, Box::new(Event::Direct { request_id, request }));
-                self.deliver(host, self.hosts[host].boot_count, input)
-            }
+        let Some(interception) = interception.flatten() else {
+            let event = Box::new(Event::Direct { request_id, request });
+            return self.queue_in_intake(host, Input::Request(request_id, event));
+        };
+        if let Some(process) = &mut self.hosts[host].process {
+            process.intake.unread_requests.remove(&request_id);
+        }
+        match interception {
+            Interception::Silence => Ok(()),
+            Interception::Lie(response) => self.handle_direct_response(index, *response),
         }
     }
 
@@ -97,7 +90,7 @@ impl Cluster {
         let log = &mut self.direct_requests[index];
         // A host that has closed still votes on a peer's claim, but promises nothing (rule A1).
         let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
-        log.is_accepted = log.was_round_open || !has_closed;
+        log.is_accepted = log.arrival.was_round_open || !has_closed;
         log.passed_at_ms = Some(self.queue.get_time_ms());
     }
 
@@ -117,7 +110,7 @@ impl Cluster {
             matches!(&response, Response::Refused(r) if !matches!(r, Refusal::Sealed { .. }));
         let is_vote = matches!(response, Response::Progress(Progress::Vote { .. }));
         log.is_accepted &=
-            !log.is_answered_on_arrival || is_vote || log.was_round_open && !is_refused;
+            !log.is_answered_on_arrival || is_vote || log.arrival.was_round_open && !is_refused;
         if !self.hosts[host].is_byzantine {
             self.check_direct_response(index, &response)?;
         }
@@ -140,7 +133,8 @@ impl Cluster {
 
     /// Returns whether any validator got the transaction `id` on time, or can claim so (rule A1).
     fn may_be_on_time(&self, id: TransactionId) -> bool {
-        let direct = self.direct_requests.iter().map(|l| (l.transaction_id, l.is_before_deadline));
+        let direct =
+            self.direct_requests.iter().map(|l| (l.transaction_id, l.arrival.is_before_deadline));
         let others =
             self.requests.iter().map(|l| (l.attempt.attempt.transaction_id, l.is_before_deadline));
         direct.chain(others).any(|request| request == (id, true))
@@ -175,7 +169,7 @@ impl Cluster {
             );
         }
         if log.is_receipt_owed && matches!(response, Response::Refused(_)) {
-            self.check_denial(host, transaction.get_header(), log.arrived_at_ms, response)?;
+            self.check_denial(host, transaction.get_header(), log.arrival.time_ms, response)?;
         }
         self.monitor.observe_response(host, id, Some(attempt.attempt.compute_id()), response)
     }

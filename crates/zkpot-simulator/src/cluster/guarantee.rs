@@ -56,9 +56,12 @@ impl Cluster {
         let logs = self.direct_requests.iter().filter(|log| log.request.get_round() == round);
         let ids: BTreeSet<_> = logs.map(|log| log.transaction_id).collect();
         let wait_count = ids.len().saturating_sub(1) / setup.parameters.max_forwarded_standbys;
-        let wait_ms = setup.parameters.request_timeout.as_millis() as u64;
-        let max_ms =
-            self.get_clock_error_ms() + self.compute_max_sealing_ms() + wait_count as u64 * wait_ms;
+        let round_trip_ms = 2 * (setup.latency_ms.end() + setup.max_disk_delay_ms);
+        let wait_ms = setup.parameters.retry_interval.as_millis() as u64 + round_trip_ms;
+        // Rule S2: the only wait for a bank ends with the attempt of its notice, or the timeout.
+        let start_ms =
+            self.get_clock_error_ms().max(self.notice_ended_at_ms.saturating_sub(deadline_ms));
+        let max_ms = start_ms + self.compute_max_sealing_ms() + wait_count as u64 * wait_ms;
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
         self.monitor.coverage.increment(Counter::SealingTimeChecked);
         if actual_ms > max_ms {
@@ -76,9 +79,10 @@ impl Cluster {
         };
         let parameters = &self.setup.parameters;
         let skew_ms = parameters.max_clock_skew.as_millis() as u64;
-        let accepted = list_hosts(&|log| log.arrival_wall_ms < deadline_ms && log.is_accepted);
-        let seen = list_hosts(&|log| log.arrival_wall_ms < deadline_ms + skew_ms);
-        let sent_at_ms = logs.first()?.arrived_at_ms;
+        let accepted =
+            list_hosts(&|log| log.arrival.stamp.wall_ms < deadline_ms && log.is_accepted);
+        let seen = list_hosts(&|log| log.arrival.stamp.wall_ms < deadline_ms + skew_ms);
+        let sent_at_ms = logs.iter().map(|log| log.arrival.time_ms).min()?;
         if accepted.is_empty() || self.is_over_limit(header) {
             None
         } else if round_log.is_quorum(accepted) {

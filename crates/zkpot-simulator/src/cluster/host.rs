@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_client::admission::Reply;
 use zkpot_consensus::{
     CheckedEvent, Effect, Event, Identity, JournalEntry, MemoryStorage, Message, Refusal, Replica,
     RequestId, Response, Timestamp, Write,
@@ -14,6 +13,7 @@ use zkpot_consensus::{
 use zkpot_ledger::{BootId, Configuration, Signer};
 
 use super::direct::find_direct_index;
+use super::intake::Intake;
 use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
 use crate::consortium::{START_TIME_MS, find_validator};
@@ -46,6 +46,9 @@ pub(super) struct Host {
     /// When the last job that occupied the verifier ends.
     pub verifier_busy_until_ms: u64,
     pub is_verifier_failing: bool,
+    /// How long one handshake or direct request occupies the API.
+    pub intake_cost_ms: u64,
+    pub intake_busy_until_ms: u64,
     /// When it last stored the admission of a sender's only transaction.
     pub admitted_at_ms: u64,
     pub clock_offset_ms: i64,
@@ -70,6 +73,7 @@ pub(super) struct Process {
     pub peers: HostSet,
     pub outstanding_batch: Option<Vec<Write>>,
     pub verifier: VerifierQueue,
+    pub intake: Intake,
     /// The requests that are stamped and checked, and that other inputs overtake meanwhile.
     requests: VecDeque<(Timestamp, RequestId, CheckedEvent)>,
     timer_at_ms: u64,
@@ -79,7 +83,9 @@ pub(super) struct Process {
 
 impl Process {
     fn report_request_backlog(&mut self) {
-        self.replica.set_request_backlog(self.requests.front().map(|(arrival, ..)| *arrival));
+        let stamps = self.requests.iter().map(|(arrival, ..)| *arrival);
+        let stamps = stamps.chain(self.intake.list_stamps());
+        self.replica.set_request_backlog(stamps.min_by_key(|stamp| stamp.monotonic));
     }
 }
 
@@ -100,6 +106,8 @@ impl Host {
             verification_cost_ms: 0,
             verifier_busy_until_ms: 0,
             is_verifier_failing: false,
+            intake_cost_ms: 0,
+            intake_busy_until_ms: 0,
             admitted_at_ms: 0,
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
@@ -130,7 +138,7 @@ impl Host {
         self.read_wall_clock(now_ms) - if self.has_clock_jumped() { lag_ms } else { 0 }
     }
 
-    fn read_clocks(&self, now_ms: u64) -> Timestamp {
+    pub fn read_clocks(&self, now_ms: u64) -> Timestamp {
         let uptime_ms = self.process.as_ref().map_or(0, |process| now_ms - process.started_at_ms);
         let monotonic = Duration::from_millis(uptime_ms);
         Timestamp { monotonic, wall_ms: self.read_wall_clock(now_ms) }
@@ -161,6 +169,7 @@ impl Cluster {
             peers: HostSet::EMPTY,
             outstanding_batch: None,
             verifier: VerifierQueue::default(),
+            intake: Intake::default(),
             requests: VecDeque::new(),
             timer_at_ms: u64::MAX,
             backlog: None,
@@ -215,8 +224,20 @@ impl Cluster {
                 return Ok(());
             }
             Input::Probe(caller) => {
-                self.send_reply(index, caller, Ok(Reply::Reachable));
+                self.answer_probe(index, caller);
                 return Ok(());
+            }
+            Input::NoticeEnded { caller, is_timeout } => {
+                let Some(process) = &mut self.hosts[index].process else { return Ok(()) };
+                if !process.intake.remove_notice(caller) {
+                    return Ok(());
+                }
+                process.timer_at_ms = now_ms;
+                if is_timeout {
+                    self.notice_ended_at_ms = now_ms;
+                    self.monitor.coverage.increment(Counter::NoticeTimedOut);
+                }
+                None
             }
             Input::RequestDue => {
                 self.pass_request(index);
@@ -227,6 +248,7 @@ impl Cluster {
         let host = &mut self.hosts[index];
         let now = host.read_clocks(now_ms);
         let Some(process) = &mut host.process else { return Ok(()) };
+        process.report_request_backlog();
         match event {
             Some(event) => {
                 process.stamped_at_ms = now_ms;
@@ -249,6 +271,7 @@ impl Cluster {
         self.write_trace(format_args!("{index} receives {event:?}"));
         let arrival = self.hosts[index].read_clocks(self.get_time_ms());
         let Some(process) = &mut self.hosts[index].process else { return };
+        let arrival = process.intake.unread_requests.remove(&request_id).unwrap_or(arrival);
         let checked_events = process.replica.get_checker().check_batch(vec![event]).into_iter();
         process.requests.extend(checked_events.map(|event| (arrival, request_id, event)));
         process.report_request_backlog();

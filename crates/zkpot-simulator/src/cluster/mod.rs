@@ -6,6 +6,7 @@ mod faults;
 mod gateways;
 mod guarantee;
 mod host;
+mod intake;
 mod links;
 mod obligations;
 mod outcomes;
@@ -124,8 +125,13 @@ impl Setup {
 enum Input {
     Message(HostIndex, Rc<Message>),
     Event(Box<Event>),
-    /// A bank opens a connection.
+    /// The API answers a bank's handshake.
     Probe(Caller),
+    /// The connection of that probe closes, or its bank has not sent the attempt in time.
+    NoticeEnded {
+        caller: Caller,
+        is_timeout: bool,
+    },
     /// A client's request arrives.
     Request(RequestId, Box<Event>),
     /// The oldest request leaves its queue.
@@ -168,6 +174,8 @@ pub struct Cluster {
     healthy: Option<(HostSet, u64)>,
     /// The latest time for which a message or a write has been scheduled.
     latest_input_ms: u64,
+    /// When a notice last timed out, or made an attempt on time.
+    notice_ended_at_ms: u64,
     trace: String,
 }
 
@@ -193,6 +201,7 @@ impl Cluster {
             partition: None,
             healthy: None,
             latest_input_ms: 0,
+            notice_ended_at_ms: 0,
             trace: String::new(),
             setup,
             genesis,

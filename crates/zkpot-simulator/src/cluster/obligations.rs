@@ -5,9 +5,9 @@ use std::time::Duration;
 use zkpot_consensus::{Refusal, Response};
 use zkpot_ledger::{Header, Round};
 
-use super::{Cluster, Setup};
+use super::{BankProcess, Cluster, Setup};
 use crate::consortium::HOLDOUT_DIGEST;
-use crate::{HostIndex, HostSet, Violation};
+use crate::{BankFault, HostIndex, HostSet, Violation};
 
 /// How long after a fault or a recovery a validator may still be suspected or slow.
 const SETTLING_TIME_MS: u64 = 2_000;
@@ -42,7 +42,7 @@ impl Cluster {
     }
 
     /// Returns the ready hosts whose clocks stay inside `round` for `duration_ms`, like the true
-    /// time. There is none if the other validators are a quorum, and so can close it without them.
+    /// time. There is none if a quorum can close it more than `max_clock_skew` early (rule S1).
     pub(super) fn list_open_hosts(&self, round: Round, duration_ms: u64) -> HostSet {
         let now_ms = self.get_time_ms();
         let is_inside = |time_ms: u64| {
@@ -52,10 +52,13 @@ impl Cluster {
             is_inside(now_ms)
                 && is_inside(now_ms.saturating_add_signed(self.hosts[index].clock_offset_ms))
         };
-        let hosts = self.list_ready_hosts(round) - self.monitor.list_closed_hosts(round);
-        let hosts = HostSet::of(hosts.iter().filter(is_open));
-        let can_close =
-            self.monitor.get_round(round).is_none_or(|log| log.is_quorum(log.members - hosts));
+        let ready = self.list_ready_hosts(round);
+        let hosts = HostSet::of(ready.iter().filter(is_open));
+        let punctual = ready - self.monitor.list_early_closed_hosts(round);
+        let can_close = self.monitor.get_round(round).is_none_or(|log| {
+            log.is_quorum(log.members - punctual)
+                || !log.is_quorum(ready - self.monitor.list_sealed_hosts(round))
+        });
         if can_close { HostSet::EMPTY } else { hosts }
     }
 
@@ -102,6 +105,33 @@ impl Cluster {
         let margin_ms = self.setup.max_verification_delay_ms + ADMISSION_MARGIN_MS;
         let end_ms = self.get_backlog_end_ms();
         end_ms > sent_at_ms && end_ms + margin_ms >= self.compute_backlog_limit_ms(header)
+            || self.is_named_too_late(header)
+    }
+
+    /// Returns whether only a minority was sent the transaction with `header`, and a queue in an API
+    /// can have kept it from naming that to the others in time for rule A4.
+    fn is_named_too_late(&self, header: &Header) -> bool {
+        let Some(log) = self.monitor.get_round(header.round) else { return false };
+        let (healthy, id) = (self.list_healthy_hosts(), header.compute_id());
+        let skew_ms = self.setup.parameters.max_clock_skew.as_millis() as u64;
+        let delay_ms = self.get_clock_error_ms()
+            + self.setup.max_request_delay_ms
+            + self.setup.latency_ms.end();
+        let limit_ms = header.round * self.setup.round_duration_ms + skew_ms - delay_ms;
+        let logs = self.direct_requests.iter().filter(|request| {
+            request.transaction_id == id
+                && request.is_host_ready
+                && request.arrival.stamp.wall_ms < log.context.get_deadline_ms() + skew_ms
+        });
+        let will_reach_all = |bank: &BankProcess| {
+            bank.transaction.get_header() == header
+                && bank.is_receipt_owed
+                && bank.submission.fault == BankFault::None
+                && (healthy - bank.submission.reachable).is_empty()
+        };
+        healthy.iter().any(|index| self.hosts[index].intake_busy_until_ms >= limit_ms)
+            && !log.is_quorum(HostSet::of(logs.map(|request| request.host)))
+            && !self.banks.iter().any(will_reach_all)
     }
 
     /// Returns until when a backlog must not lose the transaction with `header` (rule S6).
@@ -109,8 +139,8 @@ impl Cluster {
         let Setup { ref parameters, round_duration_ms, old_wire_hosts, .. } = self.setup;
         let (id, deadline_ms) = (header.compute_id(), header.round * round_duration_ms);
         let logs = self.direct_requests.iter().filter(|log| log.transaction_id == id);
-        let logs =
-            logs.filter(|log| log.is_host_ready && log.is_accepted && log.is_before_deadline);
+        let logs = logs
+            .filter(|log| log.is_host_ready && log.is_accepted && log.arrival.is_before_deadline);
         let holders = HostSet::of(logs.map(|log| log.host));
         let Some(log) = self.monitor.get_round(header.round) else { return 0 };
         let has_old_link = !(self.list_healthy_hosts() & old_wire_hosts).is_empty();
@@ -150,9 +180,13 @@ impl Cluster {
         }
     }
 
-    /// Returns until when any healthy verifier has been busy.
+    /// Returns until when any healthy verifier or API has been busy.
     pub(super) fn get_backlog_end_ms(&self) -> u64 {
         let hosts = self.list_healthy_hosts().iter();
-        hosts.map(|index| self.hosts[index].verifier_busy_until_ms).max().unwrap_or(0)
+        let hosts = hosts.map(|index| &self.hosts[index]);
+        hosts
+            .map(|host| host.verifier_busy_until_ms.max(host.intake_busy_until_ms))
+            .max()
+            .unwrap_or(0)
     }
 }

@@ -63,6 +63,10 @@ impl Monitor {
         }
     }
 
+    pub fn list_early_closed_hosts(&self, round: Round) -> HostSet {
+        self.early_closed_hosts.get(&round).copied().unwrap_or_default()
+    }
+
     /// Checks the time of the `Closed` of `host`, which may complete a certificate.
     pub(super) fn observe_closed(
         &mut self,
@@ -88,17 +92,18 @@ impl Monitor {
         if early_ms <= self.clocks.max_skew_ms {
             return Ok(());
         }
+        let is_closed = log.is_quorum(signers);
         let faulty = (self.clocks.fast | self.byzantine) & log.members;
         if faulty.len() <= log.context.get_committee().get_fault_limit() && !faulty.contains(host) {
             return reject("at most f clocks were ahead");
         }
-        let is_closed = log.is_quorum(signers);
         if is_closed
             && early_ms > timing.round_duration_ms + self.clocks.max_skew_ms
             && !log.is_quorum(self.clocks.list_lastingly_fast(self.now_ms) | self.byzantine)
         {
             return reject("no quorum's clocks stayed ahead");
         }
+        self.early_closed_hosts.entry(round).or_default().insert(host);
         self.coverage.increment_if(Counter::RoundClosedEarly, is_closed);
         Ok(())
     }

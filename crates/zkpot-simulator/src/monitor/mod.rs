@@ -115,6 +115,8 @@ pub(crate) struct Monitor {
     id_sets: BTreeMap<Digest, IdSet>,
     /// `Closed` promises nothing about a disk, so it can precede its round's entry in `rounds`.
     closed_hosts: BTreeMap<Round, HostSet>,
+    /// Those that signed `Closed` more than `max_clock_skew` before the deadline.
+    early_closed_hosts: BTreeMap<Round, HostSet>,
 }
 
 impl Monitor {
@@ -136,6 +138,7 @@ impl Monitor {
             transactions: TransactionLog::default(),
             id_sets: BTreeMap::new(),
             closed_hosts: BTreeMap::new(),
+            early_closed_hosts: BTreeMap::new(),
         };
         monitor.open_rounds();
         monitor

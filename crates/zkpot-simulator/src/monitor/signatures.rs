@@ -54,6 +54,13 @@ impl Monitor {
         Ok(())
     }
 
+    /// Returns the correct hosts that have stored a manifest of `round`.
+    pub fn list_sealed_hosts(&self, round: Round) -> HostSet {
+        let signers =
+            self.get_round(round).into_iter().flat_map(|l| l.signatures.manifests.values());
+        signers.fold(HostSet::EMPTY, |hosts, signers| hosts | *signers)
+    }
+
     /// Returns whether a proposer can find a quorum of manifests of `round` that lack `id`.
     pub fn can_exclude(&self, round: Round, id: TransactionId) -> bool {
         let log = &self.rounds[round as usize - 1];

@@ -15,6 +15,8 @@ use crate::{Counter, HostIndex, HostSet, Violation};
 pub(super) struct TransactionLog {
     transactions: BTreeMap<TransactionId, KnownTransaction>,
     attempts: BTreeMap<AttemptId, KnownAttempt>,
+    /// When the first notice or attempt of each transaction was sent.
+    first_sent_at_ms: BTreeMap<TransactionId, u64>,
 }
 
 struct KnownTransaction {
@@ -29,7 +31,6 @@ struct KnownTransaction {
 
 struct KnownAttempt {
     gateway: PublicKey,
-    sent_at_ms: u64,
     /// A correct gateway refused it, or had to because its deadline had passed.
     is_refused: bool,
     /// Its bank reported that the transaction is refused.
@@ -47,7 +48,8 @@ impl Monitor {
         sent_at_ms: u64,
     ) {
         let (transaction_id, attempt_id) = (attempt.transaction_id, attempt.compute_id());
-        let TransactionLog { transactions, attempts } = &mut self.transactions;
+        let TransactionLog { transactions, attempts, first_sent_at_ms } = &mut self.transactions;
+        first_sent_at_ms.entry(transaction_id).or_insert(sent_at_ms);
         let known = transactions.entry(transaction_id).or_insert_with(|| KnownTransaction {
             transaction: transaction.clone(),
             is_forgery,
@@ -58,13 +60,17 @@ impl Monitor {
         attempts.entry(attempt_id).or_insert_with(|| {
             known.attempt_ids.push(attempt_id);
             KnownAttempt {
-                sent_at_ms,
                 gateway: attempt.gateway,
                 is_refused: false,
                 is_reported_refused: false,
                 is_certified: false,
             }
         });
+    }
+
+    /// Notes that a sender has fixed the transaction `id` by a notice.
+    pub fn observe_notice(&mut self, id: TransactionId) {
+        self.transactions.first_sent_at_ms.entry(id).or_insert(self.now_ms);
     }
 
     /// Returns the only key that may get the votes for an attempt.
@@ -174,7 +180,7 @@ impl Monitor {
         if !known.holders.contains(host) {
             return Some("it has not stored the transaction");
         }
-        let is_late = self.is_late(round, known.attempt_ids[0]) && !self.clocks.slow.contains(host);
+        let is_late = self.is_late(round, vote.transaction_id) && !self.clocks.slow.contains(host);
         is_late.then_some("the transaction is late")
     }
 
@@ -187,24 +193,24 @@ impl Monitor {
         if !self.is_admissible(id) {
             return reject("invalid");
         }
-        let TransactionLog { transactions, attempts } = &self.transactions;
+        let TransactionLog { transactions, attempts, .. } = &self.transactions;
         let attempt_ids = &transactions[&id].attempt_ids;
         let mut certified = attempt_ids.iter().map(|id| &attempts[id]).filter(|a| a.is_certified);
         if certified.all(|attempt| attempt.is_reported_refused) {
             return reject("refused");
         }
-        if self.is_late(round, attempt_ids[0]) {
+        if self.is_late(round, id) {
             return reject("late");
         }
         Ok(())
     }
 
-    /// Returns whether the attempt was signed after the deadline and twice the clock skew, and
+    /// Returns whether `id` was first sent after the deadline and twice the clock skew, and
     /// no quorum of slow and Byzantine validators can admit it regardless.
-    fn is_late(&self, round: Round, attempt_id: AttemptId) -> bool {
+    fn is_late(&self, round: Round, id: TransactionId) -> bool {
         let limit_ms =
             self.rounds[round as usize - 1].get_deadline_ms() + 2 * self.clocks.max_skew_ms;
-        self.transactions.attempts.get(&attempt_id).is_none_or(|a| a.sent_at_ms > limit_ms)
+        self.transactions.first_sent_at_ms.get(&id).is_none_or(|time_ms| *time_ms > limit_ms)
             && !self.rounds[round as usize - 1].is_quorum(self.clocks.slow | self.byzantine)
     }
 

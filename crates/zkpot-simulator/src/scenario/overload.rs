@@ -1,4 +1,4 @@
-//! Spikes of submissions at verifiers of finite and uneven speed.
+//! Spikes of submissions at verifiers or APIs of finite and uneven speed.
 
 use rand::RngExt;
 use zkpot_ledger::Round;
@@ -34,8 +34,15 @@ impl Generator {
         let fast_cost_ms = cost_ms / draw_one(&mut self.random, &[1, 2, 1_000]);
         let slow_count = draw_one(&mut self.random, &[1, self.fault_limit + 1]);
         let slow_hosts = validators.draw_hosts(&mut self.random, slow_count);
-        self.add_action(0, Action::SlowVerifiers(validators, fast_cost_ms));
-        self.add_action(0, Action::SlowVerifiers(slow_hosts, cost_ms));
+        let is_intake_slow = self.random.random();
+        for (hosts, cost_ms) in [(validators, fast_cost_ms), (slow_hosts, cost_ms)] {
+            // A submission passes the API as a handshake, an attempt and an admission.
+            let action = match is_intake_slow {
+                true => Action::SlowIntakes(hosts, cost_ms / 3),
+                false => Action::SlowVerifiers(hosts, cost_ms),
+            };
+            self.add_action(0, action);
+        }
 
         let lead_ms = draw_one(&mut self.random, &[0, 400, 1_000, 1_000, 12_000]);
         let width_ms = draw_one(&mut self.random, &[100, 2_000]);

@@ -1,8 +1,11 @@
 //! Wall clocks that jump ahead. The monitor limits how early any round closes.
 
-use zkpot_simulator::{Action, Crash, HostSet, Setup};
+use zkpot_simulator::{Action, Behavior, Cluster, Crash, HostSet, Setup, Violation};
 
-use crate::support::{ROUND_MS, Steps, TestResult, start_cluster};
+use crate::support::{
+    ROUND_MS, Steps, TestResult, build_submission, select_host, start_cluster,
+    start_healthy_cluster,
+};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -29,4 +32,39 @@ fn twenty_clocks_that_stay_an_hour_ahead_cost_no_round_after_their_repair() -> T
     cluster.apply_action(Action::SetClocks(HostSet::ALL, 0))?;
     cluster.run_until(3 * ROUND_MS - 1_000)?;
     cluster.save_submission(0, 0).map(drop)
+}
+
+/// Returns a cluster in which `byzantine` close round 1 early and never vote.
+fn start_with_early_closers(
+    validator_count: usize,
+    byzantine: HostSet,
+) -> Result<Cluster, Violation> {
+    let behaviors = Behavior::Idle | Behavior::CloseEarly | Behavior::StallClients;
+    let setup =
+        Setup { byzantine, behaviors, round_duration_ms: 60_000, ..Setup::new(validator_count) };
+    start_healthy_cluster(setup)
+}
+
+#[test]
+fn one_punctual_clock_keeps_the_round_open_against_20_fast_ones_and_10_liars() -> TestResult {
+    let mut cluster = start_with_early_closers(31, HostSet::of(21..31))?;
+    cluster.apply_action(Action::SetClocks(HostSet::of(1..21), 1_900))?;
+    cluster.run_until(60_000 - 400)?;
+    cluster.start_bank(build_submission(0))?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn the_closed_of_a_clock_that_was_corrected_counts_no_longer() -> TestResult {
+    let mut cluster = start_with_early_closers(4, select_host(3))?;
+    cluster.run_until(10_000)?;
+    cluster.apply_action(Action::SetClocks(select_host(0), 60_000))?;
+    cluster.run_until(20_000)?;
+    cluster.apply_action(Action::SetClocks(select_host(0), 0))?;
+    cluster.apply_action(Action::SetClocks(HostSet::of(1..3), 1_000))?;
+    cluster.run_until(60_000 - 400)?;
+    cluster.start_bank(build_submission(0))?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
 }

@@ -128,8 +128,9 @@ fn a_forwarder_that_certifies_and_restarts_does_not_make_the_bank_report_refused
     cluster.run_until(ROUND_MS - 500)?;
     let rule = LinkRule::cut_links(HostSet::ALL, select_host(0)).with_kinds(MessageKind::Recovery);
     cluster.apply_action(Action::DisturbLinks(rule, 15_000))?;
-    let process =
-        cluster.start_bank(Submission { reachable: select_host(0), ..build_submission(0) })?;
+    // On this route the bank asks for a receipt at once, however the other probes end.
+    let (reachable, route) = (select_host(0), Route::Standby);
+    let process = cluster.start_bank(Submission { reachable, route, ..build_submission(0) })?;
     let (outcome, _) = cluster.wait_for_outcome(process)?;
     assert_eq!(get_refusal_code(&outcome), None);
     assert!(cluster.get_coverage()[Counter::RefusedRecovering] > 0);

@@ -1,4 +1,4 @@
-//! Backlogs of proofs at the deadline.
+//! Backlogs of proofs and of handshakes at the deadline.
 
 use zkpot_api::ErrorCode;
 use zkpot_client::SubmitOutcome;
@@ -50,6 +50,34 @@ fn a_backlog_of_under_half_a_round_loses_nothing_on_any_route() -> TestResult {
         let mut responses = cluster.get_requests().iter().map(|log| &log.response);
         assert!(responses.all(|response| matches!(response, Some((Response::Saved(_), _)))));
     }
+    Ok(())
+}
+
+#[test]
+fn a_queue_of_handshakes_across_the_deadline_loses_nothing_on_any_route() -> TestResult {
+    for slow_hosts in [select_host(0), HostSet::of(0..3), HostSet::ALL] {
+        for route in [Route::Direct, Route::Standby] {
+            let mut cluster = start_slow_cluster(HostSet::EMPTY, 0)?;
+            // The last handshake is answered after 7 s.
+            cluster.apply_action(Action::SlowIntakes(slow_hosts, 70))?;
+            for bank in 0..BANK_COUNT {
+                cluster.start_bank(Submission { route, ..build_submission(bank) })?;
+            }
+            assert_eq!(cluster.count_entries(1)?, BANK_COUNT, "{slow_hosts:?}, {route:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bank_keeps_a_handshake_that_outlasts_its_request_timeout() -> TestResult {
+    let mut cluster = start_healthy_cluster(Setup { round_duration_ms: 300_000, ..Setup::new(4) })?;
+    cluster.run_until(300_000 - 1_000)?;
+    cluster.apply_action(Action::SlowIntakes(HostSet::ALL, 12_000))?;
+    cluster.start_bank(build_submission(0))?;
+    cluster.run_for(100)?;
+    cluster.apply_action(Action::SlowIntakes(HostSet::ALL, 0))?;
+    assert_eq!(cluster.count_entries(1)?, 1);
     Ok(())
 }
 

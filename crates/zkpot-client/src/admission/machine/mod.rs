@@ -180,7 +180,7 @@ impl SubmissionMachine {
         let Schedule { deadline, retry_end_time, resend_end_time, end_time, .. } = self.schedule;
         [deadline, retry_end_time, resend_end_time, self.next_gateway_time]
             .into_iter()
-            .chain([self.schedule.record_time])
+            .chain([self.schedule.record_time, self.schedule.broadcast_time])
             .chain(self.next_poll_time)
             .chain(self.record_read.get_due_time())
             .chain(self.recipients.iter().map(|recipient| recipient.timer))

@@ -38,6 +38,11 @@ impl SubmissionMachine {
             }
             Err(error) => self.record_failure(position, kind, error, now),
         }
+        let false_signers =
+            [self.votes.take_false_signers(), self.acks.take_false_signers()].concat();
+        for recipient in self.recipients.iter_mut().filter(|r| false_signers.contains(&r.index)) {
+            recipient.is_faulty = true;
+        }
     }
 
     /// Records the refusal of a validator that [`Self::set_committee`] has removed.

@@ -82,7 +82,7 @@ impl SubmissionMachine {
         let recipient = &mut self.recipients[position];
         let mut timer = now + recipient.request_timeout;
         // Rule B1 [M]: a queued probe holds the arrival time, which no repetition could obtain.
-        if kind == RequestKind::Probe && self.schedule.is_last_probe(now, timer) {
+        if kind == RequestKind::Probe && self.schedule.is_last_probe(timer) {
             timer = timer.max(self.schedule.record_time);
         }
         (recipient.in_flight, recipient.timer) = (Some(kind), timer);
@@ -98,8 +98,11 @@ impl SubmissionMachine {
 
     fn compute_demand(&self, now: Duration) -> Demand {
         let holder_limit = match self.route {
-            Route::Direct => self.committee.get_validator_count(),
-            Route::Standby => self.committee.get_fault_limit() + 1,
+            // Rule B1 [M].
+            Route::Standby if now < self.schedule.broadcast_time => {
+                self.committee.get_fault_limit() + 1
+            }
+            _ => self.committee.get_validator_count(),
         };
         let (has_certificate, quorum_size) =
             (self.certificate.is_some(), self.committee.get_quorum_size());

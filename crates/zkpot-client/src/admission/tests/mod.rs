@@ -414,3 +414,22 @@ fn a_stale_sender_keeps_its_attempts_when_it_learns_the_committee() {
     assert_saved(&network, &run);
     assert_eq!((run.outcome_time, run.count_requests(is_attempt)), (4 * ROUND_TRIP, 30));
 }
+
+#[test]
+fn false_signatures_do_not_keep_a_reset_connection_from_being_retried() {
+    let (network, mut is_reset) = (Network::new(PROOF_LENGTH), false);
+    let run = network.run_submission(|call| match call.index {
+        0..FAULT_LIMIT => alter_progress(call, |progress| match progress {
+            Progress::Vote { vote, .. } => vote.signature.0[0] ^= 1,
+            Progress::Ack { ack, .. } => ack.signature.0[0] ^= 1,
+            _ => {}
+        }),
+        30 if call.is_attempt() && !std::mem::replace(&mut is_reset, true) => {
+            Some(Err(RequestError::Unanswered("connection reset".to_owned())))
+        }
+        _ => call.answer_correctly(),
+    });
+    assert_saved(&network, &run);
+    assert_eq!(run.count_requests(asks_for_receipt), 0);
+    assert!(run.outcome_time < 10 * ROUND_TRIP, "{:?}", run.outcome_time);
+}

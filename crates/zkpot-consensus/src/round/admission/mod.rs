@@ -87,6 +87,11 @@ impl Admitter {
         self.gateway.get_attempt_count() + self.receipts.get_collection_count()
     }
 
+    /// Returns whether peers' attempts wait for the host's backlog (rule A4).
+    pub fn has_deferred_attempts(&self) -> bool {
+        self.voter.has_deferred_attempts()
+    }
+
     pub fn count_buffered_items(&self) -> usize {
         self.voter.count_buffered_items()
             + self.accepted.get_count()
@@ -233,9 +238,7 @@ impl Admitter {
             let ids = self.gateway.take_unannounced_ids();
             split_ids(&ids).for_each(|ids| round.send_to_unsuspected(RoundMessage::Pending(ids)));
         }
-        if has_backlog != Some(true) || round.sealer.is_sealed() {
-            self.voter.decline_deferred_attempts(round);
-        }
+        self.voter.decline_deferred_attempts(round);
         let is_near = is_deadline_near(round);
         if !mem::replace(&mut self.was_deadline_near, is_near) && is_near {
             for id in self.gateway.list_ids() {
@@ -329,11 +332,17 @@ impl Admitter {
         } else if !self.accepted.check_attempt(attempt, sender)? {
             if !self.gateway.contains(&id) {
                 // Rule A4 [M]: even a request that is refused makes other attempts on time.
-                self.start_attempt(id, request, transaction, arrival, round).inspect_err(|_| {
-                    let source =
-                        Source { key: sender, is_peer: false, max_count: MAX_ATTEMPTS_PER_SENDER };
-                    self.voter.record_first_sight(&[id], source, arrival, round);
-                })?;
+                self.start_attempt(id, request, &transaction, arrival, round).inspect_err(
+                    |_| {
+                        let source = Source {
+                            key: sender,
+                            is_peer: false,
+                            max_count: MAX_ATTEMPTS_PER_SENDER,
+                        };
+                        self.voter.record_first_sight(&[id], source, arrival, round);
+                        self.voter.resume_deferred_attempts(id, &transaction, round);
+                    },
+                )?;
             }
             self.accepted.insert_attempt(attempt, sender);
             if request.goal == Goal::Vote {
@@ -405,7 +414,7 @@ impl Admitter {
         &mut self,
         id: TransactionId,
         request: AttemptRequest,
-        transaction: Verified<Transaction>,
+        transaction: &Verified<Transaction>,
         arrival: Timestamp,
         round: &mut AdmissionContext,
     ) -> Result<(), Refusal> {
@@ -427,7 +436,7 @@ impl Admitter {
         round.scope.check_quorum(round.context)?;
         let Examination { verdict, priority } = self
             .voter
-            .examine_transaction(id, &transaction, round)
+            .examine_transaction(id, transaction, round)
             .map_err(|reason| match reason {
                 DeclineReason::SubmissionLimit(_) => Refusal::SubmissionLimit,
                 DeclineReason::Late | DeclineReason::Overloaded => Refusal::Overloaded,
@@ -436,7 +445,7 @@ impl Admitter {
             return Err(Refusal::BenchmarkUnavailable);
         }
         verdict.map_or(Ok(()), check_verdict)?;
-        self.gateway.insert_attempt(request, transaction, priority, round)?;
+        self.gateway.insert_attempt(request, transaction.clone(), priority, round)?;
         // Rule S6: a sender can choose when to deliver a request that is accepted after the deadline.
         if priority == Priority::Receipt && arrival.wall_ms < deadline_ms {
             self.gateway.add_to_backlog(id);

@@ -2,9 +2,10 @@
 //!
 //! Every validator may hold a standby of every transaction. So that they cannot multiply an
 //! overload, each validator forwards only a few per `request_timeout`, in its own order. It goes as
-//! fast as the votes return only after the deadline, once the banks have stopped sending certificates.
+//! fast as the votes return only after the deadline, and only while the banks' certificates arrive
+//! more slowly than that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zkpot_ledger::{AttemptId, TransactionId};
@@ -38,7 +39,8 @@ pub(super) struct StandbyQueue {
     /// The time from a verdict until the bank's own certificate arrives. It lengthens every delay,
     /// because forwarding cannot shorten the queue that such a certificate waits in.
     certificate_latency: LatencyEstimate,
-    last_certificate_at: Duration,
+    /// When the last `max_forwarded_standbys` of those certificates arrived.
+    certificate_times: VecDeque<Duration>,
     /// The standbys whose delay runs, by its end without that latency.
     delayed: BTreeSet<(Duration, Standby)>,
     due: BTreeSet<Standby>,
@@ -55,8 +57,12 @@ impl StandbyQueue {
 
     /// Notes that a bank's own certificate has ended a standby that was pushed at `pushed_at`.
     pub fn record_certificate(&mut self, pushed_at: Duration, context: &Context) {
-        self.last_certificate_at = context.clock.get_time();
-        self.certificate_latency.add_sample(self.last_certificate_at - pushed_at);
+        let now = context.clock.get_time();
+        self.certificate_latency.add_sample(now - pushed_at);
+        self.certificate_times.push_back(now);
+        if self.certificate_times.len() > context.parameters.max_forwarded_standbys {
+            self.certificate_times.pop_front();
+        }
     }
 
     /// Allows the slots of the transaction `id` to be freed early.
@@ -87,8 +93,12 @@ impl StandbyQueue {
         // A sender can have its proof demoted at the peers, and must not block the slots with it.
         let timeout = context.get_request_timeout().get_duration();
         let Context { clock, parameters, .. } = context;
+        // A bank that releases withheld certificates one by one must not hold the slots either.
+        let times = &self.certificate_times;
+        let oldest_time =
+            times.front().filter(|_| times.len() == parameters.max_forwarded_standbys);
         let is_urgent = is_deadline_passed
-            && clock.has_reached(self.last_certificate_at + parameters.retry_interval);
+            && oldest_time.is_none_or(|time| clock.has_reached(*time + parameters.retry_interval));
         self.leases.retain(|_, lease| {
             !(is_urgent && lease.has_ended || clock.has_reached(lease.started_at + timeout))
         });

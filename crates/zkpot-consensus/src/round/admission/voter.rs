@@ -10,7 +10,6 @@ use zkpot_ledger::{
 };
 
 use super::AdmissionContext;
-use crate::clock::convert_to_ms;
 use crate::context::Context;
 use crate::{DeclineReason, Effect, Priority, RoundMessage, Timestamp, Verdict};
 
@@ -106,7 +105,7 @@ impl Voter {
         arrival: Timestamp,
         round: &AdmissionContext,
     ) {
-        if !is_within_skew(arrival, round) {
+        if !round.scope.is_within_skew(arrival, round.context) {
             return;
         }
         let count = self.on_time_counts.entry(key).or_default();
@@ -179,7 +178,7 @@ impl Voter {
             return;
         }
         // Rule A4 [M]: the first sight of the transaction counts, not that of this attempt.
-        let is_on_time = is_within_skew(arrival, round)
+        let is_on_time = round.scope.is_within_skew(arrival, round.context)
             || self.transactions.contains_key(&id)
             || self.on_time_ids.contains_key(&id)
             || round.store.stored_transactions.contains(&id);
@@ -199,8 +198,30 @@ impl Voter {
         }
     }
 
+    pub fn has_deferred_attempts(&self) -> bool {
+        !self.deferred_attempts.is_empty()
+    }
+
+    /// Examines the `transaction` of a refused request, if that has made a deferred attempt on time.
+    pub fn resume_deferred_attempts(
+        &mut self,
+        id: TransactionId,
+        transaction: &Verified<Transaction>,
+        round: &mut AdmissionContext,
+    ) {
+        if self.on_time_ids.contains_key(&id)
+            && self.deferred_attempts.values().any(|attempts| attempts.contains_key(&id))
+        {
+            // After a failure the attempts are declined with the others.
+            let _ = self.examine_transaction(id, transaction, round);
+        }
+    }
+
     /// Ends the wait of the attempts whose transactions were not in the host's backlog.
     pub fn decline_deferred_attempts(&mut self, round: &mut AdmissionContext) {
+        if !self.has_deferred_attempts() || may_see_more(round) {
+            return;
+        }
         for (gateway, attempts) in std::mem::take(&mut self.deferred_attempts) {
             for (id, attempt_id) in attempts {
                 let decline = RoundMessage::Decline(id, attempt_id, DeclineReason::Late);
@@ -329,15 +350,15 @@ impl Voter {
         }
     }
 
-    /// Rule A4 [M]: keeps `attempt_id` and returns true, if the host may yet pass an on-time request
-    /// for the transaction `id`. A decline would make the gateway give up.
+    /// Rule A4 [M]: keeps `attempt_id` and returns true, if the host may yet pass a request that
+    /// showed the transaction `id` in time. A decline would make the gateway give up.
     fn defer_attempt(
         &mut self,
         (gateway, attempt_id): (PublicKey, AttemptId),
         id: TransactionId,
         round: &AdmissionContext,
     ) -> bool {
-        if !round.sealer.has_request_backlog(round.scope, round.context) {
+        if !may_see_more(round) {
             return false;
         }
         let attempts = self.deferred_attempts.entry(gateway).or_default();
@@ -365,9 +386,10 @@ impl Voter {
     }
 }
 
-fn is_within_skew(arrival: Timestamp, round: &AdmissionContext) -> bool {
-    let skew_ms = convert_to_ms(round.context.parameters.max_clock_skew);
-    arrival.wall_ms < round.scope.get_deadline_ms().saturating_add(skew_ms)
+/// Returns whether the host may yet pass a request that is a first sight in time for rule A4.
+fn may_see_more(AdmissionContext { scope, sealer, context, .. }: &AdmissionContext) -> bool {
+    !sealer.is_sealed()
+        && context.request_backlog.is_some_and(|arrival| scope.is_within_skew(arrival, context))
 }
 
 fn start_verification(transaction: Transaction, priority: Priority, round: &mut AdmissionContext) {
