@@ -10,7 +10,7 @@ use crate::clock::LatencyEstimate;
 use crate::{Effect, Message, ReportingState, RequestId, Response, Verdict, Write};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
-const MAX_HELD_COUNT: usize = 1 << 16;
+pub(crate) const MAX_HELD_COUNT: usize = 1 << 16;
 
 /// An input that the replica gives itself.
 #[derive(Debug)]

@@ -8,11 +8,9 @@ use zkpot_ledger::{AttemptId, BootId, Round, TransactionId};
 
 use crate::checker::{AttemptRequest, Request};
 use crate::context::Context;
+use crate::effects::MAX_HELD_COUNT;
 use crate::round::OpenRounds;
 use crate::{Effect, IdSet, Refusal, RequestId, Response, Timestamp};
-
-/// The most refusals that are remembered under one boot id.
-const MAX_REFUSAL_COUNT: usize = 1 << 14;
 
 /// What every kind of request has.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +107,7 @@ impl RequestRouter {
             _ => {}
         }
         self.route_request(header, request, rounds, context).inspect_err(|_| {
-            if self.refused_ids.len() == MAX_REFUSAL_COUNT {
+            if self.refused_ids.len() == MAX_HELD_COUNT {
                 self.boot_id =
                     BootId(u128::from_le_bytes(self.boot_id.0).wrapping_add(1).to_le_bytes());
                 self.refused_ids.clear();

@@ -5,9 +5,6 @@ use zkpot_ledger::{
 };
 use zkpot_simd::{Backend, is_edwards_sum_of_small_order};
 
-/// Below this many votes, the fixed cost of the vector kernels exceeds their gain.
-const MIN_VECTOR_BATCH_SIZE: usize = 16;
-
 /// [`Ed25519`], except that the vector kernels check batches of admission votes, which are most of a
 /// validator's signatures. curve25519-dalek checks all others, and the votes of a batch that fails.
 #[derive(Debug)]
@@ -24,7 +21,7 @@ impl SignatureScheme for ValidatorScheme {
 
     fn are_votes_valid(&self, votes: &[SignedDigest]) -> bool {
         let backend = Backend::select();
-        if votes.len() < MIN_VECTOR_BATCH_SIZE || !backend.has_vectors() {
+        if !backend.has_vectors() {
             return Ed25519.are_all_valid(votes);
         }
         BatchEquation::new(votes).is_some_and(|BatchEquation { nonce_terms, key_terms }| {

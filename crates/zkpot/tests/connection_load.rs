@@ -20,8 +20,8 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout, map_on_each_core};
 use zkpot_ledger::{
-    Admission, Attempt, Certificate, DirectRequest, DirectResponse, Goal, Nonce, Progress,
-    SecretKey, Signed, Token, Transaction, ValidatorSignature,
+    Admission, Attempt, Certificate, DirectRequest, DirectResponse, Goal, ModelLimit, Nonce,
+    Progress, SecretKey, Signed, Token, Transaction, ValidatorSignature,
 };
 use zkpot_proof::Prover;
 use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
@@ -47,20 +47,30 @@ struct RawClient {
     validator_address: SocketAddr,
 }
 
+fn generate_consortium(bank_count: usize) -> Consortium {
+    let benchmark = Arc::new(generate_benchmark(256, 30, ValueDistribution::Uniform, 1));
+    let round_duration = Duration::from_secs(3_600);
+    Consortium::generate(KeySource::Seed(1), 1, bank_count, round_duration, benchmark)
+}
+
 impl Fixture {
-    /// Starts the validator on the last four cores, and moves this thread to the others, if any.
     fn start(bank_count: usize) -> Self {
+        Self::create(generate_consortium(bank_count)).start_validator()
+    }
+
+    fn create(consortium: Consortium) -> Self {
         zkpot_node::raise_file_descriptor_limit();
-        let benchmark = Arc::new(generate_benchmark(256, 30, ValueDistribution::Uniform, 1));
-        let round_duration = Duration::from_secs(3_600);
-        let consortium =
-            Consortium::generate(KeySource::Seed(1), 1, bank_count, round_duration, benchmark);
         let directory = tempfile::tempdir().unwrap();
         let (layout, launcher) =
             (Layout::new(directory.path()), Launcher::new(env!("CARGO_BIN_EXE_zkpot")));
-        let mut devnet =
-            Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher)
-                .unwrap();
+        let devnet =
+            Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher);
+        Self { consortium, devnet: devnet.unwrap(), _directory: directory }
+    }
+
+    /// Starts the validator on the last four cores, and moves this thread to the others, if any.
+    fn start_validator(mut self) -> Self {
+        let devnet = &mut self.devnet;
         let affinity = sched_getaffinity(None).unwrap();
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| affinity.is_set(core)).collect();
         let (client_cores, validator_cores) =
@@ -69,7 +79,7 @@ impl Fixture {
         devnet.start_validators().unwrap();
         set_affinity(if client_cores.is_empty() { &cores } else { client_cores });
         create_runtime(1).block_on(devnet.wait_until_ready([0], TIMEOUT)).unwrap();
-        Self { consortium, devnet, _directory: directory }
+        self
     }
 
     fn create_client(&self, key: Option<&SecretKey>) -> RawClient {
@@ -207,6 +217,7 @@ fn saves_every_submission_during_a_flood_of_connections() {
     let (bank_runtime, flood_runtime) = (create_runtime(1), create_runtime(6));
     let floods =
         [("no", None), ("an anonymous", Some(None)), ("a member's", Some(Some(flood_key)))];
+    let mut baseline = None;
     for (phase_index, (name, flood_key)) in (0..).zip(floods) {
         println!("with {name} flood:");
         let flood = flood_key.map(|key| fixture.create_client(key)).map(|client| {
@@ -241,7 +252,36 @@ fn saves_every_submission_during_a_flood_of_connections() {
         }
         // A bank that sends this long before the deadline is on time.
         assert!(p99 < Duration::from_millis(400));
+        // A flood's first 100 ms spend its addresses' credits, and are 3% of such a short phase.
+        let (baseline_p50, baseline_p99) = *baseline.get_or_insert((p50, p99));
+        assert!(p50 <= 2 * baseline_p50 && p99 <= 2 * baseline_p99 + Duration::from_millis(100));
     }
+}
+
+/// The tables for the largest network take over a second to build, so they must precede `/ready`.
+#[test]
+#[ignore = "compares times"]
+fn verifies_the_first_large_model_after_ready_as_fast_as_the_second() {
+    let mut consortium = generate_consortium(2);
+    consortium.settings.model_limit = ModelLimit::MaxHiddenUnits(3 * 128);
+    let prover = Prover::new(consortium.public_benchmark.clone().unwrap());
+    let schema = prover.get_benchmark().get_schema();
+    let model = generate_model(schema, &[128; 3], ValueDistribution::Uniform, 1);
+    let fixture = Fixture::create(consortium);
+    let submissions = map_on_each_core(fixture.consortium.bank_keys.iter(), |key| {
+        let transaction =
+            zkpot_client::prove_submission(&prover, key, fixture.devnet.get_genesis(), 1, &model);
+        (fixture.create_client(Some(key)), fixture.sign_request(key, transaction.unwrap()))
+    });
+    let (_fixture, runtime) = (fixture.start_validator(), create_runtime(1));
+    let latencies = submissions.into_iter().map(|(client, request)| {
+        let start_time = Instant::now();
+        runtime.block_on(client.submit_request(0, request)).unwrap();
+        start_time.elapsed()
+    });
+    let latencies: Vec<_> = latencies.collect();
+    println!("receipts after a start: {latencies:.0?}");
+    assert!(latencies[0] < 2 * latencies[1] + Duration::from_millis(100));
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub use self::machine::SubmissionMachine;
 pub use self::options::{Route, SubmitOptions};
 pub use self::refusal::is_invalid;
 pub use self::schedule::ON_TIME_MARGIN;
-pub(crate) use self::schedule::POLL_INTERVAL;
+pub(crate) use self::schedule::{MAX_REQUEST_INTERVAL, POLL_INTERVAL, REQUEST_TIMEOUT};
 use crate::SubmitOutcome;
 
 /// What the driver of a [`SubmissionMachine`] does next.

@@ -8,14 +8,12 @@ use super::SubmitOptions;
 
 /// The first interval between two polls of one validator, and the least delay of a standby.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The delay after a validator's first failure. It doubles with each further one.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
-/// The limit on the growth of `POLL_INTERVAL` and `MIN_RETRY_DELAY`.
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
-/// When an unanswered request is repeated on a new connection. It doubles each time.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// Nothing is retried if the round opens later than this by the local clock.
-const MAX_OPENING_WAIT: Duration = Duration::from_secs(5);
+/// The longest interval between polls or retries. A validator also counts as reachable for this long
+/// after an answer (rule B1).
+pub(crate) const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// When an unanswered request is repeated on a new connection. It doubles each time. Nothing
+/// is retried if the round opens later than this by the local clock.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A submission that starts this long before the deadline is on time.
 pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 
@@ -44,7 +42,7 @@ impl Schedule {
             [round.saturating_sub(1), round, round.saturating_add(1)].map(|round| {
                 Duration::from_millis(timing.get_deadline_ms(round).saturating_sub(wall_time_ms))
             });
-        let (retry_timeout, default_timeout) = if opening_time > MAX_OPENING_WAIT {
+        let (retry_timeout, default_timeout) = if opening_time > REQUEST_TIMEOUT {
             (Duration::ZERO, Duration::ZERO)
         } else {
             (options.retry_timeout.unwrap_or(Duration::MAX), next_deadline)
@@ -79,9 +77,10 @@ impl Schedule {
     /// Returns when to contact a validator again after its failure number `failure_count`, from 1.
     /// The delay is at most half the time left, so that a last retry precedes the deadline.
     pub fn get_retry_time(&self, failure_count: u32, now: Duration) -> Duration {
-        let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(failure_count - 1);
+        let min_delay = POLL_INTERVAL / 4;
+        let backoff = min_delay * 2u32.saturating_pow(failure_count - 1);
         let remaining = self.deadline.checked_sub(now).unwrap_or(Duration::MAX);
-        now + backoff.min(remaining / 2).clamp(MIN_RETRY_DELAY, MAX_REQUEST_INTERVAL)
+        now + backoff.min(remaining / 2).clamp(min_delay, MAX_REQUEST_INTERVAL)
     }
 }
 

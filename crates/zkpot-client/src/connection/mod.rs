@@ -26,10 +26,9 @@ pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;
 pub use self::proxy::ProxyUrl;
 use crate::RequestError;
+use crate::admission::MAX_REQUEST_INTERVAL;
 use crate::endpoint::sanitize_text;
 
-/// A validator counts as reachable for this long after an answer (rule B1).
-pub(crate) const MAX_ANSWER_AGE: Duration = Duration::from_secs(2);
 /// A validator closes a connection that is idle for 120 s.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
 /// An error may quote a transaction's header.
@@ -75,7 +74,7 @@ impl Connection {
     /// because that would flush the end of the TLS handshake.
     fn is_reusable(&mut self) -> bool {
         if !self.is_flushed {
-            return self.idle_start_time.elapsed() < MAX_ANSWER_AGE;
+            return self.idle_start_time.elapsed() < MAX_REQUEST_INTERVAL;
         }
         self.flush();
         !self.driver.is_terminated() && self.idle_start_time.elapsed() < MAX_IDLE_DURATION

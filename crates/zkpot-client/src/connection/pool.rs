@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::header::{ACCEPT, CONTENT_TYPE, HOST};
@@ -18,9 +17,8 @@ use zkpot_tls::{Identity, create_client_config, get_server_name, rustls};
 use super::corked::CorkedStream;
 use super::{ByteStream, Connection, Connector, describe_root_cause};
 use crate::RequestError;
+use crate::admission::REQUEST_TIMEOUT;
 
-/// Covers the name look-up, TCP and TLS. A resolver's first server can take 5 s to time out.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_IDLE_CONNECTIONS: usize = 64;
 
 pub(crate) struct ConnectionPool {
@@ -90,10 +88,12 @@ impl ConnectionPool {
         }
     }
 
+    /// The name look-up, in which each unresponsive name server takes 5 s, gets as long as a request.
     pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
+        let duration = 2 * REQUEST_TIMEOUT;
         let report_timeout =
-            |_| RequestError::NotSent(self.append_proxy(format!("timeout of {CONNECT_TIMEOUT:?}")));
-        timeout(CONNECT_TIMEOUT, self.connect_with_notice(None)).await.map_err(report_timeout)?
+            |_| RequestError::NotSent(self.append_proxy(format!("timeout of {duration:?}")));
+        timeout(duration, self.connect_with_notice(None)).await.map_err(report_timeout)?
     }
 
     /// Opens a connection without a timeout. The ClientHello, if there is one, carries `notice`.

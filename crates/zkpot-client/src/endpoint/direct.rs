@@ -7,7 +7,8 @@ use zkpot_api::{NOTICE_HEADER, paths};
 use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse, Notice};
 
 use super::{Endpoint, RequestError, SMALL_RESPONSE};
-use crate::connection::{Connection, MAX_ANSWER_AGE};
+use crate::admission::MAX_REQUEST_INTERVAL;
+use crate::connection::Connection;
 
 impl Endpoint {
     /// Sends `request`, and waits for its answer without a timeout. Also returns the newest
@@ -60,7 +61,7 @@ impl Endpoint {
     }
 
     /// Returns the connection for the next attempt, once the validator has answered within
-    /// [`MAX_ANSWER_AGE`] (rule B1). A TLS handshake is an answer. A TCP handshake is not, because
+    /// [`MAX_REQUEST_INTERVAL`] (rule B1). A TLS handshake is an answer. A TCP handshake is not, because
     /// the kernel completes it for a paused process.
     ///
     /// Whatever it waits for carries `notice`, so the wait has no timeout and makes nothing late.
@@ -70,7 +71,7 @@ impl Endpoint {
         deadline: Instant,
     ) -> Result<Connection, RequestError> {
         // The ClientHello of a preparation has no notice, so it is not awaited near the deadline.
-        let end_time = deadline.checked_sub(MAX_ANSWER_AGE).unwrap_or_else(Instant::now);
+        let end_time = deadline.checked_sub(MAX_REQUEST_INTERVAL).unwrap_or_else(Instant::now);
         if timeout_at(end_time, self.preparation_lock.lock()).await.is_err() {
             self.preparation_abandoned.notify_waiters();
         }
@@ -128,6 +129,6 @@ impl Endpoint {
     }
 
     fn has_answered_recently(&self) -> bool {
-        self.lock_answer_time().is_some_and(|time| time.elapsed() < MAX_ANSWER_AGE)
+        self.lock_answer_time().is_some_and(|time| time.elapsed() < MAX_REQUEST_INTERVAL)
     }
 }

@@ -60,7 +60,8 @@ fn excuses_a_lost_submission_only_if_no_quorum_is_within_the_skew_of_a_punctual_
     {
         let mut fixture = Fixture::new().finalize_rounds();
         fixture.add_fault(FaultEffect::Byzantine, &[0]);
-        fixture.add_fault(FaultEffect::ClockSkew, fast_validators).clock_offset_ms = Some(offset_ms);
+        fixture.add_fault(FaultEffect::ClockSkew, fast_validators).clock_offset_ms =
+            Some(offset_ms);
         let call = fixture.submit(2, 1, 59, AttemptAnswer::Unanswered);
         set_answers(call, &[AttemptAnswer::Unanswered; 4]);
         call.refusal = Some(ErrorCode::Late);

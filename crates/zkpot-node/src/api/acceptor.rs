@@ -3,7 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Router;
 use futures::StreamExt;
@@ -24,6 +24,7 @@ use zkpot_tls::rustls::server::ClientHello;
 use super::Api;
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::quota::Quota;
+use super::request::STEP_TIMEOUT;
 use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_requests};
 use crate::inbox::Clock;
 use crate::intake::{ClientSocket, ClientStream};
@@ -39,7 +40,6 @@ const CONNECTIONS_PER_BANK: usize = 3;
 const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
 /// At least one in this many of the other descriptors is for the connections that await a handshake.
 const QUEUE_SHARE_DIVISOR: usize = 8;
-const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 #[cfg(target_os = "linux")]
 const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
@@ -220,7 +220,7 @@ impl Acceptor {
         };
         let handshake =
             accept_unless_closed(tls_config, &client.socket, self.api.inbox.get_clock());
-        let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
+        let mut stream = timeout(STEP_TIMEOUT, handshake).await??;
         let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
         client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);

@@ -1,7 +1,6 @@
 //! The routes that admit transactions.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -17,15 +16,12 @@ use zkpot_ledger::{
     Attempt, DirectRequest, DirectResponse, InclusionProof, Progress, Receipt, Round, TransactionId,
 };
 
-use super::request::{read_body, refuse_malformed};
+use super::request::{STEP_TIMEOUT, read_body, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
-use super::{ATTEMPT_BUDGET, Api, ApiState};
+use super::{Api, ApiState, MEMORY_BUDGET};
 use crate::lease::Lease;
 use crate::requests::{Arrival, ClientRequest};
-
-/// How long a resend for a final round waits for that round to be reported.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The arrival of a request's body, and its share of the memory budget.
 struct Reception {
@@ -180,7 +176,7 @@ async fn read_request<T: RequestBody>(
     client: &Client,
     body: Body,
 ) -> ApiResult<(T, Reception)> {
-    api.attempt_bytes.set_capacity(ATTEMPT_BUDGET * (1 + api.view.count_banks() / 2_048));
+    api.attempt_bytes.set_capacity(MEMORY_BUDGET * (1 + api.view.count_banks() / 2_048));
     let (bytes, lease) = read_body(body, T::MAX_LENGTH, &api.attempt_bytes, client).await?;
     let request: T = borsh::from_slice(&bytes)
         .map_err(|error| refuse_malformed(format!("the body cannot be decoded: {error}")))?;
@@ -225,7 +221,7 @@ async fn find_inclusion_proof(
     round: Round,
     id: TransactionId,
 ) -> ApiResult<Box<InclusionProof>> {
-    if api.view.wait_for_report(round, REPORT_TIMEOUT).await < Some(round) {
+    if api.view.wait_for_report(round, STEP_TIMEOUT).await < Some(round) {
         return Err(describe_unknown_outcome());
     }
     let proof = api.run_read(client, move |api| api.prove_inclusion(round, id)).await?;

@@ -49,10 +49,9 @@ use crate::view::View;
 use crate::workers::WorkerPool;
 use crate::{ApiAccess, ResponseDecorator, StorageError};
 
-/// The bytes of all attempts that are being received, for each 2,048 banks.
-const ATTEMPT_BUDGET: usize = 64 << 20;
-/// The bytes of all responses that clients have not received yet.
-const RESPONSE_BUDGET: usize = 64 << 20;
+/// The bytes of the attempts that are being received, for each 2,048 banks. Queued requests and
+/// responses that clients have not received yet each have as many in all.
+const MEMORY_BUDGET: usize = 64 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
 const MAX_BACKGROUND_READ_COUNT: usize = 1;
 
@@ -111,10 +110,10 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         settings,
         connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
         background_connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
-        attempt_bytes: LeasePool::new(ATTEMPT_BUDGET),
-        queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(ATTEMPT_BUDGET))),
+        attempt_bytes: LeasePool::new(MEMORY_BUDGET),
+        queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         upload_budgets: UploadBudgets::default(),
-        response_bytes: LeasePool::new(RESPONSE_BUDGET),
+        response_bytes: LeasePool::new(MEMORY_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: MemberQuotas::default(),

@@ -14,6 +14,8 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::TokenBucket;
 use zkpot_ledger::PublicKey;
 
+use super::server::IDLE_TIMEOUT;
+
 /// It also applies to connections, because each attempt may need a new one.
 const ATTEMPT_RATE: Rate = Rate { per_second: 32, burst: 128 };
 const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
@@ -21,8 +23,6 @@ const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
 const READ_TIME_FACTOR: u32 = 20;
 /// The most requests of one client between the API and the replica.
 const MAX_QUEUED_REQUEST_COUNT: usize = 4;
-/// How long after an invalid signature a client counts as past its quota.
-const DEMOTION_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -68,7 +68,7 @@ impl Quota {
     /// Counts a request of any kind, and returns whether it keeps its priority.
     pub fn charge_request(&self) -> bool {
         self.try_charge(&self.requests, REQUEST_RATE)
-            && self.last_invalid_signature.lock().is_none_or(|time| time.elapsed() > DEMOTION_TIME)
+            && self.last_invalid_signature.lock().is_none_or(|time| time.elapsed() > IDLE_TIMEOUT)
     }
 
     /// Counts a handshake, and returns whether it is within the rate.
@@ -76,7 +76,7 @@ impl Quota {
         self.try_charge(&self.connections, ATTEMPT_RATE)
     }
 
-    /// Demotes the client, so that it cannot make other clients' batches of signatures fail again.
+    /// Demotes the client for [`IDLE_TIMEOUT`], so that it cannot make others' batches fail again.
     pub fn record_invalid_signature(&self) {
         *self.last_invalid_signature.lock() = Some(Instant::now());
     }

@@ -13,7 +13,9 @@ use super::response::{ApiResult, Failure};
 use super::server::Client;
 use crate::lease::{Lease, LeasePool};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The limit on each step of an exchange: a TLS handshake, a short body, a pause within a long one,
+/// the wait for a final round's report, and the close.
+pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// In bytes per second.
 const MIN_BODY_RATE: usize = 64 << 10;
 
@@ -54,7 +56,7 @@ pub(super) fn refuse_malformed(cause: impl ToString) -> Failure {
 
 /// Returns the time in which a client must send or receive a body of `length` bytes.
 pub(super) fn get_body_timeout(length: usize) -> Duration {
-    BODY_TIMEOUT + Duration::from_secs((length / MIN_BODY_RATE) as u64)
+    STEP_TIMEOUT + Duration::from_secs((length / MIN_BODY_RATE) as u64)
 }
 
 /// Reads a body of at most `max_length` bytes, which count against `budget` until the lease is

@@ -18,21 +18,18 @@ use tokio::time::timeout;
 use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER};
 use zkpot_ledger::PublicKey;
 
-use super::Api;
 use super::quota::Quota;
+use super::request::STEP_TIMEOUT;
+use super::{Api, MEMORY_BUDGET};
 use crate::ByteStream;
 use crate::intake::{ClientSocket, Intake};
 use crate::lease::{Holder, Lease};
 use crate::listener::bind_listener;
 
 /// How long a connection may be idle or take to send a request's header.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The limit on a request's header, and on what a connection buffers in each direction.
 pub(super) const BUFFER_LENGTH: usize = 16 << 10;
-/// Closing a socket with unread input resets it, which can destroy the last response. So after a
-/// refusal the rest of the request is discarded, up to this time and length.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_LINGER_LENGTH: u64 = 64 << 20;
 
 /// The other end of a connection.
 #[derive(Clone, Debug)]
@@ -130,9 +127,11 @@ pub(super) async fn serve_requests(
     if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
         return result;
     }
+    // Closing a socket with unread input resets it, which can destroy the last response. So after a
+    // refusal the rest of the request is discarded.
     let linger = async {
         stream.shutdown().await?;
-        tokio::io::copy(&mut stream.take(MAX_LINGER_LENGTH), &mut tokio::io::sink()).await
+        tokio::io::copy(&mut stream.take(MEMORY_BUDGET as u64), &mut tokio::io::sink()).await
     };
-    timeout(LINGER_TIMEOUT, linger).await?.and(result)
+    timeout(STEP_TIMEOUT, linger).await?.and(result)
 }

@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
@@ -19,7 +18,7 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::PublicKey;
 use zkpot_model::Benchmark;
 
-use super::request::{get_body_timeout, refuse_malformed};
+use super::request::{STEP_TIMEOUT, get_body_timeout, refuse_malformed};
 use super::response::{ApiResult, Failure};
 
 const MAX_LENGTH: usize = Benchmark::MAX_LENGTH as usize;
@@ -27,8 +26,6 @@ const MAX_LENGTH: usize = Benchmark::MAX_LENGTH as usize;
 const BLOCK_LENGTH: usize = 1 << 20;
 const MAX_BLOCK_COUNT: usize = MAX_LENGTH.div_ceil(BLOCK_LENGTH);
 const SHARED_BLOCK_COUNT: usize = 4 * MAX_BLOCK_COUNT;
-/// The longest pause within a body.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The blocks that uploads may occupy.
 pub(super) struct UploadBudgets {
@@ -77,7 +74,7 @@ pub(super) async fn receive_upload(
     let (mut blocks, mut chunks) = (vec![acquire_block()?], body.into_data_stream());
     let (start_time, mut length) = (Instant::now(), 0);
     loop {
-        let deadline = (start_time + get_body_timeout(length)).min(Instant::now() + CHUNK_TIMEOUT);
+        let deadline = (start_time + get_body_timeout(length)).min(Instant::now() + STEP_TIMEOUT);
         let chunk = timeout_at(deadline, chunks.next()).await;
         let chunk = chunk.map_err(|_| refuse_malformed("the body arrives too slowly"))?;
         let Some(chunk) = chunk.transpose().map_err(refuse_malformed)? else { break };

@@ -10,8 +10,6 @@ use zkpot_proof::PREFERRED_BATCH_SIZE;
 use super::confirmations::{ConfirmationJob, Confirmations};
 use crate::fair_queue::FairQueue;
 
-/// The most requests whose signatures are checked together.
-const MAX_REQUEST_BATCH_SIZE: usize = 4 * PREFERRED_BATCH_SIZE;
 /// The most bytes of proofs in a batch, unless it has only one. The time of a verification is
 /// linear in the proof's length, so this bounds how long a batch delays other jobs.
 const MAX_PROOF_BATCH_LENGTH: usize = PREFERRED_BATCH_SIZE * (13 << 10);
@@ -132,7 +130,7 @@ impl<R> JobQueue<R> {
         let batch = match class {
             JobClass::Request => {
                 let requests = std::iter::from_fn(|| self.requests.pop_in_turn());
-                Batch::Requests(requests.take(share.min(MAX_REQUEST_BATCH_SIZE)).collect())
+                Batch::Requests(requests.take(share.min(PREFERRED_BATCH_SIZE)).collect())
             }
             // An invalid signature makes a batch cost more than separate checks.
             JobClass::DemotedRequest => Batch::Requests(vec![self.demoted_requests.pop_in_turn()?]),

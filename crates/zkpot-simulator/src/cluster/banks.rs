@@ -17,7 +17,7 @@ use crate::crypto::{PlainScheme, PlainSigner};
 use crate::{BankFault, Counter, HostIndex, Submission, Violation, get_validator_signer};
 
 /// How long a validator waits for the report of a final round before it answers a request.
-const REPORT_TIMEOUT_MS: u64 = 5_000;
+const REPORT_TIMEOUT_MS: u64 = 10_000;
 
 /// One run of a bank's client.
 pub struct BankProcess {

@@ -13,8 +13,6 @@ use super::AdmissionContext;
 use crate::context::Context;
 use crate::{DeclineReason, Effect, Priority, RoundMessage, Timestamp, Verdict};
 
-/// A correct gateway has one live attempt per transaction. The others allow for reordering.
-const MAX_ATTEMPTS_PER_GATEWAY: usize = 4;
 /// A sender's transactions after this many in one round are demoted.
 const UNDEMOTED_TRANSACTION_COUNT: usize = 2;
 
@@ -302,8 +300,10 @@ impl Voter {
             return;
         };
         if !attempts.contains(&attempt) {
+            // A correct gateway has one live attempt per transaction. The others allow for reordering.
+            let max_count = round.context.parameters.max_transactions_per_sender;
             let is_same_gateway = |other: &(PublicKey, AttemptId)| other.0 == gateway;
-            if attempts.iter().filter(|a| is_same_gateway(a)).count() >= MAX_ATTEMPTS_PER_GATEWAY {
+            if attempts.iter().filter(|a| is_same_gateway(a)).count() >= max_count {
                 attempts.iter().position(is_same_gateway).map(|index| attempts.remove(index));
             }
             attempts.push(attempt);
