@@ -10,7 +10,7 @@ use crate::claims::{Ack, Finalize};
 use crate::record::compute_entries_root;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    Certificate, CertificateError, Change, Committee, Configuration, ConfigurationHash,
+    Certificate, CertificateError, ChainId, Change, Committee, Configuration, ConfigurationHash,
     ConfigurationHistory, FinalHeader, FinalRecord, Header, InclusionProof, RecordError,
     RecordHeader, Round, Settings, SignatureScheme, UnsupportedRules, Verified, merkle,
 };
@@ -42,6 +42,10 @@ pub struct ConfigurationTransition {
 pub enum ChainError {
     #[error("round {round} is before round {first_round}, where the trusted checkpoint starts")]
     BeforeCheckpoint { round: Round, first_round: Round },
+    #[error(
+        "it belongs to chain {actual}, but the configured genesis is that of chain {expected}"
+    )]
+    WrongChain { expected: ChainId, actual: ChainId },
     /// [`CertificateError::WrongConfiguration`] may mean that this chain lacks a transition.
     #[error(transparent)]
     InvalidCertificate(#[from] CertificateError),
@@ -145,6 +149,7 @@ impl ConfigurationChain {
     /// Checks that a quorum acknowledged the receipt's header.
     pub fn verify_receipt(&self, receipt: Receipt) -> Result<Verified<Receipt>, ChainError> {
         let Receipt { header, certificate } = &receipt;
+        self.check_chain_id(header.chain_id)?;
         self.get_committee(header.round)?.verify_certificate(certificate.clone())?;
         let is_match = certificate.claim.transaction_id == header.compute_id();
         check_hash(is_match, "transaction", header.round)?;
@@ -171,6 +176,7 @@ impl ConfigurationChain {
         proof: InclusionProof,
     ) -> Result<Verified<InclusionProof>, ChainError> {
         let FinalHeader { header, certificate } = &proof.final_header;
+        self.check_chain_id(header.chain_id)?;
         self.check_finality(header, certificate)?;
         let leaf = proof.entry.compute_leaf();
         let root = merkle::compute_root_from_path(
@@ -181,6 +187,11 @@ impl ConfigurationChain {
         );
         check_hash(root == Some(header.entries_root), "entry", header.round)?;
         Ok(Verified(proof))
+    }
+
+    fn check_chain_id(&self, actual: ChainId) -> Result<(), ChainError> {
+        let expected = self.trusted.chain_id;
+        (actual == expected).then_some(()).ok_or(ChainError::WrongChain { expected, actual })
     }
 
     fn check_finality(

@@ -20,6 +20,8 @@ pub const MAX_VALIDATOR_COUNT: usize = 256;
 pub const MAX_BANK_COUNT: usize = 65_536;
 
 const MAX_CURATOR_COUNT: u64 = 16;
+/// Leaves room for later rewards, and for the sum over all banks.
+const MAX_OPENING_BALANCE: u128 = 1 << 110;
 const MAX_TEXT_LENGTH: usize = 255;
 const ROUND_DURATION_MS: RangeInclusive<u64> = 1_000..=86_400_000;
 
@@ -37,6 +39,8 @@ pub enum ConfigurationError {
     MalformedKey(PublicKey),
     #[error("the delegate {delegate:?} of bank {bank:?} is not a validator")]
     UnknownDelegate { bank: String, delegate: String },
+    #[error("an opening balance exceeds {MAX_OPENING_BALANCE}")]
+    OpeningBalanceTooLarge,
     #[error("the scheduled first rounds are not distinct, positive and in ascending order")]
     UnorderedSchedule,
     #[error(
@@ -174,6 +178,9 @@ impl Settings {
         if !self.schema_changes.is_empty() {
             self.require_rules("a schema change", 2)?;
         }
+        if self.predecessor.is_some() {
+            self.require_rules("a predecessor", 2)?;
+        }
         self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
     }
 
@@ -181,6 +188,11 @@ impl Settings {
         let validator_count = self.validators.len() as u64;
         check_range("the validator count", validator_count, 1..=MAX_VALIDATOR_COUNT as u64)?;
         check_range("the bank count", self.banks.len() as u64, 0..=MAX_BANK_COUNT as u64)?;
+        let balances = self.get_opening_balances();
+        check_range("the opening balance count", balances.len() as u64, 0..=self.banks.len() as u64)?;
+        if balances.iter().any(|balance| *balance > MAX_OPENING_BALANCE) {
+            return Err(ConfigurationError::OpeningBalanceTooLarge);
+        }
         check_range("round_duration_ms", self.timing.round_duration_ms, ROUND_DURATION_MS)?;
         let last_activation_round = if self.parent_hash.is_some() { Round::MAX } else { 1 };
         check_range("activation_round", self.activation_round, 1..=last_activation_round)?;

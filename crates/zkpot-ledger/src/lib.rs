@@ -29,6 +29,7 @@ mod merkle;
 mod metric;
 mod record;
 mod registrations;
+mod restoration;
 mod rewards;
 mod rolling;
 mod rules;
@@ -67,6 +68,7 @@ pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, InclusionProof, Outcome, Record,
     RecordHeader, UpcomingBenchmarks,
 };
+pub use restoration::Predecessor;
 pub use rewards::RewardRule;
 pub use rolling::{
     AnnouncedHoldout, Announcement, HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release,

@@ -1,5 +1,6 @@
 //! The content of a configuration, and its encoding under each rules version.
 
+use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +10,7 @@ use zkpot_model::ModelShape;
 
 use crate::rules::{MarkedOption, decode_value, reject_encoding};
 use crate::{
-    ChainId, ConfigurationHash, Digest, HeaderError, PublicKey, RewardRule, Round,
+    ChainId, ConfigurationHash, Digest, HeaderError, Predecessor, PublicKey, RewardRule, Round,
     ScheduledBenchmark, ScheduledSchema, Timing,
 };
 
@@ -127,6 +128,10 @@ pub struct Settings {
     /// The later feature schemas, in ascending order of first round.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schema_changes: Vec<ScheduledSchema>,
+    /// The chain that this one continues, if its genesis was restored from an export.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Predecessor>)]
+    pub predecessor: Option<Arc<Predecessor>>,
 }
 
 fn get_implicit_rules_version() -> u32 {
@@ -178,9 +183,13 @@ impl BorshSerialize for Settings {
         match version_1_limit {
             Some(max_hidden_units) => borsh::to_writer(writer, &max_hidden_units),
             None => {
-                let holdouts =
-                    (&self.curators, self.max_benchmark_age_seconds, &self.schema_changes);
-                borsh::to_writer(writer, &(self.rules_version, self.model_limit, holdouts))
+                let max_age = MarkedOption {
+                    is_extended: self.predecessor.is_some(),
+                    value: self.max_benchmark_age_seconds,
+                };
+                let holdouts = (&self.curators, max_age, &self.schema_changes);
+                borsh::to_writer(&mut *writer, &(self.rules_version, self.model_limit, holdouts))?;
+                self.predecessor.as_ref().map_or(Ok(()), |value| borsh::to_writer(writer, value))
             }
         }
     }
@@ -205,14 +214,17 @@ impl BorshDeserialize for Settings {
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
             schema_changes: Vec::new(),
+            predecessor: None,
         };
         if !is_extended {
             settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
             return Ok(settings);
         }
         (settings.rules_version, settings.model_limit) = decode_value(reader)?;
-        (settings.curators, settings.max_benchmark_age_seconds, settings.schema_changes) =
-            decode_value(reader)?;
+        let max_age: MarkedOption<u32>;
+        (settings.curators, max_age, settings.schema_changes) = decode_value(reader)?;
+        settings.max_benchmark_age_seconds = max_age.value;
+        settings.predecessor = max_age.is_extended.then(|| decode_value(reader)).transpose()?;
         if !settings.has_version_2_rules() {
             return reject_encoding("extended settings must have rules_version 2 or later");
         }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
-use zkpot_ledger::{Configuration, ConfigurationHash, ScheduledSchema, get_quorum_size};
+use zkpot_ledger::{Configuration, ConfigurationHash, Predecessor, ScheduledSchema, get_quorum_size};
 
 use crate::format::{format_benchmark, format_reward_rule, format_table};
 
@@ -69,6 +69,13 @@ impl fmt::Display for ConfigurationReport<'_> {
             get_quorum_size(validator_count)
         )?;
         writeln!(formatter, "Chain id:   {}", configuration.chain_id)?;
+        if let Some(predecessor) = &configuration.predecessor {
+            let Predecessor { chain_id, round, record_hash, balances } = &**predecessor;
+            writeln!(formatter, "Continues:  chain {chain_id}")?;
+            writeln!(formatter, "            after record {record_hash} of round {round}")?;
+            let total: u128 = balances.0.iter().sum();
+            writeln!(formatter, "            with opening balances of {total} in total")?;
+        }
         writeln!(formatter, "Active:     from round {}", configuration.activation_round)?;
         writeln!(formatter, "Hash:       {}", self.configuration_hash)
     }

@@ -141,8 +141,16 @@ impl Audit {
     /// round that has passed, from round 1 on, with its configuration.
     pub async fn check_ledger(
         self,
-        mut accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
+        accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
     ) -> Result<AuditSummary, AuditError> {
+        Ok(self.replay_ledger(accept_round).await?.0)
+    }
+
+    /// Like [`Self::check_ledger`], but also returns the state after the last round.
+    pub async fn replay_ledger(
+        self,
+        mut accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
+    ) -> Result<(AuditSummary, LedgerState), AuditError> {
         let Self { genesis, source, rounds, mut evidence } = self;
         if genesis.parent_hash.is_some() {
             return Err(AuditError::new(1, AuditErrorKind::NotGenesis));
@@ -184,7 +192,7 @@ impl Audit {
         }
         drop(checked_rounds);
         evidence.check_later_rounds(&source, &state).await?;
-        Ok(summary)
+        Ok((summary, state))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod members;
 mod readiness;
+mod restoration;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use zkpot_model::Benchmark;
 use self::members::check_new_members;
 use self::readiness::check_change_length;
 pub use self::readiness::{check_unused_holdouts, review_change};
+pub use self::restoration::restore_genesis;
 use crate::config::get_directory;
 use crate::get_time_ms;
 
@@ -33,6 +35,13 @@ pub enum GovernanceError {
     InvalidStartTime { value: String },
     #[error("start_time {0} is more than a day in the past")]
     PastStartTime(jiff::Timestamp),
+    #[error("the start time {actual} is before {min}, the deadline of the last restored round")]
+    OverlappingStartTime { min: String, actual: String },
+    #[error(
+        "holdouts are not restored, so the new chain would have no benchmark; pass --change with a \
+         [[benchmarks]] entry or a curator"
+    )]
+    NoRestoredBenchmark,
     #[error("the benchmark with first_round {first_round}: {cause}")]
     InvalidBenchmark { first_round: Round, cause: &'static str },
     #[error(
@@ -240,6 +249,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         curators: file.curators,
         max_benchmark_age_seconds: file.max_benchmark_age_seconds,
         schema_changes: Vec::new(),
+predecessor: None,
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,
         schedule,
         reward_rule: file.reward_rule,

@@ -30,7 +30,8 @@ pub(super) fn check_rewards(history: &History, ledger: &Ledger, violations: &mut
     }
     for read in &history.balance_reads {
         // Rounds after the last measured one have no submissions.
-        let mut expected = vec![0; read.balances.0.len()];
+        let mut expected = history.genesis.get_opening_balances().to_vec();
+        expected.resize(expected.len().max(read.balances.0.len()), 0);
         for entry in ledger.records.range(..=read.round).flat_map(|(_, record)| &record.entries) {
             if let Outcome::Scored { bank, reward, .. } = entry.outcome {
                 expected.resize(expected.len().max(bank as usize + 1), 0);

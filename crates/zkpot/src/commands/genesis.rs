@@ -1,16 +1,20 @@
-//! `zkpot genesis`: creates and shows a consortium's first configuration.
+//! `zkpot genesis`: creates, restores and shows a consortium's first configuration.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Subcommand;
-use zkpot_client::governance::create_genesis;
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use zkpot_client::governance::{create_genesis, restore_genesis};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::Configuration;
 use zkpot_output::Output;
 
+use crate::arguments::{AuditArguments, ConfigArgument};
 use crate::configuration_report::ConfigurationReport;
+use crate::runtime::block_on;
+use crate::terminal::create_progress_bar;
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -22,11 +26,56 @@ pub enum Arguments {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
+    /// Create the genesis of a new chain that carries the balances and members of an audited export.
+    Restore(Box<RestoreArguments>),
     /// Show a genesis or a checkpoint, with the hash that all members compare.
     Show {
         /// The genesis or checkpoint.
         file: PathBuf,
     },
+}
+
+#[derive(Args)]
+#[command(mut_arg("export", |argument| argument.required(true)))]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    #[command(flatten)]
+    audit: AuditArguments,
+    /// When round 1 of the new chain opens, such as 2030-01-31T09:00:00Z.
+    #[arg(long, value_name = "TIME")]
+    start_time: jiff::Timestamp,
+    /// Edits of the members or the schedule, in the format of `change propose`.
+    #[arg(long, value_name = "FILE")]
+    change: Option<PathBuf>,
+    /// The genesis file to create.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+impl RestoreArguments {
+    fn restore_genesis(self) -> anyhow::Result<Configuration> {
+        prepare_output_path(&self.output)?;
+        let session = self.config.open_session()?;
+        let (_, state) = block_on(async {
+            let audit = self.audit.prepare_audit(&session).await?;
+            let progress = create_progress_bar(*audit.rounds.end(), "round");
+            let replay = audit.replay_ledger(|_, _, _| progress.inc(1));
+            replay.await.context("the audit did not pass, so nothing was written")
+        })?;
+        let start_time_ms = self.start_time.as_millisecond().try_into().unwrap_or(0);
+        let genesis = restore_genesis(&state, start_time_ms, self.change.as_deref())?;
+        genesis.write_file(&self.output, IfExists::Fail)?;
+        let (round, newest) = (state.get_round(), session.get_client().get_newest_record());
+        if let Some(newest) = newest.filter(|newest| newest.round > round) {
+            eprintln!(
+                "warning: round {} was final, but the new genesis has the rewards only up to round \
+                 {round}",
+                newest.round
+            );
+        }
+        Ok(genesis)
+    }
 }
 
 impl Arguments {
@@ -38,6 +87,7 @@ impl Arguments {
                 genesis.write_file(&output, IfExists::Fail)?;
                 genesis
             }
+            Self::Restore(arguments) => arguments.restore_genesis()?,
             Self::Show { file } => Configuration::read_file(&file)?,
         };
         output.print_report(&ConfigurationReport::new(&configuration))?;

@@ -1,0 +1,34 @@
+//! Builds the genesis that continues an audited ledger under a new chain id.
+
+use std::path::Path;
+
+use zkpot_ledger::{Configuration, Domain, LedgerState, Settings, compute_hash};
+
+use super::{GovernanceError, create_change};
+use crate::treasury::format_time;
+
+/// Returns the successor of `state` with the edits of the change file at `change_path`, whose
+/// rounds are those of the new chain.
+///
+/// The chain id is a hash of all the rest, so members who pass the same inputs get the same genesis.
+pub fn restore_genesis(
+    state: &LedgerState,
+    start_time_ms: u64,
+    change_path: Option<&Path>,
+) -> Result<Configuration, GovernanceError> {
+    let deadline_ms = state.get_configuration().timing.get_deadline_ms(state.get_round());
+    if start_time_ms < deadline_ms {
+        let (min, actual) = (format_time(deadline_ms), format_time(start_time_ms));
+        return Err(GovernanceError::OverlappingStartTime { min, actual });
+    }
+    let mut genesis = Configuration::try_from(state.derive_successor(start_time_ms))?;
+    if let Some(path) = change_path {
+        genesis = create_change(path, &genesis, 1)?.apply_to(&genesis, 1)?;
+    }
+    if genesis.schedule.is_empty() && !genesis.has_curators() {
+        return Err(GovernanceError::NoRestoredBenchmark);
+    }
+    let mut settings = Settings { parent_hash: None, ..genesis.into() };
+    settings.chain_id = compute_hash(Domain::Configuration, &settings);
+    Ok(settings.try_into()?)
+}

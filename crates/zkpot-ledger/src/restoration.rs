@@ -1,0 +1,76 @@
+//! A new genesis that continues a ledger whose validators have all lost their data.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Balances, ChainId, Evaluation, LedgerState, RecordHash, Round, ScheduledBenchmark,
+    ScheduledSchema, Settings, Timing,
+};
+
+/// The end of the chain that a restored genesis continues.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Predecessor {
+    /// That chain.
+    pub chain_id: ChainId,
+    /// Its last round that counts.
+    pub round: Round,
+    /// That round's record, whose `balances_hash` covers `balances`.
+    pub record_hash: RecordHash,
+    /// The opening balances. Banks keep their ids.
+    pub balances: Balances,
+}
+
+impl LedgerState {
+    /// Returns the settings of a genesis whose round 1 takes the position of the next round. The
+    /// caller replaces their `chain_id`.
+    ///
+    /// They have no holdout, because a lost round may have released its rows. So no registration is
+    /// needed either.
+    pub fn derive_successor(&self, start_time_ms: u64) -> Settings {
+        let (round, newest) = (self.get_round(), self.get_newest_configuration());
+        let schema_digest = newest.get_schema_digest(round + 1);
+        // A benchmark that a rolling holdout has replaced must not return.
+        let current = self.get_benchmark(round + 1).map(|benchmark| benchmark.scheduled);
+        let current = current.filter(|entry| newest.get_benchmark_schema(entry) == schema_digest);
+        let later = newest.schedule.iter().copied().filter(|entry| entry.first_round > round + 1);
+        let schedule = (current.into_iter().chain(later))
+            .filter(|entry| entry.evaluation == Evaluation::Public)
+            .map(|entry| ScheduledBenchmark {
+                first_round: entry.first_round.max(round + 1) - round,
+                ..entry
+            });
+        let schema_changes = (newest.schema_changes.iter())
+            .filter(|change| change.first_round > round + 1)
+            .map(|change| ScheduledSchema { first_round: change.first_round - round, ..*change });
+        let predecessor = Predecessor {
+            chain_id: newest.chain_id,
+            round,
+            record_hash: self.get_record_hash(),
+            balances: Balances::clone(self.get_balances()),
+        };
+        Settings {
+            parent_hash: None,
+            activation_round: 1,
+            timing: Timing { start_time_ms, ..newest.timing },
+            schema_digest,
+            schema_changes: schema_changes.collect(),
+            schedule: schedule.collect(),
+            rules_version: newest.rules_version.max(2),
+            predecessor: Some(Arc::new(predecessor)),
+            ..Settings::clone(newest)
+        }
+    }
+}
+
+impl Settings {
+    /// Returns the balances before round 1. A bank after their end has none.
+    pub fn get_opening_balances(&self) -> &[u128] {
+        self.predecessor.as_ref().map_or(&[], |predecessor| &predecessor.balances.0)
+    }
+}
