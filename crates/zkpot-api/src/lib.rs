@@ -29,3 +29,6 @@ pub const CONFIGURATION_HEADER: &str = "zkpot-configuration";
 pub const NOTICE_HEADER: &str = "zkpot-notice";
 /// Precedes the hexadecimal notice in an ALPN entry of a ClientHello. No validator selects it.
 pub const NOTICE_ALPN_PREFIX: &str = "zkpot-notice/";
+/// The media type of the validator's and the agent's metrics.
+pub const OPENMETRICS_MEDIA_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";

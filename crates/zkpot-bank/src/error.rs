@@ -53,6 +53,8 @@ pub enum BankError {
     ProofsTooSlow(usize),
     #[error("the receipt cannot be checked: {0}; set `genesis` to the genesis file")]
     ReceiptBeforeCheckpoint(ChainError),
+    #[error("the receipt cannot be checked: {0}; set `genesis` to its own chain's genesis")]
+    ReceiptOfOtherChain(ChainError),
     #[error("the receipt is invalid: {0}")]
     InvalidReceipt(ChainError),
     #[error("cannot start the prover's threads: {0}")]

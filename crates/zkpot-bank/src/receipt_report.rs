@@ -16,6 +16,7 @@ pub fn verify_receipt<'a>(
 ) -> Result<&'a Header, BankError> {
     verify_admission(&client.get_chain(), proof).map_err(|error| match error {
         ChainError::BeforeCheckpoint { .. } => BankError::ReceiptBeforeCheckpoint(error),
+        ChainError::WrongChain { .. } => BankError::ReceiptOfOtherChain(error),
         _ => BankError::InvalidReceipt(error),
     })
 }

@@ -255,6 +255,12 @@ impl Endpoint {
         self.fetch_value(self.build_get(paths::BALANCES, &[]), MEDIUM_RESPONSE).await
     }
 
+    /// Returns the validator's metrics in the OpenMetrics text format.
+    pub async fn fetch_metrics(&self) -> Result<String, RequestError> {
+        let bytes = self.fetch_bytes(self.build_get(paths::METRICS, &[]), MEDIUM_RESPONSE).await?;
+        String::from_utf8(bytes).map_err(RequestError::from_invalid)
+    }
+
     /// Returns the benchmark that the validator stores under `digest`.
     pub async fn fetch_benchmark(
         &self,

@@ -146,7 +146,7 @@ impl<'a> SendLog<'a> {
 
     /// Returns the rounds that have stored transactions of `kind`, in ascending order.
     pub fn list_rounds(&self, kind: TransactionKind) -> Result<Vec<Round>, FileError> {
-        let paths = list_directory(&self.session.get_state_path(kind.get_directory_name()))?;
+        let paths = list_directory(&self.session.get_chain_path(kind.get_directory_name()))?;
         let mut rounds: Vec<_> =
             paths.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect();
         rounds.sort_unstable();
@@ -214,7 +214,7 @@ impl<'a> SendLog<'a> {
     }
 
     fn get_directory(&self, kind: TransactionKind, round: Round) -> PathBuf {
-        self.session.get_state_path(format!("{}/{round}", kind.get_directory_name()))
+        self.session.get_chain_path(format!("{}/{round}", kind.get_directory_name()))
     }
 
     fn get_path(&self, header: &Header, extension: &str) -> PathBuf {

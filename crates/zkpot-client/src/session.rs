@@ -5,6 +5,7 @@
 //! records.zkh              hashes of verified records, which all later reads must agree with
 //! benchmarks/DIGEST.zkb    the most recently downloaded benchmarks
 //! submissions/ROUND/       see `SendLog`; likewise registrations/ and changes/
+//! chain-ID/                the same for a restored chain, except the benchmarks
 //! ```
 
 use std::fs;
@@ -124,8 +125,8 @@ impl Session {
         let client = Client::new(trusted, None)
             .with_identity(key.as_ref().map(MemberKey::create_identity).transpose()?)
             .with_connector(Arc::new(connector));
-        client.links.attach_file(config.state_directory.join("records.zkh"));
         let session = Self { config, key, keyring, client, stored_revision: Mutex::default() };
+        session.client.links.attach_file(session.get_chain_path("records.zkh"));
         // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.
         if let Ok(StoredHistory(history)) =
             StoredHistory::read_file(&session.get_transitions_path())
@@ -160,6 +161,16 @@ impl Session {
     /// Returns the path of `name` in the state directory.
     pub fn get_state_path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.config.state_directory.join(name)
+    }
+
+    /// Returns the path of a file whose content depends on the chain. A restored chain repeats the
+    /// round numbers of its predecessor, so it has its own directory.
+    pub(crate) fn get_chain_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        let chain = self.client.get_chain();
+        match chain.get_trusted() {
+            trusted if trusted.predecessor.is_none() => self.get_state_path(name),
+            trusted => self.get_state_path(format!("chain-{:.16}", trusted.chain_id)).join(name),
+        }
     }
 
     /// Returns the round with the next deadline: the open round, or round 1 before it opens.
@@ -245,7 +256,7 @@ impl Session {
     }
 
     fn get_transitions_path(&self) -> PathBuf {
-        self.get_state_path("configurations.zkt")
+        self.get_chain_path("configurations.zkt")
     }
 
     fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {

@@ -44,6 +44,10 @@ impl Curator {
         create_directory(&state_directory, Access::OwnerOnly)
             .map_err(attach_path(&state_directory))?;
         let store = Store::open(&session.get_state_path("curator.redb"))?;
+        let trusted = session.get_client().get_chain().get_trusted().clone();
+        if trusted.predecessor.is_some() {
+            store.enter_chain(trusted.chain_id)?;
+        }
         intake.schemas = store.add_schemas(&intake.schemas)?;
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;

@@ -10,7 +10,7 @@ use redb::{
     Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
 };
 use sha2::{Digest as _, Sha256};
-use zkpot_ledger::{BenchmarkDigest, Digest, Round};
+use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
 use zkpot_model::{Benchmark, FeatureSchema};
 
 /// Each [`Holdout`] by file name.
@@ -20,6 +20,8 @@ const BENCHMARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("benchmark
 /// Each [`FeatureSchema`] under which rows may have been hashed, by digest.
 const SCHEMAS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("schemas");
 const ROW_HASHES: TableDefinition<u64, ()> = TableDefinition::new("row_hashes");
+/// The restored chains that the curator has run on.
+const CHAIN_IDS: TableDefinition<[u8; 32], ()> = TableDefinition::new("chain_ids");
 const CACHE_LENGTH: usize = 64 << 20;
 
 /// An accepted file whose release is not final yet. Each round is stored before the action that it
@@ -71,6 +73,19 @@ impl Store {
             Ok(())
         })?;
         self.list_values(SCHEMAS)
+    }
+
+    /// Forgets the rounds of all announcements, the first time that a restored chain is used.
+    pub fn enter_chain(&self, chain_id: ChainId) -> Result<(), Error> {
+        let holdouts = self.list_holdouts()?;
+        self.commit_update(|transaction| {
+            if transaction.open_table(CHAIN_IDS)?.insert(chain_id.0, ())?.is_some() {
+                return Ok(());
+            }
+            holdouts.into_iter().try_for_each(|holdout| {
+                write_holdout(transaction, &Holdout { announcement_round: 0, ..holdout })
+            })
+        })
     }
 
     /// Returns the holdouts in order of file name.

@@ -137,7 +137,7 @@ impl Consortium {
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
             schema_changes: Vec::new(),
-predecessor: None,
+            predecessor: None,
         };
         let curator_key = key_source.create_key("curator", 0);
         Self { settings, public_benchmark, validator_keys, bank_keys, auditor_key, curator_key }

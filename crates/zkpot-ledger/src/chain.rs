@@ -42,9 +42,7 @@ pub struct ConfigurationTransition {
 pub enum ChainError {
     #[error("round {round} is before round {first_round}, where the trusted checkpoint starts")]
     BeforeCheckpoint { round: Round, first_round: Round },
-    #[error(
-        "it belongs to chain {actual}, but the configured genesis is that of chain {expected}"
-    )]
+    #[error("it belongs to chain {actual}, but the configured genesis is that of chain {expected}")]
     WrongChain { expected: ChainId, actual: ChainId },
     /// [`CertificateError::WrongConfiguration`] may mean that this chain lacks a transition.
     #[error(transparent)]

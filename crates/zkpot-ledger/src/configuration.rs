@@ -189,7 +189,11 @@ impl Settings {
         check_range("the validator count", validator_count, 1..=MAX_VALIDATOR_COUNT as u64)?;
         check_range("the bank count", self.banks.len() as u64, 0..=MAX_BANK_COUNT as u64)?;
         let balances = self.get_opening_balances();
-        check_range("the opening balance count", balances.len() as u64, 0..=self.banks.len() as u64)?;
+        check_range(
+            "the opening balance count",
+            balances.len() as u64,
+            0..=self.banks.len() as u64,
+        )?;
         if balances.iter().any(|balance| *balance > MAX_OPENING_BALANCE) {
             return Err(ConfigurationError::OpeningBalanceTooLarge);
         }

@@ -1,11 +1,15 @@
 //! Prometheus metrics. They name no bank, so they are served without authentication.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+
+type FloatGauge = Gauge<f64, AtomicU64>;
 
 /// Declares the metrics. A field's name and documentation become the metric's name and help text.
 macro_rules! define_metrics {
@@ -34,6 +38,28 @@ define_metrics! {
     ready: Gauge = Gauge::default(),
     /// 1 while the open round has a benchmark and the validator holds it.
     has_benchmark: Gauge = Gauge::default(),
+    /// 1 while the validator recovers after a start.
+    recovering: Gauge = Gauge::default(),
+    /// 1 if an invalid or disputed proof has stopped the reporting of rounds.
+    reporting_stopped: Gauge = Gauge::default(),
+    /// 1 while a write has exceeded its timeout.
+    disk_stalled: Gauge = Gauge::default(),
+    /// The free space of the data directory's file system.
+    disk_available_bytes: Gauge = Gauge::default(),
+    /// The validator's wall clock, in Unix time.
+    time_seconds: FloatGauge = Gauge::default(),
+    /// The time between two deadlines.
+    round_duration_seconds: FloatGauge = Gauge::default(),
+    /// The time since the deadline of the oldest round that is not reported, or 0.
+    report_delay_seconds: FloatGauge = Gauge::default(),
+    /// The validators that a certificate needs.
+    quorum_size: Gauge = Gauge::default(),
+    /// The peers whose key two processes use.
+    duplicated_peers: Gauge = Gauge::default(),
+    /// The rolling holdouts that are announced and not in use yet.
+    queued_holdouts: Gauge = Gauge::default(),
+    /// The age of the rolling holdout in use over max_benchmark_age_seconds, or 0.
+    holdout_age_ratio: FloatGauge = Gauge::default(),
     /// The round that is open by the validator's clock.
     open_round: Gauge = Gauge::default(),
     /// The last round whose record is stored.

@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
-use zkpot_ledger::{Configuration, ConfigurationHash, Predecessor, ScheduledSchema, get_quorum_size};
+use zkpot_ledger::{
+    Configuration, ConfigurationHash, Predecessor, ScheduledSchema, get_quorum_size,
+};
 
 use crate::format::{format_benchmark, format_reward_rule, format_table};
 

@@ -38,6 +38,11 @@ pub enum Event {
     Result(Explanation),
     /// The final record lacks a submission that has a receipt.
     BrokenPromise(Explanation),
+    /// A round with a benchmark has closed, and no submission to it is known to be saved.
+    MissedRound {
+        /// The round.
+        round: Round,
+    },
     /// A step failed, and will be repeated.
     Error {
         /// The round that the step is for.
@@ -64,6 +69,7 @@ impl fmt::Display for Event {
             Self::BrokenPromise(explanation) => {
                 write!(formatter, "[broken promise: keep the receipt as evidence]\n{explanation}")
             }
+            Self::MissedRound { round } => write!(formatter, "[missed round] round {round}"),
             Self::Error { round, step, message } => {
                 write!(formatter, "[error] round {round}, step {step}: {message}")
             }

@@ -3,6 +3,7 @@
 //! The steps run concurrently, so one that waits for the validators delays no other round.
 
 mod event;
+mod missed_rounds;
 mod reload;
 mod steps;
 
@@ -18,9 +19,10 @@ use zkpot_client::{TransactionKind, get_time_ms};
 use zkpot_ledger::{ConfigurationHash, Round, TransactionId};
 
 pub use self::event::{Event, Step};
+use self::missed_rounds::MissedRounds;
 use self::reload::{Inputs, Reloader, read_model};
 use self::steps::{StepContext, StepReport};
-use crate::{Bank, BankError, OutcomeName};
+use crate::{Bank, BankError, OutcomeName, Status};
 
 /// How often the key and model files are read, and incomplete steps are repeated.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,6 +60,7 @@ pub struct Agent {
     input_version: InputVersion,
     open_round: OpenRound,
     unchecked_rounds: BTreeSet<Round>,
+    missed_rounds: MissedRounds,
     running_steps: BTreeSet<(Step, Round)>,
     tasks: JoinSet<Completion>,
     unreported_events: Vec<Event>,
@@ -79,6 +82,7 @@ impl Agent {
             input_version: 0,
             open_round: OpenRound::default(),
             unchecked_rounds: stored_rounds.into_iter().rev().take(2).collect(),
+            missed_rounds: MissedRounds::default(),
             running_steps: BTreeSet::new(),
             tasks: JoinSet::new(),
             unreported_events: Vec::new(),
@@ -105,6 +109,10 @@ impl Agent {
                     self.finish_step(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
                 }
             }
+            let is_unchecked = |round| self.unchecked_rounds.contains(&round);
+            let rounds = self.missed_rounds.take_missed_rounds(self.open_round.round, is_unchecked);
+            let rounds = rounds.into_iter().filter(|round| *round <= last_round);
+            self.unreported_events.splice(0..0, rounds.map(|round| Event::MissedRound { round }));
             self.unreported_events.drain(..).try_for_each(&mut report_event)?;
         }
         Ok(())
@@ -115,6 +123,7 @@ impl Agent {
         let round = self.context.bank.session.get_next_round();
         if round != self.open_round.round {
             self.open_round = OpenRound { round, ..OpenRound::default() };
+            self.missed_rounds.open_round(round);
         }
         if let Some(inputs) = inputs {
             self.apply_inputs(inputs, round, last_round);
@@ -181,10 +190,27 @@ impl Agent {
     fn finish_step(&mut self, Completion { step, round, input_version, result }: Completion) {
         self.running_steps.remove(&(step, round));
         let StepReport { is_complete, events } = result.unwrap_or_else(|error| {
+            let has_no_benchmark = matches!(error, BankError::NoBenchmark(_));
+            if has_no_benchmark {
+                self.missed_rounds.settle_round(round);
+            }
+            // With curators, a round without a benchmark means that the last holdout has expired.
+            let configuration = self.context.bank.get_client().get_configuration(round);
+            if has_no_benchmark && !configuration.has_curators() {
+                return StepReport::COMPLETE;
+            }
             self.report_error(step, round, error);
             StepReport::default()
         });
         for event in events {
+            let is_saved = match &event {
+                Event::Submission(report) => report.outcome == OutcomeName::Saved,
+                Event::Result(explanation) => explanation.status == Status::Included,
+                _ => false,
+            };
+            if is_saved {
+                self.missed_rounds.settle_round(round);
+            }
             if let Event::Submission(report) = &event
                 && report.outcome != OutcomeName::Unknown
             {

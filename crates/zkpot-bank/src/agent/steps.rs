@@ -24,7 +24,7 @@ pub(super) struct StepReport {
 }
 
 impl StepReport {
-    const COMPLETE: Self = Self { is_complete: true, events: Vec::new() };
+    pub const COMPLETE: Self = Self { is_complete: true, events: Vec::new() };
 
     fn from_send_report(report: SendReport, create_event: fn(SendReport) -> Event) -> Self {
         let is_complete = report.outcome != OutcomeName::Unknown;
@@ -79,15 +79,7 @@ impl StepContext {
         if bank.get_client().get_open_round() != round {
             return Ok(StepReport::default());
         }
-        let benchmark = match bank.fetch_round_benchmark(round).await {
-            // With curators, a round without a benchmark means that the last holdout has expired.
-            Err(BankError::NoBenchmark(_))
-                if !bank.get_client().get_configuration(round).has_curators() =>
-            {
-                return Ok(StepReport::COMPLETE);
-            }
-            result => result?,
-        };
+        let benchmark = bank.fetch_round_benchmark(round).await?;
         let model = self.select_model(round, &benchmark.scheduled).await?;
         bank.get_client().open_connections(round, &SubmitOptions::default());
         let transaction = bank.load_submission(round, benchmark, &model).await?;

@@ -249,7 +249,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         curators: file.curators,
         max_benchmark_age_seconds: file.max_benchmark_age_seconds,
         schema_changes: Vec::new(),
-predecessor: None,
+        predecessor: None,
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,
         schedule,
         reward_rule: file.reward_rule,

@@ -452,6 +452,23 @@ fn detects_a_balance_that_is_not_the_sum_of_the_rewards() {
 }
 
 #[test]
+fn detects_a_balance_that_lacks_the_opening_balance_of_a_restored_chain() {
+    let fixture = Fixture::with_settings(|settings| {
+        let (chain_id, record_hash) = ([1; 32].into(), [2; 32].into());
+        let balances = Balances(vec![0, 0, 0, 7]);
+        let predecessor = zkpot_ledger::Predecessor { chain_id, round: 9, record_hash, balances };
+        settings.predecessor = Some(predecessor.into());
+    });
+    let history = History::new(fixture.history.genesis.clone(), 3);
+    let mut fixture = Fixture { history, ..fixture }.finalize_rounds();
+    let balances = Balances(vec![0, 0, 0, 7]);
+    fixture.history.balance_reads.push(BalancesEvent { validator: 0, round: 2, balances });
+    fixture.assert_broken(&[]);
+    fixture.history.balance_reads[0].balances.0[3] = 0;
+    fixture.assert_broken(&[Promise::CorrectRewards]);
+}
+
+#[test]
 fn detects_an_attempt_that_the_minority_holds_until_the_partition_ends() {
     let mut fixture = Fixture::new();
     fixture.add_fault(FaultEffect::Partitioned, &[0]);

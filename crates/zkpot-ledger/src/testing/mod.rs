@@ -77,7 +77,7 @@ impl TestConsortium {
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
             schema_changes: Vec::new(),
-predecessor: None,
+            predecessor: None,
         };
         Self { validator_keys, bank_keys, settings }
     }

@@ -7,6 +7,7 @@ mod changes;
 mod configuration;
 mod encoding;
 mod holdout;
+mod restoration;
 mod rewards;
 mod rolling;
 mod support;

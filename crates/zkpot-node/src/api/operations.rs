@@ -6,12 +6,14 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::gauge::Gauge;
-use zkpot_api::{ApiError, Availability, ErrorCode, GatewayStatus, PeerStatus, Status, paths};
+use zkpot_api::{
+    ApiError, Availability, ErrorCode, GatewayStatus, OPENMETRICS_MEDIA_TYPE, PeerStatus, Status,
+    paths,
+};
+use zkpot_ledger::{Round, get_quorum_size};
 
 use super::response::{Failure, Responder};
 use super::{Api, ApiState};
-
-const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Random arrivals below the capacity rarely queue this many proofs.
 const MIN_BACKLOG_COUNT: usize = 16;
@@ -168,7 +170,47 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
         &metrics.api_connections,
         api.connections.get_total_cost() + api.background_connections.get_total_cost(),
     );
+    api.update_alert_gauges(&status, gateway.open_round);
     ([(header::CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], metrics.encode_text()).into_response()
+}
+
+impl Api {
+    /// Sets the gauges that exist for `deploy/prometheus/alerts.yml`.
+    fn update_alert_gauges(&self, status: &zkpot_consensus::Status, open_round: Round) {
+        let (metrics, ledger) = (&self.metrics, self.view.get_ledger_view().ledger);
+        let (configuration, next_round) = (ledger.get_configuration(), ledger.get_round() + 1);
+        let (timing, time_ms) =
+            (configuration.timing, self.inbox.get_clock().get_timestamp().wall_ms);
+        let convert_to_seconds = |milliseconds: u64| milliseconds as f64 / 1000.0;
+        metrics.time_seconds.set(convert_to_seconds(time_ms));
+        metrics.round_duration_seconds.set(convert_to_seconds(timing.round_duration_ms));
+        let delay_ms = time_ms.saturating_sub(timing.get_deadline_ms(status.reported_round + 1));
+        metrics.report_delay_seconds.set(convert_to_seconds(delay_ms));
+        set_gauge(&metrics.quorum_size, get_quorum_size(configuration.validators.len()));
+        set_gauge(&metrics.recovering, status.is_recovering);
+        set_gauge(&metrics.reporting_stopped, status.invalid_admission.is_some());
+        set_gauge(&metrics.disk_stalled, status.is_disk_stalled);
+        let is_duplicated = |key| self.transport.is_peer_duplicated(key);
+        let duplicated_peers = status.peers.iter().filter(|peer| is_duplicated(&peer.public_key));
+        set_gauge(&metrics.duplicated_peers, duplicated_peers.count());
+        if let Ok(disk) = rustix::fs::statvfs(self.benchmarks.get_staging_directory()) {
+            set_gauge(&metrics.disk_available_bytes, disk.f_bavail.saturating_mul(disk.f_frsize));
+        }
+
+        let holdouts = &ledger.get_holdout_queue().0;
+        let is_queued = |first_round: Option<Round>| first_round.is_none_or(|r| r > open_round);
+        set_gauge(
+            &metrics.queued_holdouts,
+            holdouts.iter().filter(|h| is_queued(h.first_round)).count(),
+        );
+        let is_rolling = |digest| holdouts.iter().any(|holdout| holdout.digest == digest);
+        let current = ledger.get_benchmark(next_round).map(|benchmark| benchmark.scheduled);
+        let age_ms = current.filter(|entry| is_rolling(entry.digest)).map_or(0, |entry| {
+            time_ms.saturating_sub(timing.get_deadline_ms(entry.first_round - 1))
+        });
+        let max_age_seconds = f64::from(configuration.get_max_benchmark_age_seconds());
+        metrics.holdout_age_ratio.set(convert_to_seconds(age_ms) / max_age_seconds);
+    }
 }
 
 fn set_gauge(gauge: &Gauge, value: impl TryInto<i64>) {

@@ -125,6 +125,10 @@ impl BenchmarkStore {
         drop(stored.expect("the store owns the sender"));
     }
 
+    pub fn get_staging_directory(&self) -> &Path {
+        &self.staging_directory
+    }
+
     /// Returns a file without a name, on the file system of the data directory.
     pub fn create_upload_file(&self) -> io::Result<fs::File> {
         tempfile::tempfile_in(&self.staging_directory)

@@ -18,7 +18,7 @@ use crate::governance::approve_change;
 use crate::holdout::CURATOR;
 
 /// Starts a cluster whose curator finds `file_count` files of new rows in `incoming`.
-fn start_cluster(validator_count: usize, round_duration_ms: u64, file_count: u64) -> Cluster {
+pub fn start_cluster(validator_count: usize, round_duration_ms: u64, file_count: u64) -> Cluster {
     let workspace = Workspace::with_generated_data();
     fs::create_dir(workspace.get_path("incoming")).unwrap();
     write_files(&workspace, "rows", 0..file_count);
@@ -41,7 +41,7 @@ pub fn write_files(workspace: &Workspace, prefix: &str, indexes: Range<u64>) {
     }
 }
 
-fn spawn_curator(cluster: &Workspace, options: &str) -> Process {
+pub fn spawn_curator(cluster: &Workspace, options: &str) -> Process {
     cluster.spawn_command(format!(
         "curator {CURATOR} --directory incoming --schema-from public {options}"
     ))

@@ -40,6 +40,7 @@ impl Arguments {
             false => self.write_linked_rows(&session, kind, &mut csv).await?,
         };
         write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
+        let predecessor = session.get_client().get_configuration(0).predecessor.clone();
         output.print_report(&Report {
             first_round: *rounds.start(),
             last_round: *rounds.end(),
@@ -48,6 +49,7 @@ impl Arguments {
             is_audited,
             output: self.output,
             totals: Some(totals),
+            opening_balance: predecessor.map(|value| value.balances.0.iter().sum()),
         })
     }
 

@@ -22,7 +22,7 @@ impl Arguments {
         let session = self.config.connect_session().await?;
         let client = session.get_client();
         let (round, record_hash, amounts) = match accept_read(client.fetch_final_round().await?) {
-            0 => (0, None, Vec::new()),
+            0 => (0, None, client.get_configuration(0).get_opening_balances().to_vec()),
             final_round => {
                 let response = client.fetch_balances(final_round).await?;
                 let header = response.final_header.header;

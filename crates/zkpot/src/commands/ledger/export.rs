@@ -48,6 +48,7 @@ impl RoundsArguments {
             is_audited: false,
             output: self.output,
             totals: None,
+            opening_balance: None,
         })
     }
 }
@@ -86,6 +87,9 @@ pub struct Report {
     pub output: PathBuf,
     #[serde(flatten)]
     pub totals: Option<Totals>,
+    /// The sum of a restored chain's opening balances, which no row includes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub opening_balance: Option<u128>,
 }
 
 impl fmt::Display for Report {
@@ -104,6 +108,12 @@ impl fmt::Display for Report {
             writeln!(formatter, "All rewards: {}", totals.total_rewards)?;
             writeln!(formatter, "Unallocated: {}", totals.total_unallocated)?;
             writeln!(formatter, "Pools:       {}", totals.total_pool)?;
+        }
+        if let Some(amount) = self.opening_balance {
+            writeln!(
+                formatter,
+                "Not in it:   {amount} of opening balances from the previous chain"
+            )?;
         }
         if let Some(record_hash) = record_hash {
             writeln!(formatter, "Last record: {record_hash}")?;

@@ -1,5 +1,8 @@
 //! `zkpot agent`: registers, proves, submits and checks inclusion in every round, unattended.
 
+mod metrics;
+
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -8,6 +11,7 @@ use zkpot_bank::Agent;
 use zkpot_ledger::Round;
 use zkpot_output::Output;
 
+use self::metrics::AgentMetrics;
 use crate::arguments::ConfigArgument;
 use crate::runtime::block_on;
 
@@ -21,13 +25,26 @@ pub struct Arguments {
     /// Exit once this round is final and checked [default: never].
     #[arg(long, value_name = "ROUND", value_parser = value_parser!(Round).range(1..))]
     last_round: Option<Round>,
+    /// Serve Prometheus metrics over HTTP at this IP address and port, such as 127.0.0.1:7002.
+    #[arg(long, value_name = "ADDRESS")]
+    metrics_address: Option<SocketAddr>,
 }
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let agent = Agent::new(self.config.open_bank()?, &self.model)?;
         let last_round = self.last_round.unwrap_or(Round::MAX);
-        block_on(agent.run_rounds(last_round, |event| output.print_report(&event)))?;
+        let metrics = AgentMetrics::default();
+        block_on(async {
+            if let Some(address) = self.metrics_address {
+                metrics.start_server(address).await?;
+            }
+            let report_event = |event| {
+                metrics.observe_event(&event);
+                output.print_report(&event)
+            };
+            agent.run_rounds(last_round, report_event).await
+        })?;
         Ok(ExitCode::SUCCESS)
     }
 }

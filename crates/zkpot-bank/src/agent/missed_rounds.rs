@@ -1,0 +1,59 @@
+//! Finds the rounds that had a benchmark, but no submission of this bank.
+
+use std::collections::BTreeSet;
+
+use zkpot_ledger::Round;
+
+/// A clock that jumps far ahead reports only this many of the rounds that it skips.
+const MAX_SKIPPED_ROUND_COUNT: Round = 1_000;
+
+#[derive(Debug, Default)]
+pub(super) struct MissedRounds {
+    /// The newest round that has been open.
+    newest_round: Option<Round>,
+    /// The rounds since the start that need a submission, and have none that is known to be saved.
+    unsaved_rounds: BTreeSet<Round>,
+}
+
+impl MissedRounds {
+    /// Expects a submission to `round`, and to any round that passed while the agent did not run.
+    pub fn open_round(&mut self, round: Round) {
+        let first_round = self.newest_round.map_or(round, |newest_round| newest_round + 1);
+        let first_round = first_round.max(round.saturating_sub(MAX_SKIPPED_ROUND_COUNT));
+        self.unsaved_rounds.extend(first_round..=round);
+        self.newest_round = self.newest_round.max(Some(round));
+    }
+
+    /// Notes that `round` has a saved submission, or admits none.
+    pub fn settle_round(&mut self, round: Round) {
+        self.unsaved_rounds.remove(&round);
+    }
+
+    /// Returns each missed round once. A round that `is_unchecked` may have a submission whose
+    /// receipt was lost, so it has until the end of the next round.
+    pub fn take_missed_rounds(
+        &mut self,
+        open_round: Round,
+        is_unchecked: impl Fn(Round) -> bool,
+    ) -> Vec<Round> {
+        let is_missed = |round: &Round| round + 1 < open_round || !is_unchecked(*round);
+        self.unsaved_rounds.extract_if(..open_round, is_missed).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_each_unsaved_or_skipped_round_once() {
+        let mut rounds = MissedRounds::default();
+        [5, 6, 9].into_iter().for_each(|round| rounds.open_round(round));
+        rounds.settle_round(6);
+        assert_eq!(rounds.take_missed_rounds(9, |_| true), [5, 7]);
+        assert_eq!(rounds.take_missed_rounds(9, |_| false), [8]);
+        // The clock went back.
+        [8, 9].into_iter().for_each(|round| rounds.open_round(round));
+        assert_eq!(rounds.take_missed_rounds(10, |_| false), [9]);
+    }
+}

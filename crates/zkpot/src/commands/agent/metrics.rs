@@ -1,0 +1,98 @@
+//! The agent's Prometheus metrics, which count its events. They show no score, rank or reward.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use zkpot_api::OPENMETRICS_MEDIA_TYPE;
+use zkpot_bank::{Event, OutcomeName};
+use zkpot_ledger::Round;
+
+type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
+
+#[derive(Default)]
+pub struct AgentMetrics {
+    submissions: LabelledCounter,
+    registrations: LabelledCounter,
+    errors: LabelledCounter,
+    missed_rounds: Counter,
+    broken_promises: Counter,
+    last_saved_round: Gauge,
+    last_missed_round: Gauge,
+}
+
+impl AgentMetrics {
+    /// Serves `/metrics` on `address` until the runtime ends.
+    pub async fn start_server(&self, address: SocketAddr) -> anyhow::Result<()> {
+        let listener = TcpListener::bind(address).await;
+        let listener =
+            listener.with_context(|| format!("cannot listen on --metrics-address {address}"))?;
+        let registry = Arc::new(self.build_registry());
+        let get_metrics = async move || {
+            let mut text = String::new();
+            encode(&mut text, &registry).expect("writing to a String cannot fail");
+            ([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], text)
+        };
+        let router = Router::new().route("/metrics", get(get_metrics));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Ok(())
+    }
+
+    pub fn observe_event(&self, event: &Event) {
+        let count = |counter: &LabelledCounter, label, value: &dyn ToString| {
+            counter.get_or_create(&[(label, value.to_string())]).inc();
+        };
+        let raise = |gauge: &Gauge, round: Round| {
+            gauge.set(gauge.get().max(round.try_into().unwrap_or(i64::MAX)));
+        };
+        match event {
+            Event::Submission(report) => {
+                count(&self.submissions, "outcome", &report.outcome);
+                if report.outcome == OutcomeName::Saved {
+                    raise(&self.last_saved_round, report.header.round);
+                }
+            }
+            Event::Registration(report) => count(&self.registrations, "outcome", &report.outcome),
+            Event::Error { step, .. } => count(&self.errors, "step", step),
+            Event::MissedRound { round } => {
+                self.missed_rounds.inc();
+                raise(&self.last_missed_round, *round);
+            }
+            Event::BrokenPromise(_) => _ = self.broken_promises.inc(),
+            Event::Result(_) => {}
+        }
+    }
+
+    fn build_registry(&self) -> Registry {
+        let mut registry = Registry::with_prefix("zkpot_agent");
+        for (name, help, counter) in [
+            ("submissions", "The sent submissions, by outcome", &self.submissions),
+            ("registrations", "The sent registrations, by outcome", &self.registrations),
+            ("errors", "The reported failures, by step", &self.errors),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, counter) in [
+            ("missed_rounds", "The closed rounds without a saved submission", &self.missed_rounds),
+            ("broken_promises", "The receipts that a final record lacks", &self.broken_promises),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, gauge) in [
+            ("last_saved_round", "The last round with a receipt, or 0", &self.last_saved_round),
+            ("last_missed_round", "The last missed round, or 0", &self.last_missed_round),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        registry
+    }
+}

@@ -1,0 +1,136 @@
+//! The procedure of `docs/operator.md` for the loss of every validator's data.
+
+use std::fs;
+
+use serde_json::Value;
+use zkpot_client::get_time_ms;
+use zkpot_client::treasury::format_time;
+use zkpot_files::FileFormat;
+use zkpot_ledger::Configuration;
+
+use crate::agent::wait_for_event;
+use crate::cluster::{AUDITOR, Cluster, select_bank, wait_until};
+use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
+
+const OLD_AUDITOR: &str = "--config old-auditor.toml";
+
+/// Deletes all data directories, and returns the command that restores the export `backup`.
+fn destroy_ledger(cluster: &mut Cluster) -> String {
+    cluster.devnet.supervisor.kill_validators(&[0, 1, 2, 3]).unwrap();
+    for index in 0..4 {
+        fs::remove_dir_all(cluster.devnet.get_layout().get_data_directory(index)).unwrap();
+    }
+    fs::copy(cluster.devnet.get_layout().get_genesis_path(), cluster.get_path("old.zkc")).unwrap();
+    cluster
+        .write_text("old-auditor.toml", "genesis = 'old.zkc'\nstate_directory = 'auditor/state'");
+    format!("genesis restore {OLD_AUDITOR} --export backup")
+}
+
+/// Replaces the genesis of every participant with `new.zkc`, and keeps all other files.
+fn start_restored_chain(cluster: &mut Cluster) -> Configuration {
+    fs::copy(cluster.get_path("new.zkc"), cluster.devnet.get_layout().get_genesis_path()).unwrap();
+    cluster.start_validators();
+    Configuration::read_file(&cluster.get_path("new.zkc")).unwrap()
+}
+
+fn list_balances(report: &Value) -> Vec<u64> {
+    let rows = report["balances"].as_array().unwrap().iter();
+    rows.map(|row| row["balance"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_restored_chain_carries_the_balances_and_pays_nothing_twice() {
+    let mut cluster = Cluster::start();
+    let submit = |cluster: &Cluster| {
+        cluster.run_command(format!("submit {} --model model-0", select_bank(0))).unwrap()
+    };
+    cluster.wait_for_next_round();
+    let old_receipt = submit(&cluster);
+    let old_round = old_receipt["round"].as_u64().unwrap();
+    cluster.read_record(old_round);
+    let export = cluster.run_command(format!("ledger export {AUDITOR} --output backup")).unwrap();
+    let opening =
+        list_balances(&cluster.run_command(format!("ledger balances {AUDITOR}")).unwrap());
+    assert!(opening[0] > 0);
+    let restore = destroy_ledger(&mut cluster);
+
+    let key = cluster.generate_key("new-bank.key");
+    let edit = format!("[[edits]]\nadd_bank = {{ name = 'new', public_key = '{key}' }}");
+    cluster.write_text("edits.toml", edit);
+    let start_time = format_time(get_time_ms() + 2000);
+    let create = |options: &str| format!("{restore} --start-time {start_time} {options}");
+    let trusted = format!("{}:{}", export["last_round"], export["record_hash"].as_str().unwrap());
+    let [genesis, repeated] = ["new.zkc", "repeated.zkc"].map(|name| {
+        let options = format!("--trusted-record {trusted} --change edits.toml --output {name}");
+        cluster.run_command(create(&options)).unwrap()
+    });
+    assert_eq!(genesis, repeated);
+    assert_eq!(genesis["predecessor"]["record_hash"], export["record_hash"]);
+    assert_eq!(genesis["predecessor"]["chain_id"], old_receipt["receipt"]["header"]["chain_id"]);
+    assert_ne!(genesis["chain_id"], genesis["predecessor"]["chain_id"]);
+
+    let wrong_hash = format!("--trusted-record {old_round}:{} --output refused", "0".repeat(64));
+    assert!(cluster.get_failure(create(&wrong_hash)).contains("the audit did not pass"));
+    let early = format!("{restore} --start-time 2020-01-01T00:00:00Z --output refused");
+    assert!(cluster.get_failure(early).contains("the deadline of the last restored round"));
+    assert!(!cluster.get_path("refused").exists());
+
+    let timing = start_restored_chain(&mut cluster).timing;
+    let expected = [&opening[..], &[0]].concat();
+    let read_balances =
+        || list_balances(&cluster.run_command(format!("ledger balances {AUDITOR}")).unwrap());
+    assert_eq!(read_balances(), expected);
+
+    // The bank's state directory has a receipt of the old chain for this round and this model.
+    wait_until("the round opens", || timing.get_round_at(get_time_ms()) >= old_round);
+    let receipt = submit(&cluster);
+    assert_eq!(receipt["receipt"]["header"]["chain_id"], genesis["chain_id"]);
+    let reward = cluster.read_record(&receipt["round"])["entries"][0]["reward"].as_u64().unwrap();
+    assert_eq!(read_balances(), [&[expected[0] + reward], &expected[1..]].concat());
+    let payouts = cluster.run_command(format!("ledger payouts {AUDITOR} --output payouts.csv"));
+    let payouts = payouts.unwrap();
+    assert_eq!(payouts["total_reported"], reward);
+    assert_eq!(payouts["opening_balance"], opening[0]);
+    assert_eq!(cluster.run_command(format!("audit {AUDITOR}")).unwrap()["total_rewards"], reward);
+
+    let old_file = old_receipt["receipt_file"].as_str().unwrap();
+    let message = cluster.get_failure(format!("receipt explain {old_file} {}", select_bank(0)));
+    assert!(message.contains("its own chain's genesis"), "{message}");
+    let old_audit = format!("audit {OLD_AUDITOR} --export backup --receipt {old_file}");
+    assert_eq!(cluster.run_command(old_audit).unwrap()["total_rewards"], opening[0]);
+    let old_submission = old_receipt["submission_file"].as_str().unwrap();
+    cluster.run_command(format!("submit {} {old_submission}", select_bank(0))).unwrap_err();
+}
+
+#[test]
+fn a_curator_and_an_agent_continue_with_their_state_and_no_known_rows_return() {
+    let mut cluster = start_cluster(4, 3000, 1);
+    let spawn_services = |cluster: &Cluster| {
+        let agent = cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)));
+        (agent, spawn_curator(cluster, ""))
+    };
+    let (agent, curator) = spawn_services(&cluster);
+    wait_until("a holdout is released", || !list_events(&curator, "released").is_empty());
+    cluster.read_record(&list_events(&curator, "released")[0]["first_round"]);
+    cluster.run_command(format!("ledger export {AUDITOR} --output backup")).unwrap();
+    // The new chain must not wait for the round of this announcement.
+    cluster.wait_for_next_round();
+    write_files(&cluster, "rows", 1..2);
+    wait_until("a holdout is announced", || list_events(&curator, "announced").len() == 2);
+    let announcement = list_events(&curator, "announced").remove(1);
+    drop((agent, curator));
+
+    let (restore, start_time) = (destroy_ledger(&mut cluster), format_time(get_time_ms()));
+    cluster.run_command(format!("{restore} --start-time {start_time} --output new.zkc")).unwrap();
+    let genesis = start_restored_chain(&mut cluster);
+    assert!(genesis.schedule.is_empty() && genesis.has_curators());
+    write_files(&cluster, "known", 0..1);
+    let (agent, curator) = spawn_services(&cluster);
+    wait_until("a holdout is released", || !list_events(&curator, "released").is_empty());
+    let release = list_events(&curator, "released").remove(0);
+    assert_eq!(release["digest"], announcement["digest"]);
+    assert!(release["first_round"].as_u64() <= announcement["round"].as_u64().map(|r| r + 2));
+    assert_eq!(list_events(&curator, "announced").len(), 1);
+    let result = wait_for_event(&agent, "result", 1);
+    assert_eq!(result["status"], "included");
+}

@@ -1,0 +1,254 @@
+# In each test the series are healthy up to minute 4, and show the fault from minute 5 on.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="zkpot-validator", instance="a"}', values: 1x4 0x9}
+    alert_rule_test:
+      - {alertname: ZkpotValidatorDown, eval_time: 5m}
+      - alertname: ZkpotValidatorDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator is down or unreachable.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_reachable_peers{job="zkpot-validator", instance="a"}', values: 20x4 19x9}
+      - {series: 'zkpot_quorum_size{job="zkpot-validator", instance="a"}', values: 21x14}
+    alert_rule_test:
+      - {alertname: ZkpotQuorumLost, eval_time: 5m}
+      - alertname: ZkpotQuorumLost
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator reaches fewer than a quorum, so it gives no receipt. Run zkpot status.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_reachable_peers{job="zkpot-validator", instance="a"}', values: 21x4 20x9}
+      - {series: 'zkpot_quorum_size{job="zkpot-validator", instance="a"}', values: 21x14}
+    alert_rule_test:
+      - {alertname: ZkpotQuorumAtRisk, eval_time: 9m}
+      - alertname: ZkpotQuorumAtRisk
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: One more failure stops the consortium. Restart no validator.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_recovering{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotValidatorRecovering, eval_time: 9m}
+      - alertname: ZkpotValidatorRecovering
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator has not recovered since its start. Its log names the peers that it cannot reach.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_report_delay_seconds{job="zkpot-validator", instance="a"}', values: 290x4 310+60x9}
+      - {series: 'zkpot_round_duration_seconds{job="zkpot-validator", instance="a"}', values: 600x14}
+    alert_rule_test:
+      - {alertname: ZkpotRoundStalled, eval_time: 5m}
+      - alertname: ZkpotRoundStalled
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: A round is unreported half a round after its deadline. Run zkpot status for the cause.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_reporting_stopped{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotReportingStopped, eval_time: 4m}
+      - alertname: ZkpotReportingStopped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: A quorum admitted an invalid proof, or the two verifiers disagree. Run zkpot audit elsewhere.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_final_round{job="zkpot-validator", instance="a"}', values: 900x4 0+50x9}
+    alert_rule_test:
+      - {alertname: ZkpotLedgerShrank, eval_time: 4m}
+      - alertname: ZkpotLedgerShrank
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator has lost records. If a quorum has, stop all validators and restore the ledger.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_duplicated_peers{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotDuplicateKey, eval_time: 4m}
+      - alertname: ZkpotDuplicateKey
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: Two processes use one peer's key. Run zkpot status for its name.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_time_seconds{job="zkpot-validator", instance="a"}', values: 0.9+60x4 298.5+60x9}
+    alert_rule_test:
+      - {alertname: ZkpotClockSkew, eval_time: 9m}
+      - alertname: ZkpotClockSkew
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The clocks of the validator and of Prometheus differ by over a second. Check NTP on both.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_vote_seconds_bucket{le="0.512", job="zkpot-validator", instance="a"}', values: 0+100x4 400x9}
+      - {series: 'zkpot_vote_seconds_bucket{le="4.096", job="zkpot-validator", instance="a"}', values: 0+100x14}
+      - {series: 'zkpot_vote_seconds_bucket{le="+Inf", job="zkpot-validator", instance="a"}', values: 0+100x14}
+    alert_rule_test:
+      - {alertname: ZkpotSlowVotes, eval_time: 9m}
+      - alertname: ZkpotSlowVotes
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: Over 1% of the votes take more than a second. The dashboard shows the slow stage.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_has_benchmark{job="zkpot-validator", instance="a"}', values: 1x4 0x9}
+      - {series: 'zkpot_recovering{job="zkpot-validator", instance="a"}', values: 0x14}
+    alert_rule_test:
+      - {alertname: ZkpotNoBenchmark, eval_time: 5m}
+      - alertname: ZkpotNoBenchmark
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: No bank can submit, because the open round has no released benchmark. Check the curator.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_holdout_age_ratio{job="zkpot-validator", instance="a"}', values: 0.8x14}
+      - {series: 'zkpot_queued_holdouts{job="zkpot-validator", instance="a"}', values: 1x4 0x9}
+    alert_rule_test:
+      - {alertname: ZkpotCuratorLate, eval_time: 9m}
+      - alertname: ZkpotCuratorLate
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The rolling holdout expires soon, and no curator has announced the next one.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_storage_read_errors_total{job="zkpot-validator", instance="a"}', values: 0x14}
+      - {series: 'zkpot_repairs_total{job="zkpot-validator", instance="a"}', values: 0x4 3x9}
+    alert_rule_test:
+      - {alertname: ZkpotDamageFound, eval_time: 4m}
+      - alertname: ZkpotDamageFound
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The data directory was damaged. The validator repairs it; check the disk.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_damaged_rounds{job="zkpot-validator", instance="a"}', values: 0x4 2x40}
+    alert_rule_test:
+      - {alertname: ZkpotDamageUnrepaired, eval_time: 34m}
+      - alertname: ZkpotDamageUnrepaired
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: No peer has supplied the damaged data.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_backfilled_round{job="zkpot-validator", instance="a"}', values: 7x45}
+      - {series: 'zkpot_reported_round{job="zkpot-validator", instance="a"}', values: 8x4 9x40}
+    alert_rule_test:
+      - {alertname: ZkpotBackfillStalled, eval_time: 34m}
+      - alertname: ZkpotBackfillStalled
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator cannot obtain old proofs or their benchmark.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_disk_stalled{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotDiskStalled, eval_time: 4m}
+      - alertname: ZkpotDiskStalled
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: A write has hung for over 10 s, so the validator signs nothing.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_disk_available_bytes{job="zkpot-validator", instance="a"}', values: 11000000000x4 9000000000x9}
+    alert_rule_test:
+      - {alertname: ZkpotDiskLow, eval_time: 9m}
+      - alertname: ZkpotDiskLow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: Under 10 GB are free, about a week of 600 banks. A validator stops when its disk is full.
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="zkpot-agent", instance="a"}', values: 1x4 0x9}
+    alert_rule_test:
+      - {alertname: ZkpotAgentDown, eval_time: 5m}
+      - alertname: ZkpotAgentDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-agent, instance: a}
+            exp_annotations:
+              summary: The agent is down or unreachable, so the bank submits nothing.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_agent_last_missed_round{job="zkpot-agent", instance="a"}', values: 0x4 8x9}
+      - {series: 'zkpot_agent_last_saved_round{job="zkpot-agent", instance="a"}', values: 7x4 9x9}
+      - {series: 'zkpot_agent_missed_rounds_total{job="zkpot-agent", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotAgentMissedRound, eval_time: 4m}
+      - alertname: ZkpotAgentMissedRound
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-agent, instance: a}
+            exp_annotations:
+              summary: A round closed without the bank's submission. The agent's error events give the cause.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_agent_broken_promises_total{job="zkpot-agent", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotBrokenPromise, eval_time: 4m}
+      - alertname: ZkpotBrokenPromise
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-agent, instance: a}
+            exp_annotations:
+              summary: A final record lacks a submission that has a receipt. Keep the receipt as evidence.

@@ -1,0 +1,142 @@
+# Alerts for validators and agents. Test them with `promtool test rules alerts-test.yml`.
+groups:
+  - name: zkpot-validator
+    rules:
+      - alert: ZkpotValidatorDown
+        expr: up{job="zkpot-validator"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The validator is down or unreachable.
+
+      - alert: ZkpotQuorumLost
+        expr: zkpot_reachable_peers + 1 < zkpot_quorum_size
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The validator reaches fewer than a quorum, so it gives no receipt. Run zkpot status.
+
+      - alert: ZkpotQuorumAtRisk
+        expr: zkpot_reachable_peers + 1 == zkpot_quorum_size and zkpot_quorum_size > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: One more failure stops the consortium. Restart no validator.
+
+      - alert: ZkpotValidatorRecovering
+        expr: zkpot_recovering == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator has not recovered since its start. Its log names the peers that it cannot reach.
+
+      - alert: ZkpotRoundStalled
+        expr: zkpot_report_delay_seconds > zkpot_round_duration_seconds / 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A round is unreported half a round after its deadline. Run zkpot status for the cause.
+
+      - alert: ZkpotReportingStopped
+        expr: zkpot_reporting_stopped == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A quorum admitted an invalid proof, or the two verifiers disagree. Run zkpot audit elsewhere.
+
+      - alert: ZkpotLedgerShrank
+        expr: zkpot_final_round < max_over_time(zkpot_final_round[1h])
+        labels: {severity: critical}
+        annotations:
+          summary: The validator has lost records. If a quorum has, stop all validators and restore the ledger.
+
+      - alert: ZkpotDuplicateKey
+        expr: zkpot_duplicated_peers > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two processes use one peer's key. Run zkpot status for its name.
+
+      - alert: ZkpotClockSkew
+        expr: abs(zkpot_time_seconds - timestamp(zkpot_time_seconds)) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The clocks of the validator and of Prometheus differ by over a second. Check NTP on both.
+
+      - alert: ZkpotSlowVotes
+        expr: histogram_quantile(0.99, rate(zkpot_vote_seconds_bucket[30m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the votes take more than a second. The dashboard shows the slow stage.
+
+      - alert: ZkpotNoBenchmark
+        expr: zkpot_has_benchmark == 0 and zkpot_recovering == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No bank can submit, because the open round has no released benchmark. Check the curator.
+
+      - alert: ZkpotCuratorLate
+        expr: zkpot_holdout_age_ratio > 0.75 and zkpot_queued_holdouts == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The rolling holdout expires soon, and no curator has announced the next one.
+
+      - alert: ZkpotDamageFound
+        expr: increase(zkpot_storage_read_errors_total[1h]) > 0 or increase(zkpot_repairs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The data directory was damaged. The validator repairs it; check the disk.
+
+      - alert: ZkpotDamageUnrepaired
+        expr: zkpot_damaged_rounds > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: No peer has supplied the damaged data.
+
+      - alert: ZkpotBackfillStalled
+        expr: >-
+          zkpot_backfilled_round < zkpot_reported_round - 1
+          and changes(zkpot_backfilled_round[30m]) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator cannot obtain old proofs or their benchmark.
+
+      - alert: ZkpotDiskStalled
+        expr: zkpot_disk_stalled == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A write has hung for over 10 s, so the validator signs nothing.
+
+      - alert: ZkpotDiskLow
+        expr: zkpot_disk_available_bytes < 10e9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Under 10 GB are free, about a week of 600 banks. A validator stops when its disk is full.
+
+  - name: zkpot-agent
+    rules:
+      - alert: ZkpotAgentDown
+        expr: up{job="zkpot-agent"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The agent is down or unreachable, so the bank submits nothing.
+
+      - alert: ZkpotAgentMissedRound
+        expr: >-
+          zkpot_agent_last_missed_round > zkpot_agent_last_saved_round
+          or increase(zkpot_agent_missed_rounds_total[30m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A round closed without the bank's submission. The agent's error events give the cause.
+
+      - alert: ZkpotBrokenPromise
+        expr: zkpot_agent_broken_promises_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A final record lacks a submission that has a receipt. Keep the receipt as evidence.
