@@ -47,6 +47,11 @@ def test_valid_vectors_cover_every_depth(vector_directory):
     assert {len(statement.hidden_widths) for statement in statements} == {0, 1, 2, 3}
 
 
+def test_valid_vectors_cover_every_set_of_input_options(output_directory):
+    statements = [read_vector(path)[1] for path in (output_directory / "v2/valid").iterdir()]
+    assert len({statement.input_options for statement in statements}) == 8
+
+
 @pytest.mark.parametrize("version", VERSIONS)
 def test_stored_vector_is_valid(version):
     assert get_verdict(STORED_VECTORS / version) == "valid"

@@ -16,11 +16,17 @@ SOLVER_TIMEOUT_MS = 60_000
 def list_shapes():
     """Returns each (sum_bits, shift, is_output) that a layer of any architecture has."""
     shapes = set()
-    for depth, cap in enumerate(ACTIVATION_CAPS):
-        for fan_in_bits in itertools.product(range(8), repeat=depth + 1):
-            input_bits = 13
-            for layer, fan_in in enumerate(fan_in_bits):
-                sum_bits = (input_bits + 7 + fan_in) | 1
+    for (depth, narrow_cap), first_fan_in in itertools.product(
+        enumerate(ACTIVATION_CAPS), range(13)
+    ):
+        extra_bits = max(0, (20 + first_fan_in | 1) - 25)
+        # Narrow within format 1, narrow beyond it, and wide.
+        precisions = [(13, 7, narrow_cap), (13, 7, narrow_cap + extra_bits), (26, 15, 38)]
+        for (input_bits, weight_bits, cap), fan_in_bits in itertools.product(
+            precisions[first_fan_in > 7 :], itertools.product(range(8), repeat=depth)
+        ):
+            for layer, fan_in in enumerate([first_fan_in, *fan_in_bits]):
+                sum_bits = (input_bits + weight_bits + fan_in) | 1
                 shift = max(0, sum_bits + 1 - cap) if layer < depth else 0
                 shapes.add((sum_bits, shift, layer == depth))
                 input_bits = sum_bits + 1 - shift

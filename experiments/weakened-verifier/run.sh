@@ -42,6 +42,7 @@ zero='crate::field::ZERO'
 reduction=verifier/reduction.rs
 sumcheck=verifier/sumcheck.rs
 vector=verifier/backend/vector.rs
+feature_key=verifier/backend/feature_key.rs
 simd=../../zkpot-simd/src
 no_self_test=("$vector" '&& run_self_test().is_ok()' '')
 
@@ -124,12 +125,16 @@ draw_factors='fill_secret(&mut factors);'
 run_case feature-sums rejects_false_sum_of_each_feature "$accepted" \
   "$reduction" 'if !sums.are_feature' 'if false && !sums.are_feature'
 run_case last-feature-sum rejects_false_sum_of_each_feature "$accepted" \
-  "$vector" "$draw_factors" "$draw_factors *factors.last_mut().unwrap() = 0;"
+  "$feature_key" "$draw_factors" "$draw_factors *factors.last_mut().unwrap() = 0;"
 run_case direct-feature-sums rejects_false_sum_of_each_feature "$accepted_by_dalek" \
-  benchmark_sums.rs 'sum_features(point) == sums' 'sum_features(point)[1..] == sums[1..]'
+  benchmark_sums.rs 'sum_features(options, point) == sums' 'sum_features(options, point)[1..] == sums[1..]'
 run_case independent-factors rejects_false_sums_whose_changes_cancel "$accepted" \
-  "$vector" "$draw_factors" "$draw_factors factors = vec![factors[0]; factors.len()];"
-run_case feature-renewal feature_key_forges "$accepted" "$vector" 'fetch_add(1,' 'fetch_add(0,'
+  "$feature_key" "$draw_factors" "$draw_factors factors = vec![factors[0]; factors.len()];"
+run_case feature-renewal feature_key_forges "$accepted" "$feature_key" 'fetch_add(1,' 'fetch_add(0,'
+run_case every-projection rejects_false_sum_at_each_end "$accepted" \
+  "$feature_key" 'is_correct &= ' 'is_correct = '
+run_case wide-feature-sums rejects_false_sum_at_each_end "$accepted" \
+  "$feature_key" 'low.are_limb_values_correct' 'true || low.are_limb_values_correct'
 
 # Batches.
 run_case batch-factors rejects_two_proofs_whose_errors_cancel "$accepted" \

@@ -2,15 +2,7 @@
 
 from .group import ORDER
 from .inputs import Benchmark, Statement
-from .layout import (
-    LANE_COUNT,
-    SLOTS_PER_PLANE,
-    WEIGHT_DIGIT_COUNT,
-    WEIGHT_OFFSET,
-    Gate,
-    Layout,
-    divide_ceil,
-)
+from .layout import LANE_COUNT, SLOTS_PER_PLANE, Gate, Layout, divide_ceil
 from .multilinear import build_eq_table, evaluate_eq
 
 
@@ -27,7 +19,14 @@ def list_digit_values(digit_count: int) -> list[int]:
 class Constraints:
     """The constraints of one statement, combined with the challenges `tau` and `alpha`."""
 
-    def __init__(self, benchmark: Benchmark, layout: Layout, tau: list[int], alpha: int) -> None:
+    def __init__(
+        self,
+        benchmark: Benchmark,
+        input_columns: list[list[int]],
+        layout: Layout,
+        tau: list[int],
+        alpha: int,
+    ) -> None:
         self.labels = benchmark.labels
         self.layout = layout
         self.alpha = alpha
@@ -37,7 +36,7 @@ class Constraints:
         self.mu = sum(row_eq) % ORDER
         self.feature_sums = [  # xsum_f
             sum(eq * value for eq, value in zip(row_eq, column, strict=True)) % ORDER
-            for column in zip(*benchmark.rows, strict=True)
+            for column in input_columns
         ]
 
         self.unit_coefficients: list[list[int]] = []  # u_l(k)
@@ -59,12 +58,12 @@ class Constraints:
             self.alpha * statement.false_positives
             + self.alpha**2 * statement.true_positives
             + self.mu * offsets
-            - WEIGHT_OFFSET * self.unit_sums[0] * sum(self.feature_sums)
+            - self.layout.layers[0].weight_offset * self.unit_sums[0] * sum(self.feature_sums)
         )
         return target % ORDER
 
     def compute_gate_offset(self, gate: Gate) -> int:
-        return WEIGHT_OFFSET * self.unit_sums[gate.layer_index]
+        return self.layout.layers[gate.layer_index].weight_offset * self.unit_sums[gate.layer_index]
 
     def evaluate_lambda(self, point: list[int], beta: int, gamma: int) -> int:
         """Returns `Lambda`, the public coefficient of `D~(point)`."""
@@ -114,7 +113,7 @@ class Constraints:
         omega = {}
         for index, group, factor in input_groups:
             for unit in range(layers[index].unit_count):
-                for digit in range(WEIGHT_DIGIT_COUNT):
+                for digit in range(layers[index].weight_digit_count):
                     slot = layers[index].get_weight_slot(group, unit, digit)
                     omega[slot] = self.unit_coefficients[index][unit] * 4**digit * factor
 

@@ -2,12 +2,13 @@
 
 import hashlib
 import json
-import math
 import struct
 from dataclasses import dataclass
 from typing import Any
 
 from .errors import VerificationError, check_equal, check_range
+from .reader import Reader
+from .schema import FEATURE_OFFSET, Schema, read_schema
 
 DIGEST_LENGTH = 32
 NETWORK_FAMILY = 0
@@ -15,11 +16,18 @@ NETWORK_FAMILY = 0
 
 @dataclass(frozen=True)
 class Benchmark:
-    schema_digest: bytes
+    schema: Schema
     digest: bytes
-    feature_count: int
     rows: list[tuple[int, ...]]
+    fractions: list[tuple[int, ...]]
     labels: bytes
+
+
+@dataclass(frozen=True)
+class InputOptions:
+    has_missing_flags: bool = False
+    has_logarithms: bool = False
+    is_wide: bool = False
 
 
 @dataclass(frozen=True)
@@ -31,6 +39,7 @@ class Statement:
     proof_version: int
     feature_count: int
     hidden_widths: tuple[int, ...]
+    input_options: InputOptions
     commitment: bytes
     true_positives: int
     true_negatives: int
@@ -43,11 +52,17 @@ class Statement:
 
     def count_feature_sums(self) -> int:
         """Returns `F'` (section 2.3)."""
-        return self.feature_count if self.proof_version == 2 and self.feature_count <= 64 else 0
+        is_sent = not self.is_format_1() or (self.proof_version == 2 and self.feature_count <= 64)
+        return self.feature_count if is_sent else 0
+
+    def is_format_1(self) -> bool:
+        return self.feature_count <= 128 and self.input_options == InputOptions()
 
     def encode_architecture(self) -> bytes:
-        widths = self.hidden_widths
-        return struct.pack(f"<HI{len(widths)}H", self.feature_count, len(widths), *widths)
+        widths, options = self.hidden_widths, self.input_options
+        bits = options.has_missing_flags + 2 * options.has_logarithms + 4 * options.is_wide
+        inputs = self.feature_count + 8192 * bits
+        return struct.pack(f"<HI{len(widths)}H", inputs, len(widths), *widths)
 
     def encode(self) -> bytes:
         return (
@@ -62,70 +77,35 @@ class Statement:
         )
 
 
-class Reader:
-    """A cursor over a byte string."""
-
-    def __init__(self, data: bytes) -> None:
-        self.data = data
-        self.offset = 0
-
-    def read_bytes(self, length: int) -> bytes:
-        check_range("field length", length, 0, len(self.data) - self.offset)
-        self.offset += length
-        return self.data[self.offset - length : self.offset]
-
-    def read_u32(self) -> int:
-        return int.from_bytes(self.read_bytes(4), "little")
-
-
-def read_name(reader: Reader) -> str:
-    length = reader.read_u32()
-    check_range("name length", length, 1, 256)
-    try:
-        return reader.read_bytes(length).decode()
-    except UnicodeDecodeError as error:
-        raise VerificationError(f"a name is not UTF-8: {error}") from error
-
-
-def read_schema(reader: Reader) -> tuple[int, bytes]:
-    """Returns the feature count and the schema digest."""
-    start = reader.offset
-    feature_count = reader.read_u32()
-    check_range("feature count", feature_count, 1, 128)
-    names = set()
-    for _ in range(feature_count):
-        names.add(read_name(reader))
-        centre, step = struct.unpack("<dd", reader.read_bytes(16))
-        if not (math.isfinite(centre) and 0 <= step < math.inf):
-            raise VerificationError(f"centre {centre} or step {step} is invalid")
-    names.add(read_name(reader))
-    check_equal("distinct name count", len(names), feature_count + 1)
-    encoding = reader.data[start : reader.offset]
-    return feature_count, hashlib.sha256(b"zkpot/schema/v1" + encoding).digest()
-
-
 def decode_benchmark(contents: bytes) -> Benchmark:
     body, checksum = contents[:-DIGEST_LENGTH], contents[-DIGEST_LENGTH:]
     reader = Reader(body)
     check_equal("magic", reader.read_bytes(8), b"ZKPOTBEN")
-    check_equal("version", reader.read_u32(), 1)
+    format_version = reader.read_u32()
+    check_range("version", format_version, 1, 2)
     check_equal("checksum", checksum.hex(), hashlib.sha256(body).hexdigest())
-    feature_count, schema_digest = read_schema(reader)
+    schema = read_schema(reader, format_version)
     salt = reader.read_bytes(DIGEST_LENGTH)
     features = reader.read_bytes(2 * reader.read_u32())
     labels = reader.read_bytes(reader.read_u32())
+    fractions = reader.read_bytes(2 * reader.read_u32()) if format_version == 2 else b""
     check_equal("trailing byte count", len(body) - reader.offset, 0)
 
-    row_count = len(labels)
+    row_count, feature_count = len(labels), len(schema.columns)
+    fraction_count = sum(column.has_fractions for column in schema.columns)
     check_range("row count", row_count, 1, 2**20)
     check_equal("feature value count", len(features) // 2, row_count * feature_count)
+    check_equal("fraction count", len(fractions) // 2, row_count * fraction_count)
     check_range("largest label", max(labels), 0, 1)
     rows = list(struct.iter_unpack(f"<{feature_count}h", features))
-    check_range("largest feature magnitude", max(abs(x) for row in rows for x in row), 0, 8191)
+    fraction_rows = list(struct.iter_unpack(f"<{fraction_count}h", fractions)) if fractions else []
+    for index, column in enumerate(schema.columns):
+        if not all(column.is_valid_code(row[index] + FEATURE_OFFSET) for row in rows):
+            raise VerificationError(f"column {index} has an invalid code")
 
-    header = b"zkpot/benchmark/v1" + schema_digest + salt + struct.pack("<I", row_count)
-    digest = hashlib.sha256(header + features + labels).digest()
-    return Benchmark(schema_digest, digest, feature_count, rows, labels)
+    header = b"zkpot/benchmark/v1" + schema.digest + salt + struct.pack("<I", row_count)
+    digest = hashlib.sha256(header + features + labels + fractions).digest()
+    return Benchmark(schema, digest, rows, fraction_rows, labels)
 
 
 def parse_integer(name: str, value: Any, minimum: int, maximum: int) -> int:
@@ -153,8 +133,9 @@ def parse_statement(contents: bytes) -> Statement:
             bank_id=parse_integer("bank_id", context["bank_id"], 0, 2**32 - 1),
             bank_key=parse_digest("bank_key", context["bank_key"]),
             proof_version=parse_integer("proof_version", context.get("proof_version", 1), 1, 2),
-            feature_count=parse_integer("feature_count", architecture["feature_count"], 1, 128),
+            feature_count=parse_integer("feature_count", architecture["feature_count"], 1, 4096),
             hidden_widths=tuple(parse_integer("hidden width", width, 1, 128) for width in widths),
+            input_options=InputOptions(**architecture.get("input_options", {})),
             commitment=parse_digest("commitment", document["commitment"]),
             **{
                 name: parse_integer(name, count, 0, 2**32 - 1)

@@ -1,15 +1,16 @@
 """The widths of the integer model and the layout of the digit table (sections 3 and 4)."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
+
+from .errors import check_range
+from .inputs import Statement
 
 LANE_COUNT = 16
 LANE_VARIABLE_COUNT = 4
 SLOTS_PER_PLANE = 256
-WEIGHT_DIGIT_COUNT = 4
-WEIGHT_OFFSET = 128
-FEATURE_BITS = 13
-ACTIVATION_BITS_BY_HIDDEN_LAYER_COUNT = {1: 18, 2: 24, 3: 32}
+ACTIVATION_BITS_BY_HIDDEN_LAYER_COUNT = {0: 0, 1: 18, 2: 24, 3: 32}
+WIDE_ACTIVATION_BITS = 38
+MAX_COST = 506
 ROW_LIMIT_BY_COLUMN_VARIABLE_COUNT = {12: 16, 13: 32, 14: 64, 15: 128, 16: 1536, 17: 3072}
 MAX_COLUMN_VARIABLE_COUNT = 18
 
@@ -27,6 +28,8 @@ class Layer:
     input_group_count: int  # GI_l
     unit_count: int  # O_l
     output_group_count: int  # GO_l
+    weight_digit_count: int  # WD
+    weight_offset: int  # WB
     bias_bits: int  # S_l
     bias_digit_count: int  # E_l
     shift: int  # shift_l
@@ -35,9 +38,8 @@ class Layer:
     first_plane: int  # plane_l - R
 
     def get_weight_slot(self, group: int, unit: int, digit: int) -> int:
-        return (
-            self.first_weight_slot + WEIGHT_DIGIT_COUNT * (group * self.unit_count + unit) + digit
-        )
+        weight_index = group * self.unit_count + unit
+        return self.first_weight_slot + self.weight_digit_count * weight_index + digit
 
     def get_bias_slot(self, digit_group: int, unit: int) -> int:
         return self.first_bias_slot + digit_group * self.unit_count + unit
@@ -53,26 +55,30 @@ class Gate:
     sign_plane: int  # sign_t
 
 
-def build_layers(feature_count: int, hidden_widths: Sequence[int]) -> tuple[list[Layer], int]:
+def build_layers(statement: Statement) -> tuple[list[Layer], int]:
     """Returns the layers and the number of model slots, `wslot_L`."""
-    layers = []
-    input_count, input_bits, slot, plane = feature_count, FEATURE_BITS, 0, 0
+    hidden_widths, is_wide = statement.hidden_widths, statement.input_options.is_wide
+    input_bits, weight_digit_count = (26, 8) if is_wide else (13, 4)
+    weight_bits = 2 * weight_digit_count - 1
+    layers, input_count, slot, plane = [], statement.feature_count, 0, 0
+    cap = ACTIVATION_BITS_BY_HIDDEN_LAYER_COUNT[len(hidden_widths)]
     for index, unit_count in enumerate([*hidden_widths, 1]):
-        bias_bits = (input_bits + 7 + compute_ceil_log2(input_count)) | 1
-        shift = 0
-        if index < len(hidden_widths):
-            cap = ACTIVATION_BITS_BY_HIDDEN_LAYER_COUNT[len(hidden_widths)]
-            shift = max(0, bias_bits + 1 - cap)
+        bias_bits = (input_bits + weight_bits + compute_ceil_log2(input_count)) | 1
+        if index == 0 and not statement.is_format_1():
+            cap = WIDE_ACTIVATION_BITS if is_wide else cap + max(0, bias_bits - 25)
+        shift = max(0, bias_bits + 1 - cap) if index < len(hidden_widths) else 0
         input_group_count = divide_ceil(input_count, LANE_COUNT)
         layer = Layer(
             input_group_count=input_group_count,
             unit_count=unit_count,
             output_group_count=divide_ceil(unit_count, LANE_COUNT),
+            weight_digit_count=weight_digit_count,
+            weight_offset=2**weight_bits,
             bias_bits=bias_bits,
             bias_digit_count=(bias_bits + 1) // 2,
             shift=shift,
             first_weight_slot=slot,
-            first_bias_slot=slot + WEIGHT_DIGIT_COUNT * input_group_count * unit_count,
+            first_bias_slot=slot + weight_digit_count * input_group_count * unit_count,
             first_plane=plane,
         )
         layers.append(layer)
@@ -93,8 +99,8 @@ def choose_column_variable_count(row_count: int, value_plane_count: int) -> int:
 class Layout:
     """Everything that follows from the architecture and the benchmark's row count."""
 
-    def __init__(self, feature_count: int, hidden_widths: Sequence[int], row_count: int) -> None:
-        self.layers, slot_count = build_layers(feature_count, hidden_widths)
+    def __init__(self, statement: Statement, row_count: int) -> None:
+        self.layers, slot_count = build_layers(statement)
         self.model_plane_count = divide_ceil(slot_count, SLOTS_PER_PLANE)  # R
 
         output = self.layers[-1]
@@ -107,6 +113,11 @@ class Layout:
         self.plane_count = self.logit_planes.stop  # K
 
         value_planes = range(self.model_plane_count, self.plane_count)
+        if not statement.is_format_1():
+            first, input_count = self.layers[0], statement.feature_count
+            digit_count = input_count * first.unit_count * first.weight_digit_count
+            cost = len(value_planes) + input_count // 16 + digit_count // 2**14
+            check_range("verification cost", cost, 1, MAX_COST)
         self.column_variable_count = choose_column_variable_count(row_count, len(value_planes))  # c
         self.rows_per_plane = divide_ceil(LANE_COUNT * row_count, 2**self.column_variable_count)
         self.committed_rows = [(plane, 0) for plane in range(self.model_plane_count)] + [

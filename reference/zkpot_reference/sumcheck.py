@@ -31,12 +31,18 @@ class Sumcheck:
         self.claim = Expression()
 
     def reduce_constraints(
-        self, benchmark: Benchmark, statement: Statement, layout: Layout
+        self,
+        benchmark: Benchmark,
+        input_columns: list[list[int]],
+        statement: Statement,
+        layout: Layout,
     ) -> Expression:
         """Runs steps 2 to 12 and returns `d`, the claimed value of `D~(r)`."""
         tau = [self.transcript.draw_challenge() for _ in range(layout.variable_count)]
         sums = [self.transcript.read_scalar() for _ in range(statement.count_feature_sums())]
-        constraints = Constraints(benchmark, layout, tau, self.transcript.draw_challenge())
+        constraints = Constraints(
+            benchmark, input_columns, layout, tau, self.transcript.draw_challenge()
+        )
         for feature, value in enumerate(sums):
             check_equal(f"feature sum {feature}", value, constraints.feature_sums[feature])
         self.claim = Expression(constraints.compute_target(statement))

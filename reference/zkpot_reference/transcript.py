@@ -3,7 +3,8 @@
 import hashlib
 
 from .group import ELEMENT_LENGTH, ORDER, Point, decode_point, decode_scalar
-from .inputs import Benchmark, Reader, Statement
+from .inputs import Benchmark, Statement
+from .reader import Reader
 
 
 class Transcript:

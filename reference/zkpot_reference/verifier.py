@@ -7,13 +7,13 @@ from .errors import check_equal
 from .group import Point
 from .inputs import Benchmark, Statement, decode_benchmark, parse_statement
 from .layout import Layout
+from .network_inputs import list_input_columns
 from .opening import verify_opening
 from .sumcheck import Sumcheck
 from .transcript import Transcript
 
 
 def check_statement(benchmark: Benchmark, statement: Statement) -> None:
-    check_equal("feature count", statement.feature_count, benchmark.feature_count)
     positive_count = statement.true_positives + statement.false_negatives
     negative_count = statement.true_negatives + statement.false_positives
     check_equal("positive label count", positive_count, benchmark.labels.count(1))
@@ -27,7 +27,7 @@ def compute_model_commitment(
         b"zkpot/commitment/v1"
         + statement.bank_id.to_bytes(4, "little")
         + statement.encode_architecture()
-        + benchmark.schema_digest
+        + benchmark.schema.digest
         + b"".join(model_rows)
     ).digest()
 
@@ -35,7 +35,9 @@ def compute_model_commitment(
 def verify_proof(benchmark: Benchmark, statement: Statement, proof: bytes) -> None:
     """Raises `VerificationError` unless `proof` proves `statement` on `benchmark`."""
     check_statement(benchmark, statement)
-    layout = Layout(statement.feature_count, statement.hidden_widths, len(benchmark.rows))
+    input_columns = list_input_columns(benchmark, statement.input_options)
+    check_equal("input count", statement.feature_count, len(input_columns))
+    layout = Layout(statement, len(benchmark.rows))
     hint_length = statement.get_hint_length()
     expected_length = layout.get_proof_length(statement.count_feature_sums(), hint_length)
     check_equal("proof length", len(proof), expected_length)
@@ -46,7 +48,7 @@ def verify_proof(benchmark: Benchmark, statement: Statement, proof: bytes) -> No
     check_equal("model commitment", commitment.hex(), statement.commitment.hex())
 
     sumcheck = Sumcheck(transcript)
-    digit = sumcheck.reduce_constraints(benchmark, statement, layout)
+    digit = sumcheck.reduce_constraints(benchmark, input_columns, statement, layout)
     verify_opening(layout, hint_length, rows, sumcheck, digit)
 
 

@@ -19,7 +19,7 @@ const SAMPLING_DIVISOR: usize = 10;
 /// The source of the benchmarks and of the banks' private rows.
 pub enum Population {
     Synthetic { population: SyntheticPopulation, row_count: usize },
-    Files { benchmark: Benchmark, training_rows: QuantizedDataset, seed: u64 },
+    Files { benchmark: Box<Benchmark>, training_rows: QuantizedDataset, seed: u64 },
 }
 
 impl Population {
@@ -40,9 +40,8 @@ impl Population {
         );
         let schema = rows.fit_schema()?;
         let (training_rows, _) = read_quantized_dataset(training, &schema, label_column, &options)?;
-        let benchmark =
-            rows.quantize_rows(&schema).into_benchmark(schema, Benchmark::PUBLIC_SALT)?;
-        Ok(Self::Files { benchmark, training_rows, seed })
+        let benchmark = rows.to_benchmark(&schema, Benchmark::PUBLIC_SALT)?;
+        Ok(Self::Files { benchmark: benchmark.into(), training_rows, seed })
     }
 
     pub fn create_public_benchmark(&self) -> anyhow::Result<Benchmark> {
@@ -50,7 +49,7 @@ impl Population {
             Self::Synthetic { population, row_count } => {
                 Ok(population.generate_benchmark(0, *row_count, Benchmark::PUBLIC_SALT)?)
             }
-            Self::Files { benchmark, .. } => Ok(benchmark.clone()),
+            Self::Files { benchmark, .. } => Ok(Benchmark::clone(benchmark)),
         }
     }
 

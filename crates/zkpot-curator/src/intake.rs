@@ -12,7 +12,7 @@ use zkpot_files::{Access, FileError, create_directory};
 use zkpot_ledger::Digest;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::generate_secret;
-use zkpot_train::table::{TableOptions, read_quantized_dataset};
+use zkpot_train::table::{TableOptions, read_schema_dataset};
 
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event};
@@ -148,11 +148,9 @@ impl Intake {
 
     fn read_rows(&self, path: &Path, schema: &FeatureSchema) -> Result<Benchmark, String> {
         let (dataset, _) =
-            read_quantized_dataset(path, schema, schema.get_label_name(), &self.table_options)
+            read_schema_dataset(path, schema, schema.get_label_name(), &self.table_options)
                 .map_err(|error| error.kind.to_string())?;
-        dataset
-            .into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)
-            .map_err(|error| error.to_string())
+        dataset.to_benchmark(schema, Benchmark::PUBLIC_SALT).map_err(|error| error.to_string())
     }
 
     fn move_if_present(
@@ -178,9 +176,9 @@ fn select_new_rows(
     rows: &Benchmark,
     repeated_flags: &[bool],
 ) -> Result<(Benchmark, usize), String> {
-    let flagged_rows = rows.iter_rows().zip(rows.get_labels()).zip(repeated_flags);
-    let (features, labels): (Vec<_>, Vec<bool>) =
-        flagged_rows.filter_map(|(row, is_repeated)| (!is_repeated).then_some(row)).unzip();
+    let row_indexes =
+        Vec::from_iter((0..rows.get_row_count()).filter(|&index| !repeated_flags[index]));
+    let labels = Vec::from_iter(row_indexes.iter().map(|&index| rows.get_labels()[index]));
     let (row_count, repeated_count) = (rows.get_row_count(), rows.get_row_count() - labels.len());
     if repeated_count * 100 > row_count * MAX_REPEATED_PERCENT {
         return Err(format!(
@@ -191,8 +189,7 @@ fn select_new_rows(
     if !(labels.contains(&true) && labels.contains(&false)) {
         return Err("all of its new rows have the same label".to_owned());
     }
-    let benchmark =
-        Benchmark::new(rows.get_schema().clone(), generate_secret(), features.concat(), labels);
+    let benchmark = rows.select_rows(&row_indexes, generate_secret());
     Ok((benchmark.map_err(|error| error.to_string())?, repeated_count))
 }
 

@@ -7,6 +7,7 @@ mod architecture;
 mod benchmark;
 mod family;
 mod forest;
+mod inputs;
 mod model;
 mod schema;
 mod score;
@@ -18,6 +19,10 @@ pub use family::{Model, PrivateModel};
 pub use forest::{
     Forest, ForestError, ForestShape, ForestShapeError, MARGIN_BITS, Node, Predicate, Slot, Split,
     SplitTest, Tree, TreeError,
+};
+pub use inputs::{
+    INPUT_UNIT, Input, InputGroup, InputKind, InputOptions, NetworkInputs, WIDE_INPUT_BITS,
+    WIDE_INPUT_SCALE, compute_logarithm,
 };
 pub use model::{IntegerLayer, IntegerModel, ModelError};
 pub use schema::{
@@ -34,6 +39,8 @@ pub const MAX_ROW_COUNT: usize = 1 << 20;
 pub const MAX_FEATURE_COUNT: usize = 512;
 /// The largest number of features in a schema of format 1, and under rules version 1.
 pub const MAX_FORMAT_1_FEATURE_COUNT: usize = 128;
+/// The largest number of inputs of a network.
+pub const MAX_INPUT_COUNT: usize = 4096;
 /// The largest number of hidden layers.
 pub const MAX_HIDDEN_LAYER_COUNT: usize = 3;
 /// The largest number of units in one hidden layer.

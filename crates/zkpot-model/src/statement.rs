@@ -5,13 +5,10 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Architecture, ConfusionMatrix, ForestShape};
+use crate::{Architecture, ConfusionMatrix, FeatureSchema, ForestShape, ModelError};
 
 /// An upper bound on the length in bytes of a proof, for any model and benchmark.
 pub const MAX_PROOF_LENGTH: usize = 1 << 20;
-
-/// The number of digits that one unit of verification cost stands for.
-const DIGITS_PER_COST_UNIT: u32 = 16;
 
 /// The protocol that a proof follows. Model commitments are the same in all versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,30 +67,23 @@ pub enum ModelShape {
 }
 
 impl ModelShape {
-    /// Returns the number of inputs.
-    pub fn get_feature_count(&self) -> usize {
-        match self {
-            Self::Network(architecture) => architecture.get_feature_count(),
+    /// Checks that a model of this shape takes the inputs that `schema` provides.
+    pub fn check_schema(&self, schema: &FeatureSchema) -> Result<(), ModelError> {
+        let expected = match self {
+            Self::Network(architecture) => return architecture.list_inputs(schema).map(drop),
             Self::Forest(shape) => shape.get_feature_count(),
-        }
+        };
+        let actual = schema.get_feature_count();
+        (actual == expected).then_some(()).ok_or(ModelError::FeatureCount { expected, actual })
     }
 
     /// Returns the committed digits per benchmark row, in units of 16. Proof length and
     /// verification time grow with the product of this cost and the row count.
     pub fn estimate_verification_cost(&self) -> u32 {
-        let architecture = match self {
-            Self::Network(architecture) => architecture,
-            Self::Forest(shape) => return shape.estimate_verification_cost(),
-        };
-        let layers = architecture.get_layer_shapes();
-        let (output_layer, hidden_layers) = layers.split_last().expect("there is an output layer");
-        let count_digits = |sum_bits: u32| sum_bits.div_ceil(2) + 1;
-        let hidden_costs = hidden_layers.iter().map(|layer| {
-            (layer.output_count as u32).div_ceil(DIGITS_PER_COST_UNIT)
-                * count_digits(layer.sum_bits)
-        });
-        hidden_costs.sum::<u32>()
-            + count_digits(output_layer.sum_bits).div_ceil(DIGITS_PER_COST_UNIT)
+        match self {
+            Self::Network(architecture) => architecture.estimate_verification_cost(),
+            Self::Forest(shape) => shape.estimate_verification_cost(),
+        }
     }
 }
 

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use zkpot_files::FileFormat;
-use zkpot_model::{Architecture, Benchmark, ForestShape, ModelShape};
+use zkpot_model::{Architecture, Benchmark, ForestShape, InputOptions, ModelShape};
 use zkpot_proof::testing::{
     CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark,
-    generate_code_benchmark, generate_forest, generate_model,
+    generate_code_benchmark, generate_forest, generate_model, generate_network, generate_table,
 };
 use zkpot_proof::{ProofVersion, Prover, Statement, Verifier};
 
@@ -104,7 +104,41 @@ fn main() -> Result<()> {
     let output_directory = std::env::args_os().nth(1).map(PathBuf::from);
     let output_directory = output_directory.ok_or("usage: write_test_vectors OUTPUT_DIRECTORY")?;
     write_forest_vectors(&output_directory.join("forest"))?;
-    PROOF_VERSIONS.into_iter().try_for_each(|version| write_vectors(&output_directory, version))
+    PROOF_VERSIONS.into_iter().try_for_each(|version| write_vectors(&output_directory, version))?;
+    write_table_vectors(&output_directory.join("v2"))
+}
+
+/// Writes a vector for each set of input options on a benchmark of format 2. Its invalid form has
+/// missing flags in place of logarithms, or the reverse.
+fn write_table_vectors(output_directory: &Path) -> Result<()> {
+    const DIMENSIONS: [(usize, &[usize]); 8] = [
+        (50, &[3]),
+        (5, &[17, 2]),
+        (200, &[]),
+        (40, &[2, 2, 2]),
+        (2, &[128, 2]),
+        (30, &[16]),
+        (5, &[]),
+        (8, &[3, 18, 2]),
+    ];
+    for (bits, (feature_count, hidden_widths)) in (0..).zip(DIMENSIONS) {
+        let (options, distribution) = (InputOptions::from_bits(bits), ValueDistribution::Uniform);
+        let benchmark = Arc::new(generate_table(150, feature_count, distribution, 1));
+        let model =
+            generate_network(benchmark.get_schema(), hidden_widths, options, distribution, 2);
+        let (statement, proof) =
+            Prover::new(benchmark.clone()).prove(&build_context(ProofVersion::V2), &model)?;
+        let mut vector = Vector { benchmark, statement, proof };
+        write_vector(&output_directory.join(format!("valid/input-options-{bits}")), &vector, true)?;
+        let (schema, options) = (vector.benchmark.get_schema(), InputOptions::from_bits(bits ^ 3));
+        vector.statement.shape = Architecture::for_schema(schema, hidden_widths, options)?.into();
+        write_vector(
+            &output_directory.join(format!("invalid/input-options-{bits}")),
+            &vector,
+            false,
+        )?;
+    }
+    Ok(())
 }
 
 fn write_forest_vectors(output_directory: &Path) -> Result<()> {

@@ -4,14 +4,20 @@
 //! a weight within its block and a weight of the block, so the inner loop multiplies no two field
 //! elements.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use ark_ff::{BigInt, Field as _, PrimeField};
 use pulp::bytemuck::{cast_slice, cast_slice_mut};
 use pulp::{Arch, Simd, WithSimd};
-use zkpot_model::{Benchmark, FEATURE_BITS};
+use zkpot_model::{Benchmark, FEATURE_BITS, InputOptions, NetworkInputs, WIDE_INPUT_BITS};
 
 use crate::field::{Field, ZERO, compute_inner_product};
 use crate::multilinear::build_eq_table;
 
+/// A wide input is summed as two limbs with the magnitude of a narrow one.
+pub(crate) const INPUT_LIMB_BITS: u32 = FEATURE_BITS - 1;
+const _: () = assert!(WIDE_INPUT_BITS == 2 * INPUT_LIMB_BITS);
 /// The labels are read as a matrix with this many column bits.
 const LABEL_COLUMN_BITS: usize = 7;
 const BLOCK_BITS: usize = 11;
@@ -35,50 +41,92 @@ const _: () =
 
 /// A benchmark's sums, in which row `i` has the weight `eq(point, i)`.
 pub(crate) trait BenchmarkSums {
-    /// Returns the weighted sum of each feature.
-    fn sum_features(&self, point: &[Field]) -> Vec<Field>;
+    /// Returns the weighted sum of each input of a network that has `options`.
+    fn sum_features(&self, options: InputOptions, point: &[Field]) -> Vec<Field>;
 
     /// Returns the sum of the weights of the positive rows.
     fn sum_labels(&self, point: &[Field]) -> Field;
 
     /// Returns whether `sums` is the result of [`Self::sum_features`].
-    fn are_feature_sums_correct(&self, point: &[Field], sums: &[Field]) -> bool {
-        self.sum_features(point) == sums
+    fn are_feature_sums_correct(
+        &self,
+        options: InputOptions,
+        point: &[Field],
+        sums: &[Field],
+    ) -> bool {
+        self.sum_features(options, point) == sums
     }
 }
 
 /// The implementation of the prover and of the reference backend. It has no secret.
 impl BenchmarkSums for Benchmark {
-    fn sum_features(&self, point: &[Field]) -> Vec<Field> {
-        sum_columns(self.get_features(), self.get_feature_count(), point)
+    fn sum_features(&self, options: InputOptions, point: &[Field]) -> Vec<Field> {
+        let inputs = NetworkInputs::new(self.get_schema(), options);
+        let (row_count, block_length) = (self.get_row_count(), 1 << BLOCK_BITS);
+        let blocks = (0..row_count).step_by(block_length).map(|start| {
+            compute_input_limbs(self, &inputs, start..row_count.min(start + block_length))
+        });
+        sum_columns(blocks, inputs.get_inputs().len(), point)
     }
 
     fn sum_labels(&self, point: &[Field]) -> Field {
         let (column_point, row_point) = point.split_at(LABEL_COLUMN_BITS);
-        let sums = sum_columns(self.get_labels(), 1 << LABEL_COLUMN_BITS, row_point);
+        let blocks = self.get_labels().chunks(1 << (BLOCK_BITS + LABEL_COLUMN_BITS));
+        let sums =
+            sum_columns(blocks.map(|block| vec![block.into()]), 1 << LABEL_COLUMN_BITS, row_point);
         compute_inner_product(&sums, &build_eq_table(column_point))
     }
 }
 
-/// Returns the weighted sum of each column of a row-major matrix, whose last row may be short.
-/// Entries have at most [`FEATURE_BITS`] bits.
-fn sum_columns<T: Copy + Into<f64>>(
-    entries: &[T],
+/// Returns the `inputs` of the rows at `row_indexes`, as one row-major matrix for each limb: one if
+/// they are narrow, and the low and the high limb if they are wide.
+pub(crate) fn compute_input_limbs<'a>(
+    benchmark: &'a Benchmark,
+    inputs: &NetworkInputs,
+    row_indexes: Range<usize>,
+) -> Vec<Cow<'a, [i16]>> {
+    let input_count = inputs.get_inputs().len();
+    if benchmark.get_schema().get_format_version() == 1 {
+        let features = benchmark.get_features();
+        return vec![
+            features[row_indexes.start * input_count..row_indexes.end * input_count].into(),
+        ];
+    }
+    let (mut low, mut high) = (Vec::with_capacity(row_indexes.len() * input_count), Vec::new());
+    for start in row_indexes.clone().step_by(1 << BLOCK_BITS) {
+        let end = row_indexes.end.min(start + (1 << BLOCK_BITS));
+        let values = inputs.compute_benchmark_rows(benchmark, start..end);
+        if inputs.is_wide() {
+            low.extend(values.iter().map(|value| (value & ((1 << INPUT_LIMB_BITS) - 1)) as i16));
+            high.extend(values.iter().map(|value| (value >> INPUT_LIMB_BITS) as i16));
+        } else {
+            low.extend(values.iter().map(|&value| value as i16));
+        }
+    }
+    if inputs.is_wide() { vec![low.into(), high.into()] } else { vec![low.into()] }
+}
+
+/// Returns the weighted sum of each column of a row-major matrix, whose last row may be short. Each
+/// of `blocks` has `2^BLOCK_BITS` rows, as limbs of at most [`FEATURE_BITS`] bits.
+fn sum_columns<'a, T: Copy + Into<f64> + 'a>(
+    blocks: impl Iterator<Item = Vec<Cow<'a, [T]>>>,
     column_count: usize,
     point: &[Field],
 ) -> Vec<Field> {
     let (row_point, block_point) = point.split_at(point.len().min(BLOCK_BITS));
     let row_limbs: Vec<Limbs> = build_eq_table(row_point).iter().map(split_limbs).collect();
-    let blocks = entries.chunks(row_limbs.len() * column_count);
     let part_weights =
         [0, 3, 6].map(|limb| Field::from(2).pow([(MONTGOMERY_BITS + limb * LIMB_BITS) as u64]));
     let mut sums = vec![ZERO; column_count];
-    for (entries, block_weight) in blocks.zip(build_eq_table(block_point)) {
-        let block = Block { entries, column_count, row_limbs: &row_limbs };
-        let weights = part_weights.map(|weight| weight * block_weight);
-        for (sum, limbs) in sums.iter_mut().zip(Arch::new().dispatch(block)) {
-            let parts = std::array::from_fn(|index| join_limbs(&limbs.as_chunks().0[index]));
-            *sum += Field::sum_of_products(&parts, &weights);
+    for (input_limbs, mut block_weight) in blocks.zip(build_eq_table(block_point)) {
+        for entries in &input_limbs {
+            let block = Block { entries, column_count, row_limbs: &row_limbs };
+            let weights = part_weights.map(|weight| weight * block_weight);
+            for (sum, limbs) in sums.iter_mut().zip(Arch::new().dispatch(block)) {
+                let parts = std::array::from_fn(|index| join_limbs(&limbs.as_chunks().0[index]));
+                *sum += Field::sum_of_products(&parts, &weights);
+            }
+            block_weight *= Field::from(1 << INPUT_LIMB_BITS);
         }
     }
     sums
@@ -201,7 +249,7 @@ mod tests {
     use super::*;
     use crate::field::iter_powers;
     use crate::multilinear::evaluate_table;
-    use crate::testing::{ValueDistribution, generate_benchmark};
+    use crate::testing::{ValueDistribution, generate_benchmark, generate_table};
 
     #[test]
     fn sums_match_the_multilinear_extensions() {
@@ -209,12 +257,30 @@ mod tests {
         for distribution in ValueDistribution::ALL {
             for (row_count, feature_count) in [(1, 1), (1024, 3), (9001, 30)] {
                 let benchmark = generate_benchmark(row_count, feature_count, distribution, 1);
-                for (feature, sum) in benchmark.sum_features(&point).into_iter().enumerate() {
+                let sums = benchmark.sum_features(InputOptions::default(), &point);
+                for (feature, sum) in sums.into_iter().enumerate() {
                     let column: Vec<_> = benchmark.iter_rows().map(|r| r[feature].into()).collect();
                     assert_eq!(sum, evaluate_table(&column, &point));
                 }
                 let labels: Vec<_> = benchmark.get_labels().iter().map(|&y| y.into()).collect();
                 assert_eq!(benchmark.sum_labels(&point), evaluate_table(&labels, &point));
+            }
+        }
+    }
+
+    #[test]
+    fn sums_of_all_inputs_of_a_table_match_the_multilinear_extensions() {
+        let point: Vec<Field> = iter_powers(-Field::from(u128::MAX)).skip(2).take(12).collect();
+        for distribution in ValueDistribution::ALL {
+            let benchmark = generate_table(2049, 5, distribution, 1);
+            for options in (0..InputOptions::COUNT).map(InputOptions::from_bits) {
+                let inputs = NetworkInputs::new(benchmark.get_schema(), options);
+                let values = inputs.compute_benchmark_rows(&benchmark, 0..2049);
+                let expected = (0..inputs.get_inputs().len()).map(|index| {
+                    let column = values[index..].iter().step_by(inputs.get_inputs().len());
+                    evaluate_table(&Vec::from_iter(column.map(|&value| value.into())), &point)
+                });
+                assert_eq!(benchmark.sum_features(options, &point), Vec::from_iter(expected));
             }
         }
     }

@@ -8,7 +8,8 @@ pub(crate) struct ProofFormat {
     /// The number of folding rounds that follow the hint.
     pub hint_bits: usize,
     /// With up to this many features, the prover sends their sums, which are cheaper to check than
-    /// to compute. More sums would make a proof longer than one of version 1.
+    /// to compute. More sums would make a proof longer than one of version 1. An architecture
+    /// beyond format 1 has no such limit.
     pub max_feature_sum_count: usize,
 }
 

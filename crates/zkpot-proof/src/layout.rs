@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use zkpot_model::{Architecture, LayerShape};
+use zkpot_model::{Architecture, InputOptions, LayerShape};
 
 use crate::field::Field;
 use crate::format::ProofFormat;
@@ -15,9 +15,6 @@ use crate::format::ProofFormat;
 pub(crate) const LANE_BITS: usize = 4;
 pub(crate) const LANE_COUNT: usize = 1 << LANE_BITS;
 pub(crate) const SLOTS_PER_PLANE: usize = 256;
-pub(crate) const DIGITS_PER_WEIGHT: usize = 4;
-/// The table holds `weight + WEIGHT_OFFSET`.
-pub(crate) const WEIGHT_OFFSET: i64 = 128;
 /// The number of coefficients of a sumcheck round's polynomial.
 pub(crate) const COEFFICIENT_COUNT: usize = 6;
 /// The length of an encoded point or scalar.
@@ -48,6 +45,11 @@ impl LayerLayout {
         self.shape.sum_bits.div_ceil(2) as usize
     }
 
+    /// Returns the number of digits of `weight + shape.get_weight_bound()`.
+    pub fn get_weight_digit_count(&self) -> usize {
+        self.shape.weight_bits as usize / 2
+    }
+
     pub fn get_input_group_count(&self) -> usize {
         self.shape.input_count.div_ceil(LANE_COUNT)
     }
@@ -56,10 +58,10 @@ impl LayerLayout {
         self.shape.output_count.div_ceil(LANE_COUNT)
     }
 
-    /// Returns the first slot of the weights from `input_group`. Slot `4 * unit + digit` from
-    /// there holds that digit of the weights into `unit`, with one input in each lane.
+    /// Returns the first slot of the weights from `input_group`. From there, each unit has one slot
+    /// for each digit of its weights, with one input in each lane.
     pub fn get_weight_slot(&self, input_group: usize) -> usize {
-        self.first_slot + input_group * self.shape.output_count * DIGITS_PER_WEIGHT
+        self.first_slot + input_group * self.shape.output_count * self.get_weight_digit_count()
     }
 
     /// Returns the number of slots that one bias occupies.
@@ -98,6 +100,9 @@ impl LayerLayout {
 pub(crate) struct Layout {
     /// The hidden layers followed by the output layer.
     pub layers: Vec<LayerLayout>,
+    pub input_options: InputOptions,
+    /// Whether format 1 can hold the architecture.
+    pub is_format_1: bool,
     /// The number of benchmark rows.
     pub sample_count: usize,
     pub model_plane_count: usize,
@@ -122,7 +127,17 @@ impl Layout {
         }
         let plane_count = layers[layers.len() - 1].get_logit_planes().end;
         let column_bits = choose_column_bits(plane_count - model_plane_count, sample_count);
-        Self { layers, sample_count, model_plane_count, plane_count, column_bits }
+        let (input_options, is_format_1) =
+            (architecture.get_input_options(), architecture.is_format_1());
+        Self {
+            layers,
+            input_options,
+            is_format_1,
+            sample_count,
+            model_plane_count,
+            plane_count,
+            column_bits,
+        }
     }
 
     pub fn get_hidden_layers(&self) -> &[LayerLayout] {
@@ -164,7 +179,7 @@ impl Layout {
     /// Returns the number of scalars that follow the rows in a proof.
     pub fn count_feature_sums(&self, format: ProofFormat) -> usize {
         let count = self.layers[0].shape.input_count;
-        if count <= format.max_feature_sum_count { count } else { 0 }
+        if count <= format.max_feature_sum_count || !self.is_format_1 { count } else { 0 }
     }
 
     pub fn get_proof_length(&self, format: ProofFormat) -> usize {

@@ -3,8 +3,9 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zkpot_model::{
-    Architecture, Benchmark, FeatureColumn, FeatureSchema, IntegerLayer, IntegerModel,
-    MAX_FEATURE_MAGNITUDE, PrivateModel,
+    Architecture, Benchmark, ColumnEncoding, FeatureColumn, FeatureSchema, InputOptions,
+    IntegerLayer, IntegerModel, Knot, Knots, MAX_FEATURE_MAGNITUDE, MISSING_CODE, PrivateModel,
+    to_feature,
 };
 
 use crate::field::encode_field;
@@ -80,6 +81,56 @@ pub fn generate_benchmark(
     Benchmark::new(schema, Benchmark::PUBLIC_SALT, features, labels).expect("row count")
 }
 
+/// Returns a benchmark of format 2 with random labels. Its columns are in turn numeric, numeric with
+/// fractions and categorical, and a tenth of the cells is missing if `distribution` is uniform.
+///
+/// # Panics
+///
+/// Panics if a dimension is outside its limits.
+pub fn generate_table(
+    row_count: usize,
+    feature_count: usize,
+    distribution: ValueDistribution,
+    seed: u64,
+) -> Benchmark {
+    const CATEGORY_COUNT: usize = 3;
+    let mut rng = StdRng::seed_from_u64(seed);
+    // The ends exceed the range of wide inputs, and the middle knots lie within that of narrow ones.
+    let knots = [(-1e6, 0), (-30.0, 2000), (0.0, 7001), (2000.5, 15000), (1e12, Knots::MAX_CODE)];
+    let knots = Knots::new(knots.map(|(value, code)| Knot { value, code }).into()).expect("knots");
+    let columns = (0..feature_count).map(|index| match (format!("x{index}"), index % 3) {
+        (name, 2) => FeatureColumn::new_categorical(
+            name,
+            (0..CATEGORY_COUNT).map(|k| k.to_string()).collect(),
+        ),
+        (name, remainder) => {
+            let encoding =
+                ColumnEncoding::Numeric { knots: knots.clone(), has_fractions: remainder == 1 };
+            FeatureColumn { name, centre: 7.3, step: 0.37, encoding }
+        }
+    });
+    let schema = FeatureSchema::new(columns.collect(), "label".into()).expect("feature count");
+    let columns = schema.get_columns().iter().cycle().take(row_count * feature_count);
+    let features = columns.map(|column| {
+        if distribution == ValueDistribution::Uniform && rng.random_bool(0.1) {
+            return to_feature(MISSING_CODE);
+        }
+        to_feature(match column.get_categories() {
+            Some(_) => {
+                column.encode_value(
+                    distribution.sample_value(0, CATEGORY_COUNT as i64, &mut rng) as f64
+                )
+            }
+            None => distribution.sample_value(0, Knots::MAX_CODE.into(), &mut rng) as u16,
+        })
+    });
+    let features = features.collect();
+    let fractions = (0..row_count * schema.get_fraction_count()).map(|_| rng.random()).collect();
+    let labels = (0..row_count).map(|_| rng.random()).collect();
+    Benchmark::with_fractions(schema, Benchmark::PUBLIC_SALT, features, labels, fractions)
+        .expect("row count")
+}
+
 /// Returns a model for `schema` whose parameters and blinding seed follow from `seed`.
 ///
 /// # Panics
@@ -91,12 +142,28 @@ pub fn generate_model(
     distribution: ValueDistribution,
     seed: u64,
 ) -> PrivateModel {
+    generate_network(schema, hidden_widths, InputOptions::default(), distribution, seed)
+}
+
+/// Equals [`generate_model`] for a network with `input_options`.
+///
+/// # Panics
+///
+/// Panics if the architecture is outside its limits.
+pub fn generate_network(
+    schema: &FeatureSchema,
+    hidden_widths: &[usize],
+    input_options: InputOptions,
+    distribution: ValueDistribution,
+    seed: u64,
+) -> PrivateModel {
     let mut rng = StdRng::seed_from_u64(seed);
     let architecture =
-        Architecture::new(schema.get_feature_count(), hidden_widths).expect("hidden widths");
+        Architecture::for_schema(schema, hidden_widths, input_options).expect("limits");
     let layers = architecture.get_layer_shapes().into_iter().map(|shape| {
+        let bound = shape.get_weight_bound();
         let weights = (0..shape.input_count * shape.output_count)
-            .map(|_| distribution.sample_value(-128, 127, &mut rng) as i8)
+            .map(|_| distribution.sample_value(-bound, bound - 1, &mut rng) as i16)
             .collect();
         let bound = match distribution {
             ValueDistribution::Uniform => 1 << 12,

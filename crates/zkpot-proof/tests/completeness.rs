@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use zkpot_model::{Benchmark, PrivateModel};
+use zkpot_model::{Benchmark, InputOptions, PrivateModel};
 use zkpot_proof::testing::{
     PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+    generate_network, generate_table,
 };
 use zkpot_proof::{Prover, Verifier, compute_commitment, get_proof_length};
 
@@ -47,6 +48,33 @@ proptest! {
     ) {
         let benchmark = generate_benchmark(row_count, feature_count, feature_distribution, seed);
         let model = generate_model(benchmark.get_schema(), &widths, parameter_distribution, !seed);
+        assert_proves_reference_score(benchmark, &model);
+    }
+
+    #[test]
+    fn proves_the_reference_score_for_any_table_and_input_options(
+        row_count in prop_oneof![1..=20usize, 2040..=2060usize],
+        feature_count in prop_oneof![3 => 1..=33usize, 1 => 1..=512usize],
+        widths in prop::collection::vec(1..=20usize, 0..=3),
+        option_bits in 0..InputOptions::COUNT,
+        feature_distribution in select(&ValueDistribution::ALL[..4]),
+        parameter_distribution in select(&ValueDistribution::ALL[..]),
+        seed: u64,
+    ) {
+        let benchmark = generate_table(row_count, feature_count, feature_distribution, seed);
+        let options = InputOptions::from_bits(option_bits);
+        let model = generate_network(benchmark.get_schema(), &widths, options, parameter_distribution, !seed);
+        assert_proves_reference_score(benchmark, &model);
+    }
+}
+
+/// Both inputs are at the end of their range, and the second layer has the widest sums of all.
+#[test]
+fn proves_a_wide_network_at_its_largest_values() {
+    for distribution in [ValueDistribution::Maximum, ValueDistribution::Minimum] {
+        let benchmark = generate_table(3, 2, distribution, 1);
+        let options = InputOptions { is_wide: true, ..InputOptions::default() };
+        let model = generate_network(benchmark.get_schema(), &[128, 17], options, distribution, 2);
         assert_proves_reference_score(benchmark, &model);
     }
 }

@@ -76,7 +76,10 @@ fn rejects_wrong_class_totals() {
 fn rejects_wrong_feature_count() {
     let architecture = Architecture::new(6, &[12]).unwrap();
     let result = verify_changed(|statement, _| statement.shape = architecture.clone().into());
-    assert_eq!(result, Err(VerifyError::FeatureCount { expected: 5, actual: 6 }));
+    assert_eq!(
+        result,
+        Err(zkpot_model::ModelError::FeatureCount { expected: 6, actual: 5 }.into())
+    );
 }
 
 #[test]

@@ -3,16 +3,24 @@
 
 use std::fmt;
 
-use ndarray::{Array1, Array2, ArrayView1, Axis};
-use zkpot_model::{Benchmark, FeatureColumn, MAX_FEATURE_MAGNITUDE};
+use ndarray::{Array1, Array2, Axis};
+use zkpot_model::{
+    Benchmark, FeatureColumn, Input, InputKind, InputOptions, MAX_FEATURE_MAGNITUDE, MISSING_CODE,
+    NetworkInputs, WIDE_INPUT_BITS, WIDE_INPUT_SCALE, to_code,
+};
 
 use crate::original_values::OriginalRows;
-use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork, view_features};
+use crate::source_network::CellFunction;
+use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork};
 
 /// A model is refused if it changes more than this many rows, and more than one in
 /// [`FLAGGED_ROWS_PER_CHANGE`] of the rows that either model predicts positive.
 const TOLERATED_CHANGE_COUNT: usize = 5;
 const FLAGGED_ROWS_PER_CHANGE: usize = 10;
+/// A network is worth the cost of 16-bit weights if it changes over one in this many flagged rows,
+/// or over one in [`ROWS_PER_NARROW_CHANGE`] of all rows.
+const FLAGGED_ROWS_PER_NARROW_CHANGE: usize = 33;
+const ROWS_PER_NARROW_CHANGE: usize = 100;
 /// The number of changed rows on which the causes are measured.
 const SAMPLE_ROW_COUNT: usize = 256;
 /// A cause is named if it moves the logits by at least this share of what the largest cause does.
@@ -38,10 +46,10 @@ struct ColumnLoss {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Cause {
-    RoundedValue,
-    ClampedValue,
+    RoundedValue { step: f64 },
+    ClampedValue { radius: f64 },
     MissingValue,
-    RoundedWeight,
+    RoundedWeight { bits: u32 },
     SplitWithinCode,
     UnnamedCategory,
     FilledValue,
@@ -61,11 +69,10 @@ pub fn check_fidelity(
     }
     let stride = changed_row_count.div_ceil(SAMPLE_ROW_COUNT);
     let row_indexes = Vec::from_iter(changed_row_indexes.iter().copied().step_by(stride));
-    let features = view_features(benchmark).select(Axis(0), &row_indexes);
     let mut losses = match source {
         SourceModel::Network(network) => {
             let rows = OriginalRows::new(benchmark, original_values, Some(network));
-            measure_losses(network, benchmark, &rows.select_rows(&row_indexes), &features)
+            measure_losses(network, benchmark, &rows, &row_indexes)
         }
         SourceModel::Forest(forest) => {
             let rows = OriginalRows::new(benchmark, original_values, None);
@@ -83,6 +90,16 @@ pub fn check_fidelity(
         is_estimated: original_values.is_none(),
         losses,
     })
+}
+
+impl Evaluation {
+    /// Returns whether so many predictions changed that a wide network is worth its cost.
+    pub fn needs_more_precision(&self) -> bool {
+        let changed_count = self.changed_row_indexes.len();
+        changed_count > TOLERATED_CHANGE_COUNT
+            && (changed_count * FLAGGED_ROWS_PER_NARROW_CHANGE > self.flagged_row_count
+                || changed_count * ROWS_PER_NARROW_CHANGE > self.predictions.len())
+    }
 }
 
 fn exceeds_tolerance(changed_row_count: usize, flagged_row_count: usize) -> bool {
@@ -115,58 +132,119 @@ fn group_forest_losses(
 fn measure_losses(
     source: &SourceNetwork,
     benchmark: &Benchmark,
-    values: &Array2<f64>,
-    features: &Array2<i16>,
+    rows: &OriginalRows,
+    row_indexes: &[usize],
 ) -> Vec<ColumnLoss> {
     let schema = benchmark.get_schema();
-    let inputs = source.convert_values(values.clone(), schema);
-    let weights = &source.network.get_layers()[0].weights;
-    let sums = source.network.get_layers()[0].compute_outputs(&inputs);
+    let (reader, values) = (source.create_reader(schema, rows), rows.select_rows(row_indexes));
+    let variables = reader.convert_rows(&values);
+    let first_layer = &source.network.get_layers()[0];
+    let sums = first_layer.compute_outputs(&variables);
     let logits = source.network.complete_logits(sums.clone());
-    let measure_effect = |row_factors: Array1<f64>, unit_factors: ArrayView1<f64>| {
-        let changed_sums = &sums + &(row_factors.insert_axis(Axis(1)) * unit_factors);
-        (source.network.complete_logits(changed_sums) - &logits).abs().sum()
+    let measure_effect = |errors: Array2<f64>| {
+        (source.network.complete_logits(errors + &sums) - &logits).abs().sum()
     };
-    // The network's input for the quantized feature 0, and its change per quantized step.
-    let get_scale = |column: &FeatureColumn| {
-        if source.inputs.is_some() { (column.centre, column.step) } else { (0.0, 1.0) }
-    };
-    let steps = Array1::from_iter(schema.get_columns().iter().map(|column| get_scale(column).1));
-    let weight_errors = compute_rounding_errors(weights * steps.insert_axis(Axis(1)));
+
+    let folded_model = source.to_schema_units(schema).expect("the model has been quantized");
+    let architecture = folded_model.get_architecture();
+    let (options, bits) =
+        (architecture.get_input_options(), architecture.get_layer_shapes()[0].weight_bits);
+    let weight_errors = compute_rounding_errors(folded_model.get_layers()[0].weights.clone(), bits);
+    let inputs = NetworkInputs::new(schema, options);
+    let input_rows =
+        row_indexes.iter().flat_map(|&row| inputs.compute_benchmark_rows(benchmark, row..row + 1));
+    let input_rows = Array1::from_iter(input_rows.map(f64::from))
+        .into_shape_with_order((row_indexes.len(), inputs.get_inputs().len()))
+        .expect("rows are complete");
 
     let mut losses = Vec::new();
-    for (index, column) in schema.get_columns().iter().enumerate() {
-        let (centre, step) = get_scale(column);
-        let quantized_values = features.column(index).mapv(f64::from);
-        let errors = centre + step * &quantized_values - inputs.column(index);
-        for cause in [Cause::RoundedValue, Cause::ClampedValue, Cause::MissingValue] {
-            let errors = Array1::from_shape_fn(errors.len(), |row| {
-                let has_cause =
-                    classify_value(values[(row, index)], features[(row, index)]) == cause;
-                if has_cause { errors[row] } else { 0.0 }
+    for (column_index, column) in schema.get_columns().iter().enumerate() {
+        let is_of_column = |&index: &usize| inputs.get_inputs()[index].column_index == column_index;
+        let input_indexes = Vec::from_iter((0..inputs.get_inputs().len()).filter(is_of_column));
+        let column_inputs = input_rows.select(Axis(1), &input_indexes);
+        let effect =
+            measure_effect(column_inputs.dot(&weight_errors.select(Axis(0), &input_indexes)));
+        losses.push(ColumnLoss {
+            column: column.clone(),
+            cause: Cause::RoundedWeight { bits },
+            effect,
+        });
+
+        let has_value =
+            inputs.get_inputs()[input_indexes[0]] == Input { column_index, kind: InputKind::Value };
+        let mut errors: Vec<(Cause, Array2<f64>)> = Vec::new();
+        for (row, &row_index) in row_indexes.iter().enumerate() {
+            let code = to_code(
+                benchmark.get_features()[row_index * schema.get_feature_count() + column_index],
+            );
+            let (cause, rounded_value) = match has_value {
+                true => classify_number(
+                    column,
+                    options,
+                    values[(row, column_index)],
+                    code,
+                    column_inputs[(row, 0)],
+                ),
+                false if code == zkpot_model::OTHER_CATEGORY_CODE => {
+                    (Cause::UnnamedCategory, f64::INFINITY)
+                }
+                false => continue,
+            };
+            let position = errors.iter().position(|entry| entry.0 == cause).unwrap_or_else(|| {
+                errors.push((cause, Array2::zeros(sums.dim())));
+                errors.len() - 1
             });
-            let effect = measure_effect(errors, weights.row(index));
-            losses.push(ColumnLoss { column: column.clone(), cause, effect });
+            for (index, variable) in reader.variables.iter().enumerate() {
+                // A logarithm is rounded from the code, and not from the value's input.
+                let is_rounded = variable.function != CellFunction::Logarithm;
+                if variable.column_index == column_index && is_rounded {
+                    let error =
+                        reader.compute_variable(index, rounded_value) - variables[(row, index)];
+                    errors[position]
+                        .1
+                        .row_mut(row)
+                        .scaled_add(error, &first_layer.weights.row(index));
+                }
+            }
         }
-        let effect = measure_effect(quantized_values, weight_errors.row(index));
-        losses.push(ColumnLoss { column: column.clone(), cause: Cause::RoundedWeight, effect });
+        losses.extend(errors.into_iter().map(|(cause, errors)| ColumnLoss {
+            column: column.clone(),
+            cause,
+            effect: measure_effect(errors),
+        }));
     }
     losses
 }
 
-fn classify_value(value: f64, feature: i16) -> Cause {
-    match feature.abs() {
+/// Returns why the network's `input` may differ from `value`, and the value that it stands for.
+fn classify_number(
+    column: &FeatureColumn,
+    options: InputOptions,
+    value: f64,
+    code: u16,
+    input: f64,
+) -> (Cause, f64) {
+    let step = column.step / f64::from(options.get_scale());
+    let max_input = f64::from(MAX_FEATURE_MAGNITUDE)
+        * if options.is_wide { f64::from(1 << (WIDE_INPUT_BITS / 2)) } else { 1.0 };
+    let cause = match input.abs() == max_input {
+        _ if code == MISSING_CODE => return (Cause::MissingValue, f64::NAN),
         _ if value.is_nan() => Cause::MissingValue,
-        MAX_FEATURE_MAGNITUDE => Cause::ClampedValue,
-        _ => Cause::RoundedValue,
-    }
+        true => Cause::ClampedValue { radius: step * max_input },
+        // Without fractions, a wide input is as coarse as the code, which is about a narrow step.
+        false if options.is_wide && !column.has_fractions() => {
+            Cause::RoundedValue { step: step * f64::from(WIDE_INPUT_SCALE) }
+        }
+        false => Cause::RoundedValue { step },
+    };
+    (cause, column.centre + step * input)
 }
 
-/// Returns the error of each weight when its unit's largest weight becomes 127.
-fn compute_rounding_errors(mut weights: Array2<f64>) -> Array2<f64> {
+/// Returns the error of each weight when its unit's largest weight becomes the largest of `bits` bits.
+fn compute_rounding_errors(mut weights: Array2<f64>, bits: u32) -> Array2<f64> {
     for mut unit in weights.columns_mut() {
-        let step =
-            unit.fold(f64::MIN_POSITIVE, |max, weight| weight.abs().max(max)) / f64::from(i8::MAX);
+        let max_weight = unit.fold(f64::MIN_POSITIVE, |max, weight| weight.abs().max(max));
+        let step = max_weight / f64::from((1 << (bits - 1)) - 1);
         unit.mapv_inplace(|weight| (weight / step).round() * step - weight);
     }
     weights
@@ -194,20 +272,20 @@ impl fmt::Display for FidelityError {
 
 impl fmt::Display for ColumnLoss {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (centre, step) = (self.column.centre as f32, self.column.step as f32);
-        let radius = step * f32::from(MAX_FEATURE_MAGNITUDE);
+        let centre = self.column.centre as f32;
         write!(formatter, "column {:?}: ", self.column.name)?;
         match self.cause {
-            Cause::RoundedValue => write!(
+            Cause::RoundedValue { step } => write!(
                 formatter,
-                "the benchmark rounds it to steps of {step}; train on values rounded likewise, or \
-                 have its logarithm or the relevant difference added as a column"
+                "the benchmark rounds it to steps of {}; train on values rounded likewise, or \
+                 have its logarithm or the relevant difference added as a column",
+                step as f32
             ),
-            Cause::ClampedValue => write!(
+            Cause::ClampedValue { radius } => write!(
                 formatter,
                 "the benchmark clamps it to the range {} to {}; train on values clamped likewise",
-                centre - radius,
-                centre + radius
+                centre - radius as f32,
+                centre + radius as f32
             ),
             Cause::MissingValue => write!(
                 formatter,
@@ -221,16 +299,16 @@ impl fmt::Display for ColumnLoss {
             ),
             Cause::UnnamedCategory => write!(
                 formatter,
-                "splits separate categories that the benchmark does not name; train with those \
+                "the model separates categories that the benchmark does not name; train with those \
                  categories merged into one"
             ),
             Cause::FilledValue => write!(
                 formatter,
                 "the benchmark replaces missing values with {centre}; train on values filled likewise"
             ),
-            Cause::RoundedWeight => write!(
+            Cause::RoundedWeight { bits } => write!(
                 formatter,
-                "rounding its weights to int8 moves rows across the threshold; regularize the \
+                "rounding its weights to {bits} bits moves rows across the threshold; regularize the \
                  model, drop nearly collinear columns, or use a threshold that fewer rows lie near"
             ),
         }

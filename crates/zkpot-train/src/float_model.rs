@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ndarray::{Array1, Array2};
-use zkpot_model::{Architecture, ArchitectureError};
+use zkpot_model::{Architecture, ArchitectureError, InputOptions};
 
 /// The largest magnitude of a parameter, low enough that no product across four layers overflows.
 const MAX_PARAMETER_MAGNITUDE: f64 = f32::MAX as f64;
@@ -18,6 +18,8 @@ pub enum FloatModelError {
     Dimensions,
     #[error("layer {layer_number} has a parameter that is NaN or exceeds the float32 range")]
     InvalidParameter { layer_number: usize },
+    #[error("16-bit weights need a benchmark whose feature schema has format 2")]
+    WideOnFormat1,
 }
 
 /// The affine map `inputs * weights + biases`.
@@ -46,12 +48,20 @@ pub struct FloatModel {
 }
 
 impl FloatModel {
-    /// Validates the dimensions and the parameters of `layers`.
+    /// Equals [`Self::with_options`] without options.
     pub fn new(layers: Vec<FloatLayer>) -> Result<Self, FloatModelError> {
+        Self::with_options(layers, InputOptions::default())
+    }
+
+    /// Validates the dimensions and the parameters of `layers`, which take inputs with `options`.
+    pub fn with_options(
+        layers: Vec<FloatLayer>,
+        options: InputOptions,
+    ) -> Result<Self, FloatModelError> {
         let input_counts: Vec<usize> = layers.iter().map(|layer| layer.weights.nrows()).collect();
-        let (&feature_count, hidden_widths) =
+        let (&input_count, hidden_widths) =
             input_counts.split_first().ok_or(FloatModelError::Dimensions)?;
-        let architecture = Architecture::new(feature_count, hidden_widths)?;
+        let architecture = Architecture::with_options(input_count, hidden_widths, options)?;
         for (index, (layer, shape)) in
             layers.iter().zip(architecture.get_layer_shapes()).enumerate()
         {

@@ -3,7 +3,6 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ndarray::Array2;
 use rayon::prelude::*;
 use zkpot_files::{Access, FileErrorKind, FileFormat};
 use zkpot_model::{
@@ -11,11 +10,15 @@ use zkpot_model::{
 };
 
 use crate::quantizer::quantize_with_logit_step;
+use crate::source_network::decode_layers;
 use crate::threshold::choose_min_logit;
 use crate::{
-    FloatLayer, FloatModel, OriginalValues, QuantizationError, SourceForest, SourceInput,
-    SourceModel, SourceNetwork, ThresholdError, generate_secret,
+    FloatModel, OriginalValues, QuantizationError, SourceForest, SourceModel, SourceNetwork,
+    ThresholdError, generate_secret,
 };
+
+/// The number of rows that one task scores.
+const BLOCK_ROW_COUNT: usize = 1024;
 
 /// The model was quantized for another feature schema than the benchmark's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -126,16 +129,21 @@ impl ModelFile {
     fn compute_integer_logits(&self, benchmark: &Benchmark) -> Result<Vec<i64>, SchemaMismatch> {
         let PrivateModel { schema_digest, model, .. } = &self.private_model;
         if *schema_digest != benchmark.get_schema().get_digest()
-            || model.get_shape().get_feature_count() != benchmark.get_feature_count()
+            || model.get_shape().check_schema(benchmark.get_schema()).is_err()
+            || matches!(&self.source_model, SourceModel::Network(source) if !source.fits_schema(benchmark.get_schema()))
         {
             return Err(SchemaMismatch);
         }
         let (features, feature_count) = (benchmark.get_features(), benchmark.get_feature_count());
         Ok(match model {
-            Model::Network(network) => features
-                .par_chunks_exact(feature_count)
-                .map(|row| network.compute_logit(row))
-                .collect(),
+            Model::Network(network) => {
+                let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(BLOCK_ROW_COUNT);
+                let logits = blocks.flat_map_iter(|rows| {
+                    let logits = network.compute_logits(benchmark, rows[0]..rows[0] + rows.len());
+                    logits.expect("the architecture is one of the schema")
+                });
+                logits.collect()
+            }
             Model::Forest(forest) => {
                 let blocks = features.par_chunks(Forest::BLOCK_ROW_COUNT * feature_count);
                 blocks.flat_map_iter(|block| forest.compute_margins(block)).collect()
@@ -169,39 +177,26 @@ impl ModelFile {
     }
 }
 
-/// The private model, then its source. That of a network is each float layer's weights (one input
-/// after another) and biases, to which version 2 appends the inputs and the least positive logit.
+/// The private model, then its source.
 impl BorshSerialize for ModelFile {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.private_model.serialize(writer)?;
-        let source = match &self.source_model {
-            SourceModel::Network(source) => source,
-            SourceModel::Forest(source) => return source.serialize(writer),
-        };
-        let layers = source.network.get_layers().iter();
-        layers
-            .flat_map(|layer| layer.weights.iter().chain(&layer.biases))
-            .try_for_each(|parameter| parameter.serialize(writer))?;
-        (&source.inputs, source.min_logit).serialize(writer)
+        match &self.source_model {
+            SourceModel::Network(source) => source.encode_network(writer),
+            SourceModel::Forest(source) => source.serialize(writer),
+        }
     }
 }
 
 impl BorshDeserialize for ModelFile {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let private_model = PrivateModel::deserialize_reader(reader)?;
-        let feature_count = private_model.model.get_shape().get_feature_count();
         let source_model = match &private_model.model {
-            Model::Forest(_) => SourceForest::decode_forest(reader, feature_count)?.into(),
             Model::Network(model) => {
-                let network = decode_float_model(reader, model)?;
-                let (inputs, min_logit) =
-                    <(Option<Vec<SourceInput>>, f64)>::deserialize_reader(reader)?;
-                if inputs.as_ref().is_some_and(|inputs| inputs.len() != feature_count) {
-                    return Err(io::Error::other(format!(
-                        "expected {feature_count} source inputs"
-                    )));
-                }
-                SourceNetwork { network, inputs, min_logit }.into()
+                SourceNetwork::decode_network(reader, model.get_architecture())?.into()
+            }
+            Model::Forest(forest) => {
+                SourceForest::decode_forest(reader, forest.get_shape().get_feature_count())?.into()
             }
         };
         Ok(Self { private_model, source_model })
@@ -217,24 +212,10 @@ impl BorshDeserialize for Version1 {
         let Model::Network(model) = &private_model.model else {
             return Err(io::Error::other("expected a network"));
         };
-        let source_model = SourceNetwork::from_trained(decode_float_model(reader, model)?).into();
+        let source_model =
+            SourceNetwork::from_trained(decode_layers(reader, model.get_architecture())?).into();
         Ok(Self(ModelFile { private_model, source_model }))
     }
-}
-
-/// Reads float layers with the dimensions of `model`.
-fn decode_float_model(reader: &mut impl io::Read, model: &IntegerModel) -> io::Result<FloatModel> {
-    let mut read_parameters = |count| -> io::Result<Vec<f64>> {
-        (0..count).map(|_| f64::deserialize_reader(reader)).collect()
-    };
-    let mut layers = Vec::new();
-    for shape in model.get_architecture().get_layer_shapes() {
-        let dimensions = (shape.input_count, shape.output_count);
-        let weights = read_parameters(shape.input_count * shape.output_count)?;
-        let weights = Array2::from_shape_vec(dimensions, weights).map_err(io::Error::other)?;
-        layers.push(FloatLayer { weights, biases: read_parameters(shape.output_count)?.into() });
-    }
-    FloatModel::new(layers).map_err(io::Error::other)
 }
 
 impl FileFormat for ModelFile {

@@ -9,7 +9,8 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use zkpot_files::{Access, FileError, FileFormat};
 use zkpot_model::{
-    Benchmark, FeatureColumn, MAX_FEATURE_COUNT, MAX_FEATURE_MAGNITUDE, MAX_ROW_COUNT,
+    Benchmark, ColumnEncoding, FeatureColumn, MAX_FEATURE_COUNT, MAX_FEATURE_MAGNITUDE,
+    MAX_ROW_COUNT, MISSING_CODE, to_code,
 };
 
 use crate::{SourceNetwork, view_features};
@@ -20,12 +21,20 @@ pub struct OriginalValues {
     benchmark_digest: [u8; 32],
     /// In row-major order. They are bits because a missing value is NaN, which Borsh refuses.
     value_bits: Vec<u64>,
+    /// As [`Dataset::categories`](crate::Dataset::categories).
+    categories: Vec<Option<Vec<String>>>,
 }
 
 impl OriginalValues {
-    pub(crate) fn new(benchmark: &Benchmark, values: Array2<f64>) -> Self {
-        let value_bits = values.iter().copied().map(f64::to_bits).collect();
-        Self { benchmark_digest: benchmark.get_digest(), value_bits }
+    pub(crate) fn new(
+        benchmark: &Benchmark,
+        values: Array2<f64>,
+        categories: Vec<Option<Vec<String>>>,
+    ) -> Self {
+        // The bits reuse the allocation of the values.
+        let (values, _) = values.into_flat().into_raw_vec_and_offset();
+        let value_bits = values.into_iter().map(f64::to_bits).collect();
+        Self { benchmark_digest: benchmark.get_digest(), value_bits, categories }
     }
 
     /// Returns the path of the file that accompanies the benchmark at `benchmark_path`.
@@ -45,7 +54,8 @@ impl OriginalValues {
         }
         let values = Self::read_file(&path)?;
         let is_of_benchmark = values.benchmark_digest == benchmark.get_digest()
-            && values.value_bits.len() == benchmark.get_features().len();
+            && values.value_bits.len() == benchmark.get_features().len()
+            && values.categories.len() == benchmark.get_feature_count();
         Ok(is_of_benchmark.then_some(values))
     }
 }
@@ -53,7 +63,8 @@ impl OriginalValues {
 impl FileFormat for OriginalValues {
     const NAME: &'static str = "original values";
     const MAGIC: [u8; 8] = *b"ZKPOTORG";
-    const MAX_LENGTH: u64 = (MAX_ROW_COUNT * MAX_FEATURE_COUNT * size_of::<f64>() + 128) as u64;
+    const MAX_LENGTH: u64 =
+        (MAX_ROW_COUNT * MAX_FEATURE_COUNT * size_of::<f64>() + (1 << 30)) as u64;
     const ACCESS: Access = Access::OwnerOnly;
 }
 
@@ -85,8 +96,20 @@ impl<'a> OriginalRows<'a> {
         Self { benchmark, source }
     }
 
+    /// Returns the texts of a categorical column's values, which are indexes. An index beyond them is
+    /// a category whose text is not known.
+    pub fn get_categories(&self, column_index: usize) -> Option<&'a [String]> {
+        match self.source {
+            RowSource::Stored(stored) => stored.categories[column_index].as_deref(),
+            RowSource::Estimated(_) => {
+                self.benchmark.get_schema().get_columns()[column_index].get_categories()
+            }
+        }
+    }
+
     /// Returns the rows at `row_indexes`. An estimated row depends only on the benchmark and its index.
     pub fn select_rows(&self, row_indexes: &[usize]) -> Array2<f64> {
+        let fraction_count = self.benchmark.get_schema().get_fraction_count();
         let feature_count = self.benchmark.get_feature_count();
         let mut values = Vec::with_capacity(row_indexes.len() * feature_count);
         for &index in row_indexes {
@@ -97,11 +120,18 @@ impl<'a> OriginalRows<'a> {
                 }
                 RowSource::Estimated(estimators) => {
                     let mut rng = ChaCha8Rng::seed_from_u64(index as u64);
-                    let features = self.benchmark.get_features()[range].iter().zip(estimators);
-                    values.extend(
-                        features
-                            .map(|(&feature, estimator)| estimator.draw_value(feature, &mut rng)),
-                    );
+                    let mut fractions =
+                        self.benchmark.get_fractions()[index * fraction_count..].iter();
+                    for (&feature, estimator) in
+                        self.benchmark.get_features()[range].iter().zip(estimators)
+                    {
+                        let fraction = estimator.column.has_fractions().then(|| fractions.next());
+                        values.push(estimator.draw_value(
+                            feature,
+                            fraction.flatten().copied(),
+                            &mut rng,
+                        ));
+                    }
                 }
             }
         }
@@ -113,9 +143,9 @@ impl<'a> OriginalRows<'a> {
 /// Draws an original value uniformly from those that quantize to a given feature.
 struct ColumnEstimator<'a> {
     column: &'a FeatureColumn,
-    /// Whether the step is below 1 and every feature is a quantized integer, which is then exact.
+    /// In format 1, whether the step is below 1 and every feature is a quantized integer, which is then exact.
     is_integer: bool,
-    /// The share of the features 0 that are filled missing values.
+    /// In format 1, the share of the features 0 that are filled missing values.
     missing_share: f64,
 }
 
@@ -126,6 +156,9 @@ impl<'a> ColumnEstimator<'a> {
         imputed_value: Option<f64>,
     ) -> Self {
         let mut estimator = Self { column, is_integer: false, missing_share: 0.0 };
+        if column.encoding != ColumnEncoding::Linear {
+            return estimator;
+        }
         estimator.is_integer = column.step < 1.0
             && features.iter().all(|&feature| {
                 [0, MAX_FEATURE_MAGNITUDE].contains(&feature.abs())
@@ -147,7 +180,25 @@ impl<'a> ColumnEstimator<'a> {
         (self.column.quantize_value(value) == feature).then_some(value)
     }
 
-    fn draw_value(&self, feature: i16, rng: &mut ChaCha8Rng) -> f64 {
+    fn draw_value(&self, feature: i16, fraction: Option<i16>, rng: &mut ChaCha8Rng) -> f64 {
+        let code = to_code(feature);
+        let knots = match &self.column.encoding {
+            _ if code == MISSING_CODE => return f64::NAN,
+            ColumnEncoding::Linear => return self.draw_linear_value(feature, rng),
+            ColumnEncoding::Categorical(_) => return code.into(),
+            ColumnEncoding::Numeric { knots, .. } => knots,
+        };
+        // A short decimal is exact in a column of such, and as good as a random value in any other.
+        let decimal = self.column.decode_value(code);
+        match fraction {
+            Some(fraction) if self.column.encode_cell(decimal).1 == fraction => decimal,
+            Some(fraction) => knots.interpolate_value(code, fraction),
+            None if decimal != knots.interpolate_value(code, 0) => decimal,
+            None => knots.interpolate_value(code, rng.random::<i16>() / 2),
+        }
+    }
+
+    fn draw_linear_value(&self, feature: i16, rng: &mut ChaCha8Rng) -> f64 {
         if self.is_integer
             && let Some(value) = self.find_integer(feature)
         {

@@ -1,4 +1,4 @@
-//! Rounds a float model to int8 weights.
+//! Rounds a float model to weights of 8 or 16 bits.
 //!
 //! ReLU commutes with positive scaling, so every unit gets its own scale, and the next layer's
 //! weights absorb it. No rows are involved, and the result is provable on any benchmark.
@@ -8,15 +8,13 @@ use zkpot_model::{IntegerLayer, IntegerModel, LayerShape};
 
 use crate::{FloatLayer, FloatModel};
 
-const MAX_WEIGHT: f64 = i8::MAX as f64;
-
 /// The inputs of a layer.
 struct Activations {
     /// The float value of one integer step.
     steps: Array1<f64>,
     /// The float model's values for the row whose every feature is at its centre.
     float_centres: Array1<f64>,
-    /// The integer model's values for that row, which `f64` holds exactly.
+    /// The integer model's values for that row.
     integer_centres: Array1<f64>,
 }
 
@@ -28,7 +26,7 @@ pub fn quantize_model(model: &FloatModel) -> IntegerModel {
 /// Also returns the change in the logit of `model` that one step of the integer logit stands for.
 pub(crate) fn quantize_with_logit_step(model: &FloatModel) -> (IntegerModel, f64) {
     let architecture = model.get_architecture();
-    let zeros = Array1::zeros(architecture.get_feature_count());
+    let zeros = Array1::zeros(architecture.get_input_count());
     let mut activations =
         Activations { steps: &zeros + 1.0, float_centres: zeros.clone(), integer_centres: zeros };
     let layers = model.get_layers().iter().zip(architecture.get_layer_shapes()).enumerate();
@@ -48,12 +46,12 @@ fn quantize_layer(
     activations: &mut Activations,
 ) -> IntegerLayer {
     let weights = &layer.weights * &activations.steps.view().insert_axis(Axis(1));
-    // A unit's largest weight becomes 127, unless its bias would then exceed half of its range.
+    // A unit's largest weight becomes the largest integer, unless its bias would then exceed half of its range.
     let bias_bound = shape.get_bias_bound() as f64;
     let steps = Array1::from_shape_fn(shape.output_count, |unit| {
         let max_weight = weights.column(unit).fold(0.0, |max, weight| weight.abs().max(max));
         let bias_step = 2.0 * layer.biases[unit].abs() / bias_bound;
-        (max_weight / MAX_WEIGHT).max(bias_step).max(f64::MIN_POSITIVE)
+        (max_weight / (shape.get_weight_bound() - 1) as f64).max(bias_step).max(f64::MIN_POSITIVE)
     });
     let weights = (weights / &steps).round();
 
@@ -64,7 +62,7 @@ fn quantize_layer(
     let sums = activations.integer_centres.dot(&weights);
     let divisor = (1u64 << shape.shift) as f64;
     let biases = (&float_outputs / &steps - &sums).round() + (divisor / 2.0).floor();
-    let mut biases = biases.clamp(-bias_bound, bias_bound - 1.0);
+    let mut biases = biases.clamp(-bias_bound, bias_bound.next_down().floor());
     // Every row that activates no unit has the output bias as its logit. A bias within one step of 0
     // keeps its sign, so that those rows keep their side of the tie.
     if is_output && layer.biases[0].abs() < steps[0] {
@@ -77,7 +75,7 @@ fn quantize_layer(
         integer_centres: (sums + &biases).mapv_into(|output| (output.max(0.0) / divisor).floor()),
     };
     IntegerLayer {
-        weights: weights.t().iter().map(|&weight| weight as i8).collect(),
+        weights: weights.t().iter().map(|&weight| weight as i16).collect(),
         biases: biases.iter().map(|&bias| bias as i64).collect(),
     }
 }
@@ -122,6 +120,7 @@ mod tests {
         fn parameters_of_any_magnitude_are_quantized(
             mut widths in vec(1usize..6, 1..5),
             exponents in vec(-330i32..38, 8),
+            is_wide: bool,
             seed: u64,
         ) {
             widths.push(1);
@@ -131,7 +130,7 @@ mod tests {
                 weights: Array2::from_shape_simple_fn((pair[0], pair[1]), || draw(2 * index)),
                 biases: Array1::from_shape_simple_fn(pair[1], || draw(2 * index + 1)),
             });
-            let model = FloatModel::new(layers.collect()).unwrap();
+            let model = FloatModel::with_options(layers.collect(), zkpot_model::InputOptions { is_wide, ..Default::default() }).unwrap();
             let integer_model = quantize_model(&model);
             prop_assert_eq!(integer_model.get_architecture(), model.get_architecture());
         }

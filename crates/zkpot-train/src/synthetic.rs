@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
-use zkpot_model::{Architecture, Benchmark, BenchmarkError, FeatureSchema};
+use zkpot_model::{Benchmark, BenchmarkError, FeatureSchema, MAX_FEATURE_COUNT, SchemaError};
 
 use crate::{
     ClassWeight, Dataset, ForestSize, ModelFile, Threshold, TrainError, TrainingOptions,
@@ -42,9 +42,11 @@ pub struct SyntheticPopulation {
 }
 
 impl SyntheticPopulation {
-    /// Creates the population of `seed`, with 1 to 128 features.
-    pub fn new(seed: u64, feature_count: usize) -> Result<Self, TrainError> {
-        Architecture::new(feature_count, &[])?;
+    /// Creates the population of `seed`, with 1 to 512 features.
+    pub fn new(seed: u64, feature_count: usize) -> Result<Self, SchemaError> {
+        if !(1..=MAX_FEATURE_COUNT).contains(&feature_count) {
+            return Err(SchemaError::FeatureCount { actual: feature_count });
+        }
         let distribution = TransactionDistribution::new(seed, feature_count);
         let sample = distribution.generate_public_rows(Stream::Schema, 0, SCHEMA_ROW_COUNT);
         let schema = sample.fit_schema().expect("generated columns are finite and uniquely named");
@@ -72,10 +74,10 @@ impl SyntheticPopulation {
             return Err(BenchmarkError::RowCount { actual: row_count });
         }
         let rows = self.generate_benchmark_rows(benchmark_index, row_count);
-        rows.quantize_rows(&self.schema).into_benchmark(self.schema.clone(), salt)
+        rows.to_benchmark(&self.schema, salt)
     }
 
-    /// Returns a bank's private rows: 1,000 to 4,000, or twice as many with over 64 features.
+    /// Returns a bank's private rows: 1,000 to 4,000, for every 64 features.
     pub fn generate_bank_rows(&self, bank_index: u32) -> Dataset {
         let mut rng = create_rng(self.distribution.seed, Stream::Bank, bank_index);
         let row_count =
@@ -183,7 +185,8 @@ impl TransactionDistribution {
         }
         let signal_names = (1..self.loadings.len()).map(|index| format!("signal_{index}"));
         let feature_names = ["amount".to_owned()].into_iter().chain(signal_names).collect();
-        Dataset { feature_names, label_name: "is_fraud".into(), features, labels }
+        let categories = vec![None; self.loadings.len()];
+        Dataset { feature_names, label_name: "is_fraud".into(), features, categories, labels }
     }
 }
 

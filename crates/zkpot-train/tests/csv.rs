@@ -2,7 +2,10 @@
 
 use std::io::Write;
 
-use ndarray::array;
+use ndarray::{Array1, Array2, Axis, array};
+use zkpot_model::{
+    FeatureColumn, FeatureSchema, MISSING_CODE, OTHER_CATEGORY_CODE, to_code, to_feature,
+};
 use zkpot_train::table::{
     DecimalMark, TableError, TableOptions, TableSummary, read_dataset, read_quantized_dataset,
 };
@@ -40,6 +43,19 @@ fn assert_fails_with(bytes: impl AsRef<[u8]>, options: &TableOptions, fragments:
         fragments.iter().all(|fragment| message.contains(fragment)),
         "{fragments:?}: {message}"
     );
+}
+
+fn encode_row(schema: &FeatureSchema, values: [f64; 2]) -> Array2<i16> {
+    let cells = schema.get_columns().iter().zip(values);
+    Array1::from_iter(cells.map(|(column, value)| to_feature(column.encode_value(value))))
+        .insert_axis(Axis(0))
+}
+
+fn list_categorical_options(names: &[&str]) -> TableOptions {
+    TableOptions {
+        categorical_columns: names.iter().copied().map(String::from).collect(),
+        ..TableOptions::default()
+    }
 }
 
 fn compress_text(text: &str) -> Vec<u8> {
@@ -108,7 +124,7 @@ fn title_lines_and_ignored_columns_are_reported() {
     let expected = TableSummary {
         unused_columns: vec!["note".into()],
         title_line_count: 2,
-        filled_cell_count: 0,
+        ..TableSummary::default()
     };
     assert_eq!(assert_reads_as_clean(text, &options), expected);
 }
@@ -116,9 +132,12 @@ fn title_lines_and_ignored_columns_are_reported() {
 #[test]
 fn errors_name_the_line_the_column_and_the_remedy() {
     let cases: [(&str, &[&str]); 15] = [
-        ("a,b,label\r\n\r\n1,2,0\r\n\r\n3,,1", &["line 5, column \"b\"", "--fill-missing"]),
-        ("a,b,label\n1,NaN,0\n", &["line 2, column \"b\"", "--fill-missing"]),
-        ("a,city,label\n1,Oslo,0\n", &["line 2, column \"city\": \"Oslo\"", "--ignore-column"]),
+        ("a,b,label\r\n\r\n1,2,0\r\n\r\n3,x,1", &["line 5, column \"b\"", "--ignore-column"]),
+        (
+            "a,city,label\n1,Oslo,0\n",
+            &["line 2, column \"city\": \"Oslo\"", "--categorical-column"],
+        ),
+        ("1,,0\na,b,label\n2,3,1\n", &["line 1 is a data row above the header"]),
         ("a,label\n1,0\n-inf,1\n", &["line 3", "infinite"]),
         ("a,label\n1,fraud\n", &["line 2, column \"label\"", "--positive-label"]),
         ("a,label\n1,0\n2,\n", &["line 3", "missing label"]),
@@ -181,7 +200,7 @@ fn header_near_the_line_limit_is_read() {
     let file = write_file(text.as_bytes());
     let (rows, _) =
         read_quantized_dataset(file.path(), &schema, "label", &TableOptions::default()).unwrap();
-    assert_eq!(rows.features, array![[-256, 256]]);
+    assert_eq!(rows.features, encode_row(&schema, [0.25, 40.0]));
 }
 
 #[test]
@@ -190,8 +209,8 @@ fn limits_are_enforced() {
     assert_fails_with(CLEAN, &options, &["limit of 1 rows"]);
     let long_line = format!("{CLEAN}{}", "1".repeat(2 << 20));
     assert_fails_with(long_line, &TableOptions::default(), &["a line exceeds the limit"]);
-    let header: String = (0..129).map(|index| format!("f{index},")).collect();
-    assert_fails_with(header + "label\n", &TableOptions::default(), &["129 feature columns"]);
+    let header: String = (0..513).map(|index| format!("f{index},")).collect();
+    assert_fails_with(header + "label\n", &TableOptions::default(), &["513 feature columns"]);
 }
 
 #[test]
@@ -219,12 +238,79 @@ fn schema_columns_are_matched_by_name_and_missing_values_are_filled() {
     let options = TableOptions { fills_missing_values: true, ..TableOptions::default() };
     let file = write_file(b"id,Label,AGE,amount\nx,1,40,NA\n");
     let (rows, summary) = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap();
-    assert_eq!(rows.features, array![[0, 256]]);
+    assert_eq!(rows.features, encode_row(&schema, [617.375, 40.0]));
     assert_eq!((summary.unused_columns, summary.filled_cell_count), (vec!["id".to_owned()], 1));
 
     let file = write_file(b"label,amount\n1,2\n");
     let error = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap_err();
     assert!(error.to_string().contains("no column \"age\""), "{error}");
+}
+
+#[test]
+fn missing_value_stays_missing_unless_the_schema_has_format_1() {
+    let schema = read_bytes(CLEAN, &TableOptions::default()).unwrap().0.fit_schema().unwrap();
+    let file = write_file(b"amount,age,label\n,NaN,1\n");
+    let read_rows =
+        |schema| read_quantized_dataset(file.path(), schema, "label", &TableOptions::default());
+    let (rows, summary) = read_rows(&schema).unwrap();
+    assert_eq!(
+        (rows.features.mapv(to_code), summary.missing_cell_count),
+        (array![[MISSING_CODE; 2]], 2)
+    );
+
+    let linear_schema =
+        FeatureSchema::new(vec![FeatureColumn::new_linear("age", 0.0, 1.0)], "label".into());
+    let message = read_rows(&linear_schema.unwrap()).unwrap_err().to_string();
+    assert!(
+        message.contains("line 2, column \"age\"") && message.contains("--fill-missing"),
+        "{message}"
+    );
+}
+
+#[test]
+fn categories_are_sorted_and_later_files_may_have_others() {
+    let text = "city;code;label\nOslo;10;1\n none ;9,0;0\nNA;;0\n\"Bern\";10.0;1\n";
+    let (dataset, summary) =
+        read_bytes(text, &list_categorical_options(&["City", "code"])).unwrap();
+    let schema = dataset.fit_schema().unwrap();
+    let categories =
+        schema.get_columns().iter().map(|column| column.get_categories().unwrap().join(" "));
+    assert_eq!(Vec::from_iter(categories), ["Bern Oslo none", "9 10"]);
+    let expected = array![[1, 1], [2, 0], [MISSING_CODE; 2], [0, 1]];
+    assert_eq!(
+        (dataset.quantize_rows(&schema).features.mapv(to_code), summary.missing_cell_count),
+        (expected, 2)
+    );
+
+    let file =
+        write_file(format!("label,code,city\n1,9,Lima\n0,{},Oslo\n", "x".repeat(300)).as_bytes());
+    let (rows, summary) =
+        read_quantized_dataset(file.path(), &schema, "label", &TableOptions::default()).unwrap();
+    let expected = array![[OTHER_CATEGORY_CODE, 0], [1, OTHER_CATEGORY_CODE]];
+    assert_eq!((rows.features.mapv(to_code), summary.other_category_cell_count), (expected, 2));
+}
+
+#[test]
+fn schema_names_the_most_frequent_categories() {
+    let lines: String = (0..600).chain(89..600).map(|index| format!("{index},1\n")).collect();
+    let (dataset, summary) =
+        read_bytes(format!("shop,label\n{lines}"), &list_categorical_options(&["shop"])).unwrap();
+    let expected = Vec::from_iter((89..600).map(|index| index.to_string()));
+    assert_eq!(dataset.fit_schema().unwrap().get_columns()[0].get_categories().unwrap(), expected);
+    assert_eq!(summary.other_category_cell_count, 89);
+}
+
+#[test]
+fn categorical_column_must_be_a_feature_of_short_utf8_text() {
+    let options = list_categorical_options(&["city"]);
+    assert_fails_with(b"city,label\nZ\xfcrich,1\n", &options, &["line 2", "not UTF-8"]);
+    assert_fails_with(format!("city,label\n{},1\n", "x".repeat(257)), &options, &["256 bytes"]);
+    assert_fails_with(CLEAN, &options, &["no column \"city\""]);
+    assert_fails_with(CLEAN, &list_categorical_options(&["label"]), &["names the label column"]);
+    let schema = read_bytes(CLEAN, &TableOptions::default()).unwrap().0.fit_schema().unwrap();
+    let (file, options) = (write_file(CLEAN.as_bytes()), list_categorical_options(&["age"]));
+    let error = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap_err();
+    assert!(error.to_string().contains("does not have as categorical"), "{error}");
 }
 
 #[test]

@@ -51,10 +51,23 @@ fn every_writer_and_type_yields_the_same_rows() {
 }
 
 #[test]
+fn integers_booleans_and_nulls_are_read_as_categories() {
+    let categorical_columns = ["count", "online", "ratio"].map(String::from).into();
+    let options = TableOptions { categorical_columns, ..create_options(&["details", "time"]) };
+    let (dataset, summary) =
+        read_dataset(&get_fixture_path("duckdb_zstd.parquet"), "label", &options).unwrap();
+    let categories =
+        Vec::from_iter(dataset.categories.iter().flatten().map(|names| names.join(" ")));
+    assert_eq!(categories, ["0 7 4000000000", "false true", "-2 0.5"]);
+    assert_eq!(
+        (dataset.features.column(1).to_vec(), summary.missing_cell_count),
+        (vec![2.0, 0.0, 1.0], 1)
+    );
+}
+
+#[test]
 fn errors_name_the_column_and_the_cause() {
-    let without_filling = TableOptions { fills_missing_values: false, ..create_options(&[]) };
     for (name, options, expected) in [
-        ("pandas_gzip.parquet", without_filling, "row 2, column \"ratio\": \"NaN\" is a missing"),
         (
             "pandas.parquet",
             TableOptions { positive_label: None, ..create_options(&[]) },

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use serde::Serialize;
-use zkpot_model::{Benchmark, FeatureSchema};
+use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
 use zkpot_train::table::{TableOptions, read_dataset, read_schema_dataset};
 use zkpot_train::{OriginalValues, generate_secret};
 
@@ -35,16 +35,27 @@ pub fn create_benchmark(
         let (dataset, summary) = read_schema_dataset(path, schema, source.label_name, options)?;
         (schema.clone(), dataset, summary)
     } else {
-        let (dataset, summary) = read_dataset(path, source.label_name, options)?;
-        (dataset.fit_schema()?, dataset, summary)
+        let (mut dataset, summary) = read_dataset(path, source.label_name, options)?;
+        let schema = dataset.fit_schema()?;
+        if options.fills_missing_values {
+            dataset.fill_missing_values(&schema);
+        }
+        (schema, dataset, summary)
     };
     let salt = if is_holdout { generate_secret() } else { Benchmark::PUBLIC_SALT };
     let (benchmark, original_values) = dataset.into_benchmark(schema, salt)?;
     let schema = benchmark.get_schema();
-    let constant_columns = schema.get_columns().iter().filter(|column| column.step == 0.0);
+    let list_names = |is_listed: fn(&FeatureColumn) -> bool| {
+        let columns = schema.get_columns().iter().filter(|column| is_listed(column));
+        columns.map(|column| column.name.clone()).collect()
+    };
     let report = BenchmarkReport {
-        data: TableReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary),
-        constant_columns: constant_columns.map(|column| column.name.clone()).collect(),
+        data: TableReport::from_benchmark(&benchmark, summary),
+        constant_columns: list_names(|column| {
+            column.step == 0.0 && column.get_categories().is_none()
+        }),
+        categorical_columns: list_names(|column| column.get_categories().is_some()),
+        heavy_tailed_columns: list_names(FeatureColumn::has_fractions),
         is_holdout,
         digest: hex::encode(benchmark.get_digest()),
         schema_digest: hex::encode(schema.get_digest()),
@@ -62,6 +73,8 @@ pub struct BenchmarkReport {
     #[serde(flatten)]
     data: TableReport,
     constant_columns: Vec<String>,
+    categorical_columns: Vec<String>,
+    heavy_tailed_columns: Vec<String>,
     is_holdout: bool,
     digest: String,
     schema_digest: String,
@@ -84,12 +97,14 @@ impl BenchmarkReport {
 impl fmt::Display for BenchmarkReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.data)?;
-        if !self.constant_columns.is_empty() {
-            writeln!(
-                formatter,
-                "Constant columns, which models ignore: {:?}",
-                self.constant_columns
-            )?;
+        for (kind, names) in [
+            ("Categorical columns", &self.categorical_columns),
+            ("Heavy-tailed columns, stored with 30 bits", &self.heavy_tailed_columns),
+            ("Constant columns, which networks ignore", &self.constant_columns),
+        ] {
+            if !names.is_empty() {
+                writeln!(formatter, "{kind}: {names:?}")?;
+            }
         }
         let kind = if self.is_holdout { "holdout" } else { "public" };
         if let Some(path) = &self.output {

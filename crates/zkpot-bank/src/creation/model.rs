@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::table::{TableOptions, read_schema_dataset};
-use zkpot_train::{ModelFile, SourceModel};
+use zkpot_train::{Evaluation, ModelFile, SourceModel};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
@@ -20,18 +20,48 @@ pub enum Origin {
     Imported,
 }
 
+/// The width of a network's weights. That of its inputs follows from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WeightBits {
+    /// A narrow network.
+    Eight,
+    /// A wide network, whose proofs cost about twice as much.
+    Sixteen,
+}
+
+impl std::str::FromStr for WeightBits {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "8" => Ok(Self::Eight),
+            "16" => Ok(Self::Sixteen),
+            _ => Err("expected 8 or 16"),
+        }
+    }
+}
+
+/// A quantized model, with its results on the benchmark and on the validation rows.
+struct Candidate {
+    model_file: ModelFile,
+    evaluation: Evaluation,
+    validation: Option<Evaluation>,
+}
+
 /// The rows on which a new model is checked and its threshold is chosen.
 pub struct ModelInputs {
     benchmark_rows: Arc<ScoringRows>,
     validation: Option<(ScoringRows, TableReport)>,
     /// The metric that the threshold maximizes on the validation rows. `None` keeps the model's own.
     pub metric: Option<Metric>,
+    /// `None` chooses 8 bits, unless they change too many predictions and 16 halve that.
+    pub weight_bits: Option<WeightBits>,
 }
 
 impl ModelInputs {
     /// Returns inputs without validation rows.
     pub fn new(benchmark_rows: Arc<ScoringRows>) -> Self {
-        Self { benchmark_rows, validation: None, metric: None }
+        Self { benchmark_rows, validation: None, metric: None, weight_bits: None }
     }
 
     /// Returns the benchmark's feature schema.
@@ -50,8 +80,7 @@ impl ModelInputs {
         let label_name = label_name.unwrap_or(schema.get_label_name());
         let (dataset, summary) = read_schema_dataset(path, schema, label_name, options)?;
         let (benchmark, values) = dataset.into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)?;
-        let data =
-            TableReport::new(benchmark.get_features().iter(), benchmark.get_labels(), summary);
+        let data = TableReport::from_benchmark(&benchmark, summary);
         self.validation = Some((ScoringRows { benchmark, original_values: Some(values) }, data));
         Ok(())
     }
@@ -62,27 +91,74 @@ impl ModelInputs {
         model: impl Into<SourceModel>,
         origin: Origin,
     ) -> Result<(ModelFile, ModelReport), CreationError> {
+        let Candidate { model_file, evaluation, validation } =
+            self.choose_precision(model.into())?;
+        let rows = &self.benchmark_rows;
+        if origin == Origin::Imported {
+            if let (Some((rows, _)), Some(evaluation)) = (&self.validation, &validation) {
+                rows.check_fidelity(&model_file, evaluation)
+                    .map_err(CreationError::ValidationFidelity)?;
+            }
+            if self.is_benchmark_decisive() {
+                rows.check_fidelity(&model_file, &evaluation).map_err(CreationError::Fidelity)?;
+            }
+        }
+        let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated());
+        let validation = self.validation.zip(validation);
+        let validation = validation
+            .map(|((_, data), evaluation)| ValidationReport::new(data, &evaluation, self.metric));
+        Ok((model_file, ModelReport { validation, ..report }))
+    }
+
+    /// A measurement on the validation rows overrules an estimate on the benchmark.
+    fn is_benchmark_decisive(&self) -> bool {
+        !(self.benchmark_rows.is_estimated() && self.validation.is_some())
+    }
+
+    fn choose_precision(&self, model: SourceModel) -> Result<Candidate, CreationError> {
+        let SourceModel::Network(network) = &model else { return self.quantize_model(model) };
+        let wide_model = SourceModel::from(network.to_wide());
+        if self.weight_bits == Some(WeightBits::Sixteen) {
+            return self.quantize_model(wide_model);
+        }
+        let list_evaluations =
+            |candidate: &'_ Candidate| {
+                let on_benchmark = self.is_benchmark_decisive().then_some(&candidate.evaluation);
+                let evaluations = on_benchmark.into_iter().chain(&candidate.validation);
+                Vec::from_iter(evaluations.map(|result| {
+                    (result.changed_row_indexes.len(), result.needs_more_precision())
+                }))
+            };
+        let narrow = self.quantize_model(model)?;
+        let narrow_results = list_evaluations(&narrow);
+        if self.weight_bits.is_some() || !narrow_results.iter().any(|result| result.1) {
+            return Ok(narrow);
+        }
+        // A wide model may exceed the limits, or the schema may have none.
+        let count_changes =
+            |results: &[(usize, bool)]| results.iter().map(|result| result.0).sum::<usize>();
+        Ok(match self.quantize_model(wide_model) {
+            Ok(wide)
+                if 2 * count_changes(&list_evaluations(&wide))
+                    <= count_changes(&narrow_results) =>
+            {
+                wide
+            }
+            _ => narrow,
+        })
+    }
+
+    fn quantize_model(&self, model: SourceModel) -> Result<Candidate, CreationError> {
         let mut model_file = ModelFile::from_source(model, self.get_schema())?;
         let mut validation = None;
-        if let Some((rows, data)) = self.validation {
+        if let Some((rows, _)) = &self.validation {
             if let Some(metric) = self.metric {
                 model_file
                     .choose_threshold(&rows.benchmark, |score| metric.compute_value(score))?;
             }
-            let evaluation = rows.evaluate_model(&model_file)?;
-            if origin == Origin::Imported {
-                rows.check_fidelity(&model_file, &evaluation)
-                    .map_err(CreationError::ValidationFidelity)?;
-            }
-            validation = Some(ValidationReport::new(data, &evaluation, self.metric));
+            validation = Some(rows.evaluate_model(&model_file)?);
         }
-        let rows = self.benchmark_rows;
-        let evaluation = rows.evaluate_model(&model_file)?;
-        // A measurement on the validation rows overrules an estimate on the benchmark.
-        if origin == Origin::Imported && !(rows.is_estimated() && validation.is_some()) {
-            rows.check_fidelity(&model_file, &evaluation).map_err(CreationError::Fidelity)?;
-        }
-        let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated());
-        Ok((model_file, ModelReport { validation, ..report }))
+        let evaluation = self.benchmark_rows.evaluate_model(&model_file)?;
+        Ok(Candidate { model_file, evaluation, validation })
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_model::MAX_FEATURE_MAGNITUDE;
+use zkpot_model::{FeatureSchema, MAX_FEATURE_MAGNITUDE, MISSING_CODE, to_feature};
 use zkpot_train::table::TableSummary;
 
 /// The text report names this many unused columns. The JSON report names all.
@@ -21,21 +21,44 @@ pub struct TableReport {
 }
 
 impl TableReport {
-    /// `features` holds one row of quantized values for each of `labels`, which must not be empty.
-    pub fn new<'a>(
-        features: impl ExactSizeIterator<Item = &'a i16>,
+    /// `features` holds one row of `schema` for each of `labels`.
+    fn new(
+        schema: &FeatureSchema,
+        features: &[i16],
         labels: &[bool],
         summary: TableSummary,
     ) -> Self {
+        // The features from which a narrow network's input is clamped. Constant and categorical columns have none.
+        let bounds = Vec::from_iter(schema.get_columns().iter().map(|column| {
+            let radius = column.step * f64::from(MAX_FEATURE_MAGNITUDE);
+            let bounds = [-radius, radius]
+                .map(|offset| to_feature(column.encode_value(column.centre + offset)));
+            if column.step > 0.0 { bounds } else { [i16::MIN, i16::MAX] }
+        }));
+        let cells = features.chunks_exact(bounds.len()).flat_map(|row| row.iter().zip(&bounds));
+        let is_clamped = |&(&feature, &[low, high]): &(&i16, &[i16; 2])| {
+            feature <= low || (high..to_feature(MISSING_CODE)).contains(&feature)
+        };
         Self {
             row_count: labels.len(),
             positive_count: labels.iter().filter(|&&label| label).count(),
-            feature_count: features.len() / labels.len(),
-            clamped_cell_count: features
-                .filter(|value| value.abs() == MAX_FEATURE_MAGNITUDE)
-                .count(),
+            feature_count: schema.get_feature_count(),
+            clamped_cell_count: cells.filter(is_clamped).count(),
             summary,
         }
+    }
+
+    /// Describes the `rows` that a model is trained on.
+    pub fn from_training_rows(rows: &zkpot_train::QuantizedDataset, summary: TableSummary) -> Self {
+        let features = rows.features.as_slice().expect("rows are in row-major order");
+        Self::new(&rows.schema, features, &rows.labels, summary)
+    }
+
+    pub(super) fn from_benchmark(
+        benchmark: &zkpot_model::Benchmark,
+        summary: TableSummary,
+    ) -> Self {
+        Self::new(benchmark.get_schema(), benchmark.get_features(), benchmark.get_labels(), summary)
     }
 }
 
@@ -58,11 +81,18 @@ impl fmt::Display for TableReport {
                 }
             }
         }
-        if summary.filled_cell_count > 0 {
-            writeln!(formatter, "Missing values filled: {}", summary.filled_cell_count)?;
-        }
-        if *clamped_cell_count > 0 {
-            writeln!(formatter, "Values clamped to the schema's range: {clamped_cell_count}")?;
+        for (name, count) in [
+            ("Missing values", summary.missing_cell_count),
+            ("Missing values filled", summary.filled_cell_count),
+            (
+                "Cells of categories that the schema does not name",
+                summary.other_category_cell_count,
+            ),
+            ("Values over 32 standard deviations from the schema's mean", *clamped_cell_count),
+        ] {
+            if count > 0 {
+                writeln!(formatter, "{name}: {count}")?;
+            }
         }
         Ok(())
     }

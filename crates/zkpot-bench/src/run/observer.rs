@@ -178,7 +178,7 @@ async fn read_proofs(session: &Session, validator: usize, entries: &[Entry]) -> 
 fn contains_secret(bytes: &[u8], model: &PrivateModel) -> bool {
     let weights: Vec<u8> = match &model.model {
         Model::Network(network) => {
-            network.get_layers()[0].weights.iter().map(|weight| weight.cast_unsigned()).collect()
+            network.get_layers()[0].weights.iter().map(|weight| *weight as u8).collect()
         }
         Model::Forest(forest) => forest
             .get_trees()

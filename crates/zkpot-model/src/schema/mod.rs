@@ -5,8 +5,8 @@ mod column;
 mod knots;
 
 use std::collections::BTreeSet;
-use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,6 +15,7 @@ pub use self::code::{
 };
 pub use self::column::{ColumnEncoding, FeatureColumn, normalize_category};
 pub use self::knots::{Knot, Knots, KnotsError};
+use crate::inputs::CellFunction;
 use crate::{MAX_FEATURE_COUNT, MAX_FORMAT_1_FEATURE_COUNT, compute_digest, to_decoding_error};
 
 /// The largest length in bytes of the name of a column or a category.
@@ -45,16 +46,32 @@ pub enum SchemaError {
     FormatVersion { expected: u32, actual: u32 },
 }
 
+/// One column's network inputs by code, each computed on first use.
+type InputTables = [OnceLock<Box<[i32]>>; CellFunction::COUNT];
+
 /// The feature columns and the label column that successive benchmarks share.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone)]
 pub struct FeatureSchema {
     columns: Arc<[FeatureColumn]>,
     label_name: String,
     digest: [u8; 32],
+    input_tables: Arc<[InputTables]>,
 }
 
-// Construction rejects NaN.
+impl PartialEq for FeatureSchema {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
 impl Eq for FeatureSchema {}
+
+impl fmt::Debug for FeatureSchema {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = Vec::from_iter(self.columns.iter().map(|column| &column.name));
+        formatter.debug_tuple("FeatureSchema").field(&names).field(&self.label_name).finish()
+    }
+}
 
 impl FeatureSchema {
     /// Validates the column count, the names, the scales and the categories.
@@ -72,7 +89,9 @@ impl FeatureSchema {
             }
         }
         columns.iter().try_for_each(FeatureColumn::check_invariants)?;
-        let mut schema = Self { columns: columns.into(), label_name, digest: [0; 32] };
+        let input_tables = columns.iter().map(|_| InputTables::default()).collect();
+        let mut schema =
+            Self { columns: columns.into(), label_name, digest: [0; 32], input_tables };
         schema.digest = compute_digest(b"zkpot/schema/v1", &schema);
         Ok(schema)
     }
@@ -102,6 +121,10 @@ impl FeatureSchema {
     /// Returns the number of columns that have fractions.
     pub fn get_fraction_count(&self) -> usize {
         self.columns.iter().filter(|column| column.has_fractions()).count()
+    }
+
+    pub(crate) fn get_input_tables(&self, column_index: usize) -> &InputTables {
+        &self.input_tables[column_index]
     }
 
     /// Returns the digest that a model commitment covers.

@@ -24,7 +24,9 @@ use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
-use zkpot_model::{Benchmark, ConfusionMatrix, Forest, IntegerModel, Model, PrivateModel};
+use zkpot_model::{
+    Benchmark, ConfusionMatrix, Forest, IntegerModel, Model, ModelError, PrivateModel,
+};
 
 use self::channel::{Channel, ProofWriter};
 use self::forest::witness::{EncodedForest, ForestWitness, count_score};
@@ -50,8 +52,8 @@ const MIN_TASK_LENGTH: usize = 1024;
 pub enum ProveError {
     #[error("a forest needs a proof of version 2, but the round admits version 1")]
     UnsupportedFamily,
-    #[error("the model has {actual} features, but the benchmark has {expected}")]
-    FeatureCount { expected: usize, actual: usize },
+    #[error(transparent)]
+    Inputs(#[from] ModelError),
     #[error(
         "the model was quantized for feature schema {}, but the benchmark has schema {}",
         hex::encode(actual),
@@ -161,11 +163,7 @@ impl Prover {
     }
 
     fn check_model(&self, model: &PrivateModel) -> Result<(), ProveError> {
-        let expected = self.benchmark.get_feature_count();
-        let actual = model.model.get_shape().get_feature_count();
-        if actual != expected {
-            return Err(ProveError::FeatureCount { expected, actual });
-        }
+        model.model.get_shape().check_schema(self.benchmark.get_schema())?;
         let (expected, actual) = (self.benchmark.get_schema().get_digest(), model.schema_digest);
         if actual != expected {
             return Err(ProveError::SchemaMismatch { expected, actual });
@@ -250,7 +248,8 @@ pub(crate) fn send_rows(
 pub(crate) fn draw_constraints(instance: &Instance, channel: &mut dyn Channel) -> Constraints {
     let layout = instance.layout;
     let tau: Vec<_> = (0..layout.get_variable_count()).map(|_| channel.draw_challenge()).collect();
-    let mut feature_sums = instance.benchmark.sum_features(layout.split_point(&tau).1);
+    let mut feature_sums =
+        instance.benchmark.sum_features(layout.input_options, layout.split_point(&tau).1);
     if instance.count_feature_sums() > 0 {
         feature_sums = channel.send_feature_sums(feature_sums);
     }

@@ -3,7 +3,7 @@
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rayon::prelude::*;
-use zkpot_model::Benchmark;
+use zkpot_model::{Benchmark, InputOptions};
 
 use super::MIN_TASK_LENGTH;
 use super::channel::Channel;
@@ -70,15 +70,15 @@ pub(crate) fn derive_claim(instance: &Instance, channel: &mut dyn Channel) -> Op
 struct SentSums<'a>(&'a Benchmark);
 
 impl BenchmarkSums for SentSums<'_> {
-    fn sum_features(&self, point: &[Field]) -> Vec<Field> {
-        self.0.sum_features(point)
+    fn sum_features(&self, options: InputOptions, point: &[Field]) -> Vec<Field> {
+        self.0.sum_features(options, point)
     }
 
     fn sum_labels(&self, point: &[Field]) -> Field {
         self.0.sum_labels(point)
     }
 
-    fn are_feature_sums_correct(&self, _: &[Field], _: &[Field]) -> bool {
+    fn are_feature_sums_correct(&self, _: InputOptions, _: &[Field], _: &[Field]) -> bool {
         true
     }
 }

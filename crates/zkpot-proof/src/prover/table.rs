@@ -10,7 +10,7 @@ use super::generators::commit_digit_rows;
 use super::polynomial::Polynomial;
 use super::range_rounds::HistogramRangeRounds;
 use super::witness::Witness;
-use crate::constraints::{Gate, Lanes};
+use crate::constraints::{Gate, Lanes, add_scaled};
 use crate::field::{Field, ZERO};
 use crate::layout::LANE_COUNT;
 use crate::matrix::MatrixLayout;
@@ -18,6 +18,8 @@ use crate::matrix::MatrixLayout;
 /// The number of samples, or of columns, that one task sums. Its operands fit the L1 or L2 cache.
 const SAMPLES_PER_TASK: usize = 512;
 const COLUMNS_PER_TASK: usize = 256;
+/// The most digits of a number that [`combine_integer_rows`] accepts.
+const MAX_SUMMED_DIGIT_COUNT: usize = 26;
 
 /// The table `D(lane, sample, plane)`. `V(., sample)` denotes the numbers that have their base-4
 /// digits in a range of planes.
@@ -71,13 +73,21 @@ impl Witness {
     }
 
     /// Calls `sum_block(first_sample, terms)` on blocks of the terms `(weights[i], V(., i))`, and
-    /// adds the vectors that it returns.
+    /// adds the vectors that it returns. They must be linear in `V`.
     fn sum_value_blocks(
         &self,
         planes: Range<usize>,
         weights: &[Field],
-        sum_block: impl Fn(usize, &[(&Field, &[u64])]) -> Vec<Field> + Sync,
+        sum_block: &(impl Fn(usize, &[(&Field, &[u64])]) -> Vec<Field> + Sync),
     ) -> Vec<Field> {
+        if planes.len() > MAX_SUMMED_DIGIT_COUNT {
+            let middle = planes.start + MAX_SUMMED_DIGIT_COUNT;
+            let mut sums = self.sum_value_blocks(planes.start..middle, weights, sum_block);
+            let high_sums = self.sum_value_blocks(middle..planes.end, weights, sum_block);
+            let high_weight = Field::from(1u64 << (2 * MAX_SUMMED_DIGIT_COUNT));
+            add_scaled(&mut sums, high_weight, high_sums.into_iter());
+            return sums;
+        }
         let blocks = weights.par_chunks(SAMPLES_PER_TASK).enumerate().map(|(block, weights)| {
             let start = block * SAMPLES_PER_TASK;
             let values = self.compose_values(planes.clone(), start..start + weights.len());
@@ -123,7 +133,7 @@ impl DigitTable for Witness {
     }
 
     fn sum_values(&self, planes: Range<usize>, weights: &[Field]) -> Lanes {
-        let sums = self.sum_value_blocks(planes, weights, |_, terms| {
+        let sums = self.sum_value_blocks(planes, weights, &|_, terms| {
             combine_integer_rows(Backend::select(), terms, LANE_COUNT)
         });
         std::array::from_fn(|lane| sums[lane])
@@ -143,20 +153,21 @@ impl DigitTable for Witness {
     }
 
     fn sum_gate_products(&self, gate: &Gate, weights: &[Field]) -> Vec<Vec<Field>> {
-        let sums = self.sum_value_blocks(gate.magnitude_planes.clone(), weights, |start, terms| {
-            let signs = &self.planes[gate.sign_plane][start..];
-            let mut active_terms = terms.to_vec();
-            let sum_active_terms = |lane: usize| {
-                // A sign is 0 or 1. It is unpredictable, so this filter has no branch.
-                let mut count = 0;
-                for (term, signs) in terms.iter().zip(signs) {
-                    active_terms[count] = *term;
-                    count += usize::from(signs[lane]);
-                }
-                combine_integer_rows(Backend::select(), &active_terms[..count], LANE_COUNT)
-            };
-            (0..LANE_COUNT).flat_map(sum_active_terms).collect()
-        });
+        let sums =
+            self.sum_value_blocks(gate.magnitude_planes.clone(), weights, &|start, terms| {
+                let signs = &self.planes[gate.sign_plane][start..];
+                let mut active_terms = terms.to_vec();
+                let sum_active_terms = |lane: usize| {
+                    // A sign is 0 or 1. It is unpredictable, so this filter has no branch.
+                    let mut count = 0;
+                    for (term, signs) in terms.iter().zip(signs) {
+                        active_terms[count] = *term;
+                        count += usize::from(signs[lane]);
+                    }
+                    combine_integer_rows(Backend::select(), &active_terms[..count], LANE_COUNT)
+                };
+                (0..LANE_COUNT).flat_map(sum_active_terms).collect()
+            });
         sums.chunks(LANE_COUNT).map(<[_]>::to_vec).collect()
     }
 

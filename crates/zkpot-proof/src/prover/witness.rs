@@ -1,11 +1,9 @@
 //! The digit table of a model on a benchmark.
 
 use rayon::prelude::*;
-use zkpot_model::{Benchmark, ConfusionMatrix, IntegerLayer, IntegerModel};
+use zkpot_model::{Benchmark, ConfusionMatrix, IntegerLayer, IntegerModel, NetworkInputs};
 
-use crate::layout::{
-    DIGITS_PER_WEIGHT, LANE_COUNT, LayerLayout, Layout, SLOTS_PER_PLANE, WEIGHT_OFFSET,
-};
+use crate::layout::{LANE_COUNT, LayerLayout, Layout, SLOTS_PER_PLANE};
 
 /// The number of rows that one task evaluates.
 const BLOCK_LENGTH: usize = 256;
@@ -28,12 +26,13 @@ impl Witness {
             blocks.iter_mut().zip(plane.chunks_mut(BLOCK_LENGTH)).for_each(|(b, p)| b.push(p));
         }
         let inference = BlockInference::new(layout, model);
-        let features =
-            benchmark.get_features().par_chunks(BLOCK_LENGTH * benchmark.get_feature_count());
-        blocks.into_par_iter().zip(features).for_each(|(mut planes, features)| {
+        let inputs = NetworkInputs::new(benchmark.get_schema(), layout.input_options);
+        blocks.into_par_iter().enumerate().for_each(|(index, mut planes)| {
+            let start = index * BLOCK_LENGTH;
+            let inputs = inputs.compute_benchmark_rows(benchmark, start..start + planes[0].len());
             pulp::Arch::new().dispatch(
                 #[inline(always)]
-                || inference.encode_block(features, &mut planes),
+                || inference.encode_block(&inputs, &mut planes),
             );
         });
         Self { planes }
@@ -53,10 +52,11 @@ pub(crate) fn encode_model(layout: &Layout, model: &IntegerModel) -> Vec<Plane> 
     for (layer, parameters) in layout.layers.iter().zip(model.get_layers()) {
         for (index, &weight) in parameters.weights.iter().enumerate() {
             let (unit, input) = (index / layer.shape.input_count, index % layer.shape.input_count);
-            let first_slot = layer.get_weight_slot(input / LANE_COUNT) + unit * DIGITS_PER_WEIGHT;
-            for digit in 0..DIGITS_PER_WEIGHT {
+            let digit_count = layer.get_weight_digit_count();
+            let first_slot = layer.get_weight_slot(input / LANE_COUNT) + unit * digit_count;
+            for digit in 0..digit_count {
                 slots[first_slot + digit][input % LANE_COUNT] =
-                    extract_digit(i64::from(weight) + WEIGHT_OFFSET, digit);
+                    extract_digit(i64::from(weight) + layer.shape.get_weight_bound(), digit);
             }
         }
         for (unit, bias) in parameters.biases.iter().enumerate() {
@@ -72,7 +72,7 @@ pub(crate) fn encode_model(layout: &Layout, model: &IntegerModel) -> Vec<Plane> 
 /// The parameters of 16 units of one layer, with one unit in each lane. Padding lanes are zero.
 struct UnitGroup {
     /// The weights from each input.
-    weights: Vec<[i8; LANE_COUNT]>,
+    weights: Vec<[i16; LANE_COUNT]>,
     /// `bias + 2^(sum_bits + 1)`.
     shifted_biases: [i64; LANE_COUNT],
 }
@@ -123,11 +123,11 @@ impl<'a> BlockInference<'a> {
         Self { layout, groups }
     }
 
-    /// Writes the digits of the rows in `features` to `planes`, which follow the model's planes.
+    /// Writes the digits of the rows in `inputs` to `planes`, which follow the model's planes.
     #[inline(always)]
-    fn encode_block(&self, features: &[i16], planes: &mut [&mut [[u8; LANE_COUNT]]]) {
+    fn encode_block(&self, inputs: &[i32], planes: &mut [&mut [[u8; LANE_COUNT]]]) {
         let first_plane = self.layout.model_plane_count;
-        let mut inputs: Vec<i64> = features.iter().map(|&feature| feature.into()).collect();
+        let mut inputs: Vec<i64> = inputs.iter().map(|&input| input.into()).collect();
         let mut input_stride = self.layout.layers[0].shape.input_count;
         let row_count = inputs.len() / input_stride;
         for (layer, groups) in self.layout.get_hidden_layers().iter().zip(&self.groups) {

@@ -66,8 +66,9 @@ impl<G: GroupBackend> ScaledEquation<G> {
 
         let weights = equation.hint_weights.chunks(HINT_BLOCK_LENGTH);
         let blocks = equation.hint.chunks(HINT_BLOCK_LENGTH).zip(weights).zip(factors);
-        let blocks = blocks
-            .map(|((points, weights), factor)| Ok((Terms::new(points, weights, scale)?, factor)));
+        let blocks = blocks.map(|((points, weights), factor)| {
+            Terms::new(points, weights, scale).map(|terms| (terms, factor))
+        });
         Ok(Self {
             terms: Terms::new(&equation.points, &equation.weights, scale)?,
             hint_blocks: blocks.collect::<Result<_, _>>()?,

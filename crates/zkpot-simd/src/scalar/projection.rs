@@ -19,12 +19,11 @@ use crate::backend::{Backend, ChunkStorage, Lanes, SCALAR_LIMB_MASK, Word, dispa
 /// Added to every entry, which makes the projection nonnegative.
 const ENTRY_OFFSET: i16 = MAX_MAGNITUDE + 1;
 
-/// With this many columns, an entry of the projection is below `2^(7 + 14 + 128)`.
-const MAX_COLUMN_COUNT: usize = 128;
-
 /// The rows of `2^BLOCK_BITS` chunks share one reduction. Their weights fit the L1 cache.
 const BLOCK_BITS: usize = 6;
-const _: () = assert!(1 << BLOCK_BITS <= MAX_TERM_COUNT && MAX_COLUMN_COUNT <= MAX_TERM_COUNT);
+const _: () = assert!(
+    1 << BLOCK_BITS <= MAX_TERM_COUNT && ColumnProjection::MAX_COLUMN_COUNT <= MAX_TERM_COUNT
+);
 
 /// How far ahead of its use the projection is prefetched. It exceeds the L2 cache.
 const PREFETCH_BYTES: usize = 4096;
@@ -44,6 +43,9 @@ pub struct ColumnProjection {
 }
 
 impl ColumnProjection {
+    /// With this many columns, an entry of the projection is below `2^(7 + 14 + 128)`.
+    pub const MAX_COLUMN_COUNT: usize = 128;
+
     /// Projects the row-major matrix `entries`, which has one column for each of the secret
     /// `factors`.
     ///
@@ -53,7 +55,7 @@ impl ColumnProjection {
     pub fn new(backend: Backend, entries: &[i16], factors: &[u128]) -> Self {
         let column_count = factors.len();
         assert_matrix_limits(entries, column_count);
-        assert!(column_count <= MAX_COLUMN_COUNT, "{column_count} columns exceed the limit");
+        assert!(column_count <= Self::MAX_COLUMN_COUNT, "{column_count} columns exceed the limit");
         let project_row = |row: &[i16]| {
             sum_products(row.iter().map(|entry| (entry + ENTRY_OFFSET).cast_unsigned()), factors)
         };
@@ -76,6 +78,26 @@ impl ColumnProjection {
     pub fn are_values_correct(&self, point: &[Field], values: &[Field]) -> bool {
         assert_eq!(values.len(), self.column_count, "values must have one entry per column");
         dispatch!(self.backend, W => self.compute_residual::<W>(point, values).is_lane_sum_zero())
+    }
+
+    /// Equals [`Self::are_values_correct`] for the matrix `self + 2^shift high`. Both projections must
+    /// have the same factors.
+    pub fn are_limb_values_correct(
+        &self,
+        high: &Self,
+        shift: u32,
+        point: &[Field],
+        values: &[Field],
+    ) -> bool {
+        assert_eq!([self.column_count, high.column_count], [values.len(); 2], "column counts");
+        let (zeros, radix) =
+            (vec![Field::from(0); values.len()], convert_to_limbs(Field::from(1u64 << shift)));
+        dispatch!(self.backend, W => {
+            let low_residual = self.compute_residual::<W>(point, values);
+            let high_residual = high.compute_residual::<W>(point, &zeros).multiply_by_limbs(&radix);
+            // Each term is below `4 l`.
+            W::run(#[inline(always)] || low_residual + high_residual).is_lane_sum_zero()
+        })
     }
 
     /// Returns lanes whose sum is a nonzero constant times the difference of the check's two sides.

@@ -18,7 +18,9 @@ use zkpot_model::{Benchmark, Forest, Tree, to_code};
 
 pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
-use self::input::{CategoryIds, Cell, ForestInput};
+pub(crate) use self::input::Cell;
+use self::input::{CategoryIds, ForestInput};
+pub(crate) use self::input::{MISSING_SPELLINGS, is_missing_spelling};
 pub use self::quantizer::SourceForestError;
 use crate::OriginalValues;
 use crate::original_values::OriginalRows;
@@ -99,7 +101,7 @@ impl SourceForest {
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
         let rows = OriginalRows::new(benchmark, original_values, None);
-        let converter = InputConverter::new(self, benchmark, &rows);
+        let converter = InputConverter::new(self, &rows);
         let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(Forest::BLOCK_ROW_COUNT);
         let sums = blocks.flat_map_iter(|row_indexes| {
             let inputs = converter.convert_rows(&rows.select_rows(&row_indexes));
@@ -125,7 +127,7 @@ impl SourceForest {
         row_indexes: &[usize],
     ) -> Array2<f64> {
         let values = rows.select_rows(row_indexes);
-        let original_inputs = InputConverter::new(self, benchmark, rows).convert_rows(&values);
+        let original_inputs = InputConverter::new(self, rows).convert_rows(&values);
         let columns = benchmark.get_schema().get_columns();
         let (mut effects, mut stack) = (Array2::zeros(values.dim()), Vec::new());
         for (index, &row_index) in row_indexes.iter().enumerate() {
@@ -171,10 +173,9 @@ struct InputConverter<'a> {
 }
 
 impl<'a> InputConverter<'a> {
-    fn new(forest: &'a SourceForest, benchmark: &Benchmark, _rows: &OriginalRows) -> Self {
+    fn new(forest: &'a SourceForest, rows: &OriginalRows) -> Self {
         let category_values = forest.inputs.par_iter().map_init(Vec::new, |stack, input| {
-            let categories =
-                benchmark.get_schema().get_columns()[input.column_index].get_categories()?;
+            let categories = rows.get_categories(input.column_index)?;
             let cells =
                 categories.iter().map(|name| Cell::Category(name)).chain([Cell::OtherCategory]);
             Some(cells.map(|cell| input.compute_value(cell, &forest.category_ids, stack)).collect())

@@ -152,7 +152,7 @@ impl Element {
             _ => true,
         };
         let mut terms =
-            self.get_forms().iter().flat_map(|form| form.weights.iter().chain([&form.bias]));
+            self.get_forms().iter().flat_map(|form| form.weights.values().chain([&form.bias]));
         has_finite_values && terms.all(|term| term.is_finite())
     }
 

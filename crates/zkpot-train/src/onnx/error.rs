@@ -32,6 +32,11 @@ pub enum OnnxError {
     Node { name: String, operator: String, cause: NodeError },
     #[error("tensor {name:?}: {cause}")]
     Tensor { name: String, cause: NodeError },
+    #[error(
+        "the model reads column {name:?} as a number, but it has categories such as {category:?}; \
+         export the encoder together with the classifier"
+    )]
+    TextAsNumber { name: String, category: String },
     #[error("the graph has no output that depends on its inputs")]
     NoOutput,
     #[error("outputs {first:?} and {second:?} disagree; export the model with one of them")]
@@ -54,6 +59,15 @@ pub enum NodeError {
     Architecture(#[from] ArchitectureError),
     #[error(transparent)]
     Forest(#[from] SourceForestError),
+    #[error(
+        "it reads column {name:?} as categories, but the benchmark has it as a number; train on the \
+         number, or have the benchmark created with --categorical-column {name:?}"
+    )]
+    NumericColumn { name: String },
+    #[error("the only logarithm of column {name:?} that can be proven is log1p; use log(1 + x)")]
+    Logarithm { name: String },
+    #[error("the logarithm of column {name:?} needs a benchmark whose feature schema has format 2")]
+    LogarithmOnFormat1 { name: String },
     #[error("found {actual} class scores; train a binary classifier, with 1 or 2 outputs")]
     ClassCount { actual: usize },
     #[error(
@@ -125,7 +139,7 @@ pub(super) mod unsupported {
         "it joins different layers, as a skip connection does; use a single chain of layers",
     );
     pub const NONLINEAR: NodeError = describe_unsupported(
-        "it is not an affine function of the features; compute such features before training, as \
+        "it is not an affine function of the features or of their log1p; compute such features before training, as \
          columns of the benchmark",
     );
     pub const NOT_MONOTONE: NodeError = describe_unsupported(
@@ -141,6 +155,9 @@ pub(super) mod unsupported {
     );
     pub const IMPUTER: NodeError = describe_unsupported(
         "an imputer must replace NaN, with one value per column, before any step that mixes columns",
+    );
+    pub const ENCODER: NodeError = describe_unsupported(
+        "an encoder must read a categorical column, with at most an imputer before it",
     );
     pub const KERNEL: NodeError =
         describe_unsupported("only the linear kernel can be proven; train with kernel=\"linear\"");

@@ -1,8 +1,9 @@
 //! Affine forms of one layer's activations, and the half-spaces that they bound.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use ndarray::{Array1, Array2};
+use ndarray::Array2;
 
 use super::error::{NodeError, unsupported};
 use crate::FloatLayer;
@@ -11,30 +12,32 @@ use crate::FloatLayer;
 const TOLERANCE: f64 = 1e-5;
 
 /// `bias + weights · variables`. The variables are the activations of the last of `hidden_layers`,
-/// or the features in their original units if there is none.
+/// or the graph's [`Variables`](super::variables::Variables) if there is none.
 #[derive(Clone)]
 pub(super) struct AffineForm {
     pub hidden_layers: Rc<Vec<FloatLayer>>,
-    pub weights: Array1<f64>,
+    /// The nonzero weights, by the index of their variable.
+    pub weights: BTreeMap<usize, f64>,
     pub bias: f64,
     /// Whether a missing feature reaches the form without passing an imputer.
     pub may_be_missing: bool,
 }
 
 impl AffineForm {
-    pub fn from_variable(
-        hidden_layers: &Rc<Vec<FloatLayer>>,
-        index: usize,
-        variable_count: usize,
-    ) -> Self {
-        let weights = Array1::from_shape_fn(variable_count, |other| f64::from(other == index));
+    pub fn from_variable(hidden_layers: &Rc<Vec<FloatLayer>>, index: usize) -> Self {
+        let weights = BTreeMap::from([(index, 1.0)]);
         Self { hidden_layers: hidden_layers.clone(), weights, bias: 0.0, may_be_missing: true }
+    }
+
+    pub fn get_weight(&self, index: usize) -> f64 {
+        self.weights.get(&index).copied().unwrap_or_default()
     }
 
     /// Returns `scale * self + offset`.
     pub fn apply_affine_map(&self, scale: f64, offset: f64) -> Self {
         let mut form = self.clone();
-        form.weights *= scale;
+        form.weights.values_mut().for_each(|weight| *weight *= scale);
+        form.weights.retain(|_, weight| *weight != 0.0);
         form.bias = scale * self.bias + offset;
         form
     }
@@ -44,7 +47,10 @@ impl AffineForm {
         if !self.has_same_variables(other) {
             return Err(unsupported::BRANCHES);
         }
-        self.weights.scaled_add(scale, &other.weights);
+        for (&index, weight) in &other.weights {
+            *self.weights.entry(index).or_default() += scale * weight;
+        }
+        self.weights.retain(|_, weight| *weight != 0.0);
         self.bias += scale * other.bias;
         self.may_be_missing |= other.may_be_missing;
         Ok(self)
@@ -56,10 +62,14 @@ impl AffineForm {
 
     /// Returns `(scale, offset)` if `other` is `scale * self + offset`.
     pub fn find_affine_map(&self, other: &Self) -> Option<(f64, f64)> {
-        let mut pairs = self.weights.iter().zip(&other.weights);
-        let scale = pairs.clone().find(|pair| *pair.0 != 0.0).map(|pair| pair.1 / pair.0)?;
-        let is_parallel =
-            pairs.all(|(own, other)| (scale * own - other).abs() <= TOLERANCE * other.abs());
+        let scale = self
+            .weights
+            .first_key_value()
+            .map(|(&index, weight)| other.get_weight(index) / weight)?;
+        let is_parallel = self.weights.keys().chain(other.weights.keys()).all(|index| {
+            let (own, other) = (self.get_weight(*index), other.get_weight(*index));
+            (scale * own - other).abs() <= TOLERANCE * other.abs()
+        });
         (is_parallel && self.has_same_variables(other))
             .then_some((scale, other.bias - scale * self.bias))
     }
@@ -93,13 +103,47 @@ impl Condition {
     }
 }
 
+/// Returns one more than the index of the last variable of `forms`, or 1.
+pub(super) fn count_variables<'a>(forms: impl IntoIterator<Item = &'a AffineForm>) -> usize {
+    1 + forms.into_iter().filter_map(|form| form.weights.keys().last().copied()).max().unwrap_or(0)
+}
+
 /// Returns the hidden layers followed by the layer that computes `forms`, which must be nonempty
-/// and have the same variables.
+/// and have the same variables. The first layer has inputs only up to the last one that it reads.
 pub(super) fn list_layers(forms: &[AffineForm]) -> Vec<FloatLayer> {
-    let dimensions = (forms[0].weights.len(), forms.len());
-    let layer = FloatLayer {
-        weights: Array2::from_shape_fn(dimensions, |(input, unit)| forms[unit].weights[input]),
-        biases: forms.iter().map(|form| form.bias).collect(),
-    };
+    let previous_layer = forms[0].hidden_layers.last();
+    let input_count =
+        previous_layer.map_or_else(|| count_variables(forms), |layer| layer.biases.len());
+    let mut weights = Array2::zeros((input_count, forms.len()));
+    for (unit, form) in forms.iter().enumerate() {
+        form.weights.iter().for_each(|(&input, &weight)| weights[(input, unit)] = weight);
+    }
+    let layer = FloatLayer { weights, biases: forms.iter().map(|form| form.bias).collect() };
     forms[0].hidden_layers.iter().cloned().chain([layer]).collect()
+}
+
+/// Returns the product of the row `forms`, which must be nonempty, and the matrix `weights`.
+pub(super) fn multiply_forms(
+    forms: &[&AffineForm],
+    weights: &Array2<f64>,
+) -> Result<Vec<AffineForm>, NodeError> {
+    if !forms.iter().all(|form| form.has_same_variables(forms[0])) {
+        return Err(unsupported::BRANCHES);
+    }
+    let mut sums = Array2::zeros((count_variables(forms.iter().copied()), weights.ncols()));
+    let mut biases = ndarray::Array1::zeros(weights.ncols());
+    for (form, row) in forms.iter().zip(weights.rows()) {
+        form.weights
+            .iter()
+            .for_each(|(&index, &weight)| sums.row_mut(index).scaled_add(weight, &row));
+        biases.scaled_add(form.bias, &row);
+    }
+    let may_be_missing = forms.iter().any(|form| form.may_be_missing);
+    let products = sums.columns().into_iter().zip(biases).map(|(sums, bias)| AffineForm {
+        hidden_layers: forms[0].hidden_layers.clone(),
+        weights: sums.iter().copied().enumerate().filter(|(_, weight)| *weight != 0.0).collect(),
+        bias,
+        may_be_missing,
+    });
+    Ok(products.collect())
 }

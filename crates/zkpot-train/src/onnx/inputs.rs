@@ -1,14 +1,12 @@
 //! Binds the inputs of a graph to the columns of a feature schema.
 
 use std::collections::HashSet;
-use std::rc::Rc;
 
 use zkpot_model::FeatureSchema;
 
 use super::data_type::DataType;
 use super::element::Element;
 use super::error::{NodeError, OnnxError};
-use super::form::AffineForm;
 use super::interpreter::Interpreter;
 use super::proto::{GraphProto, ValueInfoProto};
 use super::tensor::Tensor;
@@ -64,7 +62,6 @@ pub(super) fn bind_inputs<'a>(
     }
     interpreter.batch_size = batch_sizes.into_iter().flatten().next();
 
-    let hidden_layers = Rc::new(Vec::new());
     let mut remaining_columns = columns.into_iter();
     for (input, shape) in inputs.into_iter().zip(shapes) {
         let describe_failure = |cause| OnnxError::Tensor { name: input.name.clone(), cause };
@@ -75,12 +72,15 @@ pub(super) fn bind_inputs<'a>(
                 elements.push(trees::read_column(index, data_type));
                 continue;
             }
-            let text_error =
-                || NodeError::DataType { name: input.name.clone(), data_type: data_type as i32 };
-            let input_type =
-                data_type.to_input_type().ok_or_else(|| describe_failure(text_error()))?;
-            interpreter.inputs[index].input_type = input_type;
-            let form = AffineForm::from_variable(&hidden_layers, index, schema.get_feature_count());
+            if data_type == DataType::String
+                && schema.get_columns()[index].get_categories().is_none()
+            {
+                let name = schema.get_columns()[index].name.clone();
+                return Err(describe_failure(NodeError::NumericColumn { name }));
+            }
+            interpreter.variables.columns[index].input_type =
+                data_type.to_input_type().unwrap_or_default();
+            let form = interpreter.variables.read_value(index);
             elements.push(Element::from(form));
         }
         Tensor::from_elements(shape, elements, data_type)

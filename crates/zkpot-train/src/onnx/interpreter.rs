@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::path::Path;
 
+use zkpot_model::FeatureSchema;
+
 use super::constant::decode_constant;
 use super::data_type::DataType;
 use super::element::Element;
@@ -11,7 +13,7 @@ use super::operators::evaluate_operator;
 use super::proto::{AttributeProto, GraphProto, NodeProto, TensorProto};
 use super::tensor::Tensor;
 use super::trees::ForestState;
-use crate::SourceInput;
+use super::variables::Variables;
 
 /// The most coefficients that all nodes read and produce together. It bounds time and memory.
 const MAX_TOTAL_TERM_COUNT: usize = 1 << 24;
@@ -23,8 +25,8 @@ pub(super) struct Interpreter<'a> {
     pub batch_size: Option<usize>,
     /// The labels of class indexes 0 and 1, if a node declares them.
     pub classes: Option<[Element; 2]>,
-    /// How the graph reads each column of the schema.
-    pub inputs: Vec<SourceInput>,
+    /// The variables of the first layer.
+    pub variables: Variables<'a>,
     /// The trees so far, if the graph has a tree ensemble.
     pub forest: Option<ForestState<'a>>,
     /// The nodes that could not be evaluated. They matter only if a required output depends on them.
@@ -37,12 +39,16 @@ pub(super) struct Interpreter<'a> {
 }
 
 impl<'a> Interpreter<'a> {
-    pub fn new(graph: &'a GraphProto, directory: Option<&'a Path>, feature_count: usize) -> Self {
+    pub fn new(
+        graph: &'a GraphProto,
+        directory: Option<&'a Path>,
+        schema: &'a FeatureSchema,
+    ) -> Self {
         Self {
             directory,
             batch_size: None,
             classes: None,
-            inputs: vec![SourceInput::default(); feature_count],
+            variables: Variables::new(schema),
             forest: None,
             failures: Vec::new(),
             failure_indexes: HashMap::new(),

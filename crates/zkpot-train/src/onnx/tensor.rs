@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use ndarray::{ArcArray, IxDyn};
+use ndarray::{ArcArray, Array2, Axis, IxDyn};
 use zkpot_model::Architecture;
 
 use super::data_type::DataType;
 use super::element::Element;
 use super::error::{NodeError, unsupported};
-use super::form::{AffineForm, list_layers};
+use super::form::{AffineForm, count_variables, list_layers, multiply_forms};
 use super::link::Function;
 
 /// The most coefficients in one tensor.
@@ -183,15 +183,34 @@ impl Tensor {
             _ => return Err(mismatch()),
         };
         let shape = [leading_shape, output_shape].concat();
-        let output_count = count_elements(&shape, self.count_element_terms())?;
+        let variable_count =
+            count_variables(self.elements.iter().filter_map(Element::as_affine_form));
+        let output_count = count_elements(&shape, variable_count.max(self.count_element_terms()))?;
         let inputs = match &self.list_elements()[..] {
             [element] if output_count > 1 => vec![close_single_unit(element)?],
             elements => elements.to_vec(),
         };
-        let mut sums = vec![Element::Number(0.0); output_count];
-        for (index, weight) in matrix.get_values()?.into_iter().enumerate() {
-            let product = inputs[index / output_count].apply_affine_map(weight, 0.0)?;
-            sums[index % output_count] = sums[index % output_count].add_element(&product)?;
+        let weights = Array2::from_shape_vec((input_count, output_count), matrix.get_values()?)
+            .map_err(|_| mismatch())?;
+        // Adding the affine inputs one by one would copy each sum once for each of them.
+        let (indexes, forms): (Vec<_>, Vec<_>) = inputs
+            .iter()
+            .enumerate()
+            .filter_map(|(index, input)| Some((index, input.as_affine_form()?)))
+            .unzip();
+        let mut sums = match forms.is_empty() {
+            true => vec![Element::Number(0.0); output_count],
+            false => multiply_forms(&forms, &weights.select(Axis(0), &indexes))?
+                .into_iter()
+                .map(Element::from)
+                .collect(),
+        };
+        for (input, row) in
+            inputs.iter().zip(weights.rows()).filter(|(input, _)| input.as_affine_form().is_none())
+        {
+            for (sum, &weight) in sums.iter_mut().zip(row) {
+                *sum = sum.add_element(&input.apply_affine_map(weight, 0.0)?)?;
+            }
         }
         Self::from_elements(shape, sums, self.data_type)
     }
@@ -228,7 +247,7 @@ fn close_layer(mut elements: Vec<Element>) -> Result<Vec<Element>, NodeError> {
         if element.is_constant() {
             *element = element.apply_function(Function::Maximum(0.0))?;
         } else {
-            *element = AffineForm::from_variable(&hidden_layers, unit, forms.len()).into();
+            *element = AffineForm::from_variable(&hidden_layers, unit).into();
             unit += 1;
         }
     }

@@ -138,11 +138,11 @@ fn unsupported_graphs_name_the_node_and_the_cause() {
 
 const OPERATORS: &str = "Identity Constant Cast CastLike Dropout Add Sub Mul Div Neg Sqrt Pow Equal Not Where \
     BatchNormalization MatMul Gemm Relu Max Min Clip Shape Reshape Flatten Squeeze Unsqueeze Transpose Concat Gather \
-    Slice Sigmoid Softmax Exp Log Abs ReduceSum ReduceLogSumExp ArgMax Greater Round";
+    Slice Sigmoid Softmax Exp Log Abs ReduceSum ReduceLogSumExp ArgMax Greater Round IsNaN IsInf";
 const ML_OPERATORS: &str = "Imputer Scaler FeatureVectorizer ArrayFeatureExtractor LinearClassifier SVMClassifier \
-    Normalizer Binarizer ZipMap";
+    Normalizer Binarizer ZipMap OneHotEncoder LabelEncoder";
 const ATTRIBUTE_NAMES: &str = "axis axes perm shape start end starts ends steps keepdims to transA transB value_ints \
-    offset coefficients intercepts classlabels_ints";
+    offset coefficients intercepts classlabels_ints cats_int64s keys_int64s values_floats";
 const TENSOR_NAMES: [&str; 6] = ["x", "x", "c0", "c1", "t0", ""];
 
 fn generate_integer() -> impl Strategy<Value = i64> {
@@ -193,7 +193,7 @@ proptest! {
         initializers in [generate_constant("c0"), generate_constant("c1")],
     ) {
         if let Ok(model) = fold_nodes(nodes, initializers.into()) {
-            prop_assert_eq!(model.network.get_architecture().get_feature_count(), 2);
+            prop_assert_eq!(model.network.get_architecture().get_input_count(), model.inputs.unwrap().variables.len());
         }
     }
 }

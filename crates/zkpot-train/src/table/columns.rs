@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use zkpot_model::MAX_FORMAT_1_FEATURE_COUNT;
+use zkpot_model::{FeatureSchema, MAX_FEATURE_COUNT};
 
-use super::TableErrorKind;
 use super::error::abbreviate_text;
+use super::{TableErrorKind, TableOptions};
 use crate::names::match_names;
 
 /// pandas stores an unnamed row index in Parquet as a column with this prefix.
@@ -15,14 +15,24 @@ const PANDAS_INDEX_PREFIX: &str = "__index_level_";
 pub(super) struct ColumnSelection<'a> {
     pub label_name: &'a str,
     /// `None` selects every column that is not the label or ignored, in the file's order.
-    pub feature_names: Option<Vec<&'a str>>,
-    pub ignored_names: &'a [String],
+    pub schema: Option<&'a FeatureSchema>,
+    pub options: &'a TableOptions,
+}
+
+impl ColumnSelection<'_> {
+    /// Returns whether a missing number is no error.
+    pub fn admits_missing_values(&self) -> bool {
+        self.options.fills_missing_values
+            || self.schema.is_none_or(|schema| schema.get_format_version() > 1)
+    }
 }
 
 /// The role of each column, by index.
 pub(super) struct Columns {
     pub label: usize,
     pub features: Vec<usize>,
+    /// Whether each of `features` has categories.
+    pub categorical_flags: Vec<bool>,
     /// Columns that have no name and were not excluded. They must be empty.
     pub unnamed: Vec<usize>,
 }
@@ -34,12 +44,13 @@ impl Columns {
     ) -> Result<Self, TableErrorKind> {
         let label = find_column(header, selection.label_name)?;
         let mut ignored = HashSet::new();
-        for name in selection.ignored_names {
+        for name in &selection.options.ignored_names {
             ignored.extend(match_columns(header, name)?);
         }
-        let (features, unnamed): (Vec<_>, Vec<_>) = match &selection.feature_names {
-            Some(names) => {
-                let features = names.iter().map(|name| find_column(header, name));
+        let (features, unnamed): (Vec<_>, Vec<_>) = match selection.schema {
+            Some(schema) => {
+                let features =
+                    schema.get_columns().iter().map(|column| find_column(header, &column.name));
                 (features.collect::<Result<_, _>>()?, Vec::new())
             }
             None => (0..header.len())
@@ -47,9 +58,9 @@ impl Columns {
                 .filter(|&index| !header[index].starts_with(PANDAS_INDEX_PREFIX))
                 .partition(|&index| !header[index].is_empty()),
         };
-        if !(1..=MAX_FORMAT_1_FEATURE_COUNT).contains(&features.len()) {
+        if !(1..=MAX_FEATURE_COUNT).contains(&features.len()) {
             let actual = features.len();
-            return Err(TableErrorKind::FeatureCount { actual, max: MAX_FORMAT_1_FEATURE_COUNT });
+            return Err(TableErrorKind::FeatureCount { actual, max: MAX_FEATURE_COUNT });
         }
         let required: Vec<usize> = features.iter().copied().chain([label]).collect();
         for (position, &index) in required.iter().enumerate() {
@@ -63,7 +74,26 @@ impl Columns {
             }
             find_column(header, &name)?;
         }
-        Ok(Self { label, features, unnamed })
+        let mut categorical_flags = match selection.schema {
+            Some(schema) => {
+                schema.get_columns().iter().map(|c| c.get_categories().is_some()).collect()
+            }
+            None => vec![false; features.len()],
+        };
+        for name in &selection.options.categorical_columns {
+            let column = find_column(header, name)?;
+            let index = (features.iter().position(|&feature| feature == column))
+                .filter(|&index| selection.schema.is_none() || categorical_flags[index])
+                .ok_or_else(|| TableErrorKind::NotCategorical { name: name.clone() })?;
+            categorical_flags[index] = true;
+        }
+        Ok(Self { label, features, categorical_flags, unnamed })
+    }
+
+    /// Iterates over the index among the features and the column of each numeric or categorical one.
+    pub fn iter_features(&self, is_categorical: bool) -> impl Iterator<Item = (usize, usize)> {
+        let features = self.features.iter().copied().enumerate();
+        features.filter(move |&(index, _)| self.categorical_flags[index] == is_categorical)
     }
 }
 

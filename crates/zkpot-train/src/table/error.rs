@@ -43,6 +43,11 @@ pub enum TableErrorKind {
     #[error("--ignore-column {name:?} names the label column or a feature of the schema")]
     RequiredColumnIgnored { name: String },
     #[error(
+        "--categorical-column {name:?} names the label column, an ignored column, or a column that \
+         the schema does not have as categorical"
+    )]
+    NotCategorical { name: String },
+    #[error(
         "the file has {actual} feature columns, but 1 to {max} are supported; see --ignore-column"
     )]
     FeatureCount { actual: usize, max: usize },
@@ -106,13 +111,22 @@ pub enum RowLocation {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum CellError {
-    #[error("is a missing value; pass --fill-missing to use the column's mean for such cells")]
+    #[error(
+        "is a missing value, for which a schema of format 1 has no code; pass --fill-missing to use \
+         the column's mean for such cells"
+    )]
     Missing,
     #[error(
-        "is not a number; correct the cell, or exclude the column from the benchmark with \
-         --ignore-column"
+        "is not a number; correct the cell, or name its column to `benchmark create` with \
+         --categorical-column or --ignore-column"
     )]
     NotANumber,
+    #[error("is not UTF-8; save the file in UTF-8")]
+    NotUtf8,
+    #[error(
+        "exceeds the {max} bytes of a category; exclude a column of free text with --ignore-column"
+    )]
+    LongCategory { max: usize },
     #[error("is infinite or exceeds the float32 range; correct the cell")]
     OutOfRange,
     #[error("is ambiguous; pass --decimal-mark point or --decimal-mark comma")]

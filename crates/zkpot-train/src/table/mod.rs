@@ -1,5 +1,6 @@
 //! Reads labelled rows from CSV or Parquet. The format is recognized by the file's content.
 
+mod categories;
 mod cell;
 mod columns;
 mod csv;
@@ -11,14 +12,14 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
-use zkpot_model::FeatureSchema;
+use zkpot_model::{FeatureSchema, to_feature};
 
 pub use self::cell::DecimalMark;
 pub(crate) use self::cell::{is_same_label, parse_binary_label};
 use self::columns::ColumnSelection;
 pub use self::error::{CellError, RowLocation, TableError, TableErrorKind};
 use self::rows::Rows;
-use crate::dataset::quantize_feature;
+use crate::dataset::fill_value;
 use crate::{Dataset, QuantizedDataset};
 
 /// How to interpret the cells of a file.
@@ -26,11 +27,14 @@ use crate::{Dataset, QuantizedDataset};
 pub struct TableOptions {
     /// Columns that are not features.
     pub ignored_names: Vec<String>,
+    /// Columns of categories. With a schema, they must be categorical in it and may be omitted.
+    pub categorical_columns: Vec<String>,
     /// The label of the positive class, if the labels are not 1 and 0 or Boolean words.
     pub positive_label: Option<String>,
     /// Overrides the inferred decimal mark.
     pub decimal_mark: Option<DecimalMark>,
-    /// Whether a missing feature becomes its column's centre instead of an error.
+    /// Whether a missing number becomes its column's centre. Otherwise it stays missing, or is an
+    /// error under a schema of format 1. [`read_dataset`] leaves it to [`Dataset::fill_missing_values`].
     pub fills_missing_values: bool,
     /// The most rows that are accepted.
     pub max_row_count: usize,
@@ -40,6 +44,7 @@ impl Default for TableOptions {
     fn default() -> Self {
         Self {
             ignored_names: Vec::new(),
+            categorical_columns: Vec::new(),
             positive_label: None,
             decimal_mark: None,
             fills_missing_values: false,
@@ -57,6 +62,10 @@ pub struct TableSummary {
     pub title_line_count: usize,
     /// The missing features that were filled.
     pub filled_cell_count: usize,
+    /// The missing features that stay missing.
+    pub missing_cell_count: usize,
+    /// The cells whose category the schema does not name.
+    pub other_category_cell_count: usize,
 }
 
 /// Reads every column that is not the label or ignored as a feature.
@@ -85,9 +94,10 @@ pub fn read_quantized_dataset(
     label_name: &str,
     options: &TableOptions,
 ) -> Result<(QuantizedDataset, TableSummary), TableError> {
-    let convert_feature = |index, value| quantize_feature(&schema.get_columns()[index], value);
+    let convert_feature =
+        |index: usize, value| to_feature(schema.get_columns()[index].encode_value(value));
     read_table(path, Some(schema), label_name, options, convert_feature)
-        .map(Rows::into_quantized_dataset)
+        .map(|rows| rows.into_quantized_dataset(schema))
 }
 
 /// `convert_feature` takes a feature's index and its value, which is NaN if it is missing.
@@ -98,10 +108,15 @@ fn read_table<T: Clone + Default + Send>(
     options: &TableOptions,
     convert_feature: impl Fn(usize, f64) -> T + Sync,
 ) -> Result<Rows<T>, TableError> {
-    let feature_names = schema
-        .map(|schema| schema.get_columns().iter().map(|column| column.name.as_str()).collect());
-    let selection =
-        ColumnSelection { label_name, feature_names, ignored_names: &options.ignored_names };
+    let selection = ColumnSelection { label_name, schema, options };
+    let filled_columns =
+        schema.filter(|_| options.fills_missing_values).map(FeatureSchema::get_columns);
+    let convert_feature = |index: usize, value| {
+        convert_feature(
+            index,
+            filled_columns.map_or(value, |columns| fill_value(&columns[index], value)),
+        )
+    };
     let read_rows = || {
         let mut file = BufReader::with_capacity(1 << 16, File::open(path)?);
         let rows = if path.is_dir() || file.fill_buf()?.starts_with(parquet::FILE_PREFIX) {

@@ -1,9 +1,11 @@
 //! Accumulates the features and labels of a file of any format.
 
 use ndarray::Array2;
+use zkpot_model::FeatureSchema;
 
+use super::categories::CategoryIndex;
 use super::cell::{is_missing, is_same_label, parse_binary_label};
-use super::columns::Columns;
+use super::columns::{ColumnSelection, Columns};
 use super::error::abbreviate_text;
 use super::{CellError, TableErrorKind, TableOptions, TableSummary};
 use crate::{Dataset, QuantizedDataset};
@@ -14,13 +16,15 @@ pub(super) struct Rows<T> {
     label_name: String,
     /// In row-major order.
     features: Vec<T>,
+    /// One for each categorical feature.
+    categories: Vec<Option<CategoryIndex>>,
     labels: Vec<bool>,
     /// The first label that differs from [`TableOptions::positive_label`].
     negative_label: Option<String>,
 }
 
 impl<T: Clone + Default> Rows<T> {
-    pub fn new(header: &[String], columns: &Columns) -> Self {
+    pub fn new(header: &[String], columns: &Columns, selection: &ColumnSelection) -> Self {
         let is_unused = |index: &usize| {
             *index != columns.label
                 && !columns.features.contains(index)
@@ -28,7 +32,12 @@ impl<T: Clone + Default> Rows<T> {
         };
         let get_name = |index: usize| header[index].clone();
         let unused_columns = (0..header.len()).filter(is_unused).map(get_name).collect();
+        let categories = columns.categorical_flags.iter().enumerate().map(|(index, flag)| {
+            let column = selection.schema.map(|schema| &schema.get_columns()[index]);
+            flag.then(|| CategoryIndex::new(column.and_then(|column| column.get_categories())))
+        });
         Self {
+            categories: categories.collect(),
             summary: TableSummary { unused_columns, ..TableSummary::default() },
             feature_names: columns.features.iter().copied().map(get_name).collect(),
             label_name: get_name(columns.label),
@@ -50,16 +59,42 @@ impl<T: Clone + Default> Rows<T> {
         Ok(())
     }
 
-    /// Returns the features of `row_count` new rows. The caller sets them and appends their labels.
+    /// Adds the features of `row_count` new rows. The caller sets them and appends their labels.
     pub fn append_features(
         &mut self,
         row_count: usize,
         options: &TableOptions,
-    ) -> Result<&mut [T], TableErrorKind> {
+    ) -> Result<(), TableErrorKind> {
         self.check_capacity(row_count, options)?;
-        let start = self.features.len();
-        self.features.resize(start + row_count * self.feature_names.len(), T::default());
-        Ok(&mut self.features[start..])
+        self.features
+            .resize((self.labels.len() + row_count) * self.feature_names.len(), T::default());
+        Ok(())
+    }
+
+    /// Returns the features of the rows that have no label yet.
+    pub fn get_new_features(&mut self) -> &mut [T] {
+        &mut self.features[self.labels.len() * self.feature_names.len()..]
+    }
+
+    /// Returns the value of `cell` in the categorical feature at `index`.
+    pub fn index_category(
+        &mut self,
+        index: usize,
+        cell: &str,
+        missing_markers: &[&str],
+    ) -> Result<f64, CellError> {
+        let categories = self.categories[index].as_mut().expect("the feature is categorical");
+        let value = categories.index_cell(cell, missing_markers)?;
+        self.summary.missing_cell_count += usize::from(value.is_nan());
+        Ok(value)
+    }
+
+    pub fn count_missing_numbers(&mut self, cell_count: usize, options: &TableOptions) {
+        if options.fills_missing_values {
+            self.summary.filled_cell_count += cell_count;
+        } else {
+            self.summary.missing_cell_count += cell_count;
+        }
     }
 
     pub fn append_label(&mut self, cell: &str, options: &TableOptions) -> Result<(), CellError> {
@@ -87,7 +122,10 @@ impl<T: Clone + Default> Rows<T> {
         }
     }
 
+    /// Also completes the summary.
     fn take_features(&mut self) -> Array2<T> {
+        self.summary.other_category_cell_count =
+            self.categories.iter().flatten().map(CategoryIndex::count_other_cells).sum();
         let dimensions = (self.labels.len(), self.feature_names.len());
         Array2::from_shape_vec(dimensions, std::mem::take(&mut self.features))
             .expect("every row is complete")
@@ -96,14 +134,26 @@ impl<T: Clone + Default> Rows<T> {
 
 impl Rows<f64> {
     pub fn into_dataset(mut self) -> (Dataset, TableSummary) {
-        let features = self.take_features();
+        let mut features = self.take_features();
+        let categories =
+            self.categories.iter().zip(features.columns_mut()).map(|(index, mut values)| {
+                let (categories, final_indexes) = index.as_ref()?.list_categories();
+                let present_values = values.iter_mut().filter(|value| !value.is_nan());
+                present_values.for_each(|value| *value = final_indexes[*value as usize] as f64);
+                Some(categories)
+            });
+        let categories = categories.collect();
         let Self { feature_names, label_name, labels, summary, .. } = self;
-        (Dataset { feature_names, label_name, features, labels }, summary)
+        (Dataset { feature_names, label_name, features, categories, labels }, summary)
     }
 }
 
 impl Rows<i16> {
-    pub fn into_quantized_dataset(mut self) -> (QuantizedDataset, TableSummary) {
-        (QuantizedDataset { features: self.take_features(), labels: self.labels }, self.summary)
+    pub fn into_quantized_dataset(
+        mut self,
+        schema: &FeatureSchema,
+    ) -> (QuantizedDataset, TableSummary) {
+        let features = self.take_features();
+        (QuantizedDataset { schema: schema.clone(), features, labels: self.labels }, self.summary)
     }
 }

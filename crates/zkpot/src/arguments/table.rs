@@ -15,10 +15,14 @@ pub struct TableArguments {
     /// A column that is not a feature, such as an identifier. Repeat it for several columns.
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
+    /// A column of text or integer categories. Repeat it for several columns. A schema remembers them.
+    #[arg(long, value_name = "NAME")]
+    categorical_column: Vec<String>,
     /// The label of the positive class, if labels are not 1 and 0, true and false, or yes and no.
     #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
     pub positive_label: Option<String>,
-    /// Replace empty, NA and NaN features with the mean of their column in the feature schema.
+    /// Replace empty, NA and NaN numbers with the mean of their column in the feature schema, instead
+    /// of keeping them as missing.
     #[arg(long)]
     fill_missing: bool,
     /// The decimal mark of the numbers [default: inferred from the first rows].
@@ -30,6 +34,7 @@ impl TableArguments {
     pub fn to_options(&self, max_row_count: usize) -> TableOptions {
         TableOptions {
             ignored_names: self.ignore_column.clone(),
+            categorical_columns: self.categorical_column.clone(),
             positive_label: self.positive_label.clone(),
             decimal_mark: self.decimal_mark.map(|mark| match mark {
                 DecimalMarkArgument::Point => DecimalMark::Point,

@@ -31,7 +31,7 @@ impl Secrets {
         }
         for layer in private_model.model.expect_network().get_layers() {
             for weights in layer.weights.chunks_exact(8) {
-                secrets.add_values("weights", weights, i8::to_le_bytes);
+                secrets.add_values("weights", weights, |weight| (weight as i8).to_le_bytes());
             }
             for biases in layer.biases.chunks_exact(4) {
                 secrets.add_values("biases", biases, i64::to_le_bytes);

@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
+
 use crate::Workspace;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../zkpot-train/tests/fixtures");
@@ -25,13 +28,48 @@ impl Workspace {
         workspace
     }
 
-    fn read_expectations(&self) -> BTreeMap<String, String> {
+    /// Equals [`Self::with_fixtures`] with the schema of format 1 that release 0.1 would fit.
+    pub fn with_format_1_fixtures(directory: &str) -> Self {
+        let workspace = Self::with_fixtures(directory);
+        let benchmark = Benchmark::read_file(&workspace.get_path("public")).unwrap();
+        let columns = benchmark.get_schema().get_columns().iter();
+        let columns = columns
+            .map(|column| FeatureColumn::new_linear(&column.name, column.centre, column.step));
+        let schema = FeatureSchema::new(columns.collect(), "fraud".into()).unwrap();
+        let template =
+            Benchmark::new(schema, [0; 32], vec![0; benchmark.get_feature_count()], vec![true]);
+        template.unwrap().write_file(&workspace.get_path("template"), IfExists::Fail).unwrap();
+        fs::remove_file(workspace.get_path("public")).unwrap();
+        workspace
+            .run_command("benchmark create rows.csv --schema-from template --output public")
+            .unwrap();
+        workspace
+    }
+
+    pub fn read_expectations(&self) -> BTreeMap<String, String> {
         serde_json::from_slice(&fs::read(self.get_path("expected.json")).unwrap()).unwrap()
     }
 
     /// Copies the benchmark `name` to `fetched`, without its original values.
-    fn copy_benchmark(&self, name: &str) {
+    pub fn copy_benchmark(&self, name: &str) {
         fs::copy(self.get_path(name), self.get_path("fetched")).unwrap();
+    }
+
+    /// Returns the number of rows on which `model` differs from the `expected` digits.
+    pub fn count_changed_rows(&self, model: &str, benchmark: &str, expected: &str) -> usize {
+        let name = format!("{model}.{benchmark}.csv");
+        self.run_command(&format!(
+            "model evaluate {model} --benchmark {benchmark} --predictions {name}"
+        ))
+        .unwrap();
+        let predictions = fs::read_to_string(self.get_path(&name)).unwrap();
+        let predictions: String = predictions.lines().skip(1).collect();
+        assert_eq!(predictions.len(), expected.len());
+        predictions
+            .chars()
+            .zip(expected.chars())
+            .filter(|(actual, expected)| actual != expected)
+            .count()
     }
 
     /// Asserts that each integer model differs from onnxruntime on at most 2 rows.
@@ -40,25 +78,17 @@ impl Workspace {
         assert_eq!(expectations.len(), expected_model_count);
         for (name, expected) in expectations {
             let option = if name == name_with_threshold { " --threshold 0.2" } else { "" };
-            self.run_command(&format!(
-                "model import {name}.onnx --benchmark public --output {name}{option}"
-            ))
-            .unwrap();
-            let report = self
-                .run_command(&format!(
-                    "model evaluate {name} --benchmark public --predictions {name}.csv"
-                ))
-                .unwrap();
-            let predictions = fs::read_to_string(self.get_path(&format!("{name}.csv"))).unwrap();
-            let pairs = predictions.lines().skip(1).flat_map(str::chars).zip(expected.chars());
-            let changed_row_count = pairs.filter(|(actual, expected)| actual != expected).count();
+            let arguments =
+                format!("model import {name}.onnx --benchmark public --output {name}{option}");
+            let report = self.run_command(&arguments).unwrap();
+            let changed_row_count = self.count_changed_rows(&name, "public", &expected);
             assert!(changed_row_count <= 2, "{name}: {changed_row_count} rows differ");
             assert_eq!(report["changed_row_count"], changed_row_count, "{name}");
         }
     }
 
     #[track_caller]
-    fn assert_import_is_refused(&self, arguments: &str, fragments: &[&str]) -> String {
+    pub fn assert_import_is_refused(&self, arguments: &str, fragments: &[&str]) -> String {
         let message =
             self.run_command(&format!("model import {arguments} --output refused")).unwrap_err();
         assert!(fragments.iter().all(|fragment| message.contains(fragment)), "{message}");
@@ -115,8 +145,8 @@ fn constants_exported_as_inputs_are_named() {
 }
 
 #[test]
-fn model_that_needs_finer_features_is_refused_with_its_columns() {
-    let workspace = Workspace::with_fixtures("balances");
+fn model_that_needs_finer_features_is_refused_with_its_columns_on_format_1() {
+    let workspace = Workspace::with_format_1_fixtures("balances");
     workspace.copy_benchmark("public");
     // The integer models differ from onnxruntime on this many rows.
     for (name, changed_row_count) in [("logistic", 215), ("mlp", 135)] {
@@ -141,8 +171,8 @@ fn model_that_needs_finer_features_is_refused_with_its_columns() {
 }
 
 #[test]
-fn imputer_that_disagrees_with_the_benchmark_is_refused_with_its_column() {
-    let workspace = Workspace::with_fixtures("heads");
+fn imputer_that_disagrees_with_the_benchmark_is_refused_with_its_column_on_format_1() {
+    let workspace = Workspace::with_format_1_fixtures("heads");
     workspace.create_benchmark_with_missing_values(150);
     workspace.copy_benchmark("gaps");
     for benchmark in ["gaps", "fetched"] {
@@ -154,8 +184,8 @@ fn imputer_that_disagrees_with_the_benchmark_is_refused_with_its_column() {
 }
 
 #[test]
-fn model_file_keeps_its_imputer_for_later_benchmarks() {
-    let workspace = Workspace::with_fixtures("heads");
+fn model_file_keeps_its_imputer_for_later_benchmarks_on_format_1() {
+    let workspace = Workspace::with_format_1_fixtures("heads");
     workspace
         .run_command("model import integer_imputer.onnx --benchmark public --output model")
         .unwrap();

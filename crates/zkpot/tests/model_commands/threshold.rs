@@ -23,7 +23,7 @@ impl Workspace {
         let benchmark = Benchmark::read_file(&self.get_path(benchmark_name)).unwrap();
         let model_file = ModelFile::read_file(&self.get_path(metric_name)).unwrap();
         let model = model_file.get_private_model().model.expect_network();
-        let logits = Vec::from_iter(benchmark.iter_rows().map(|row| model.compute_logit(row)));
+        let logits = model.compute_logits(&benchmark, 0..benchmark.get_row_count()).unwrap();
         let compute_score = |min_logit: i64| {
             let predictions = logits.iter().map(|&logit| logit >= min_logit);
             ConfusionMatrix::count_outcomes(benchmark.get_labels().iter().copied().zip(predictions))

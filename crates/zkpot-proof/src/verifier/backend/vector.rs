@@ -1,22 +1,25 @@
 //! The fast backend, on the kernels of `zkpot-simd`.
 
 use std::fmt;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use curve25519_dalek::ristretto::CompressedRistretto;
-use zkpot_model::Benchmark;
+use zkpot_model::{
+    Benchmark, InputOptions, MAX_FORMAT_1_FEATURE_COUNT, MAX_INPUT_COUNT, NetworkInputs,
+    ProofVersion,
+};
 use zkpot_simd::differential::KernelMismatch;
 use zkpot_simd::{
-    Backend, BitColumns, ColumnProjection, GroupElement, IntegerColumns, PointList, SecretScalars,
-    sum_outer_products,
+    Backend, BitColumns, GroupElement, IntegerColumns, PointList, SecretScalars, sum_outer_products,
 };
 
-use super::{Factor, GroupBackend, HintKey, HintSeeds, OuterProduct, Renewable, Weight};
-use crate::benchmark_sums::BenchmarkSums;
+use super::{
+    Factor, FeatureKey, GroupBackend, HintKey, HintSeeds, OuterProduct, Renewable, Weight,
+};
+use crate::benchmark_sums::{BenchmarkSums, compute_input_limbs};
 use crate::field::Field;
 use crate::forest::code_sums::{CodeSums, pack_code_bits};
-use crate::verifier::secret::{declassify_verdict, fill_secret};
+use crate::format::ProofFormat;
 
 /// The vector kernels and the reference libraries disagree on this machine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -94,39 +97,6 @@ pub(in crate::verifier) struct PackedBenchmark {
     feature_key: Renewable<FeatureKey>,
 }
 
-/// The secret with which the feature sums of a version 2 proof are checked. Anyone who learns it
-/// can forge proofs for this verifier, so it has no `Debug` implementation.
-pub(in crate::verifier) struct FeatureKey {
-    /// One for each feature.
-    pub factors: Vec<u128>,
-    projection: OnceLock<ColumnProjection>,
-    generation: u64,
-}
-
-/// Keys of an earlier generation have expired.
-static FEATURE_KEY_GENERATION: AtomicU64 = AtomicU64::new(0);
-
-impl FeatureKey {
-    /// Makes each verifier of the process replace its key before the next use. That takes about 3 ms
-    /// for 50,000 rows.
-    pub fn expire_all() {
-        FEATURE_KEY_GENERATION.fetch_add(1, Ordering::Relaxed);
-    }
-
-    fn generate(benchmark: &Benchmark) -> Self {
-        let mut factors = vec![0; benchmark.get_feature_count()];
-        fill_secret(&mut factors);
-        let generation = FEATURE_KEY_GENERATION.load(Ordering::Relaxed);
-        Self { factors, projection: OnceLock::new(), generation }
-    }
-
-    fn get_projection(&self, benchmark: &Benchmark) -> &ColumnProjection {
-        self.projection.get_or_init(|| {
-            ColumnProjection::new(Backend::select(), benchmark.get_features(), &self.factors)
-        })
-    }
-}
-
 impl PackedBenchmark {
     pub fn new(benchmark: Arc<Benchmark>) -> Self {
         let feature_key = Renewable::new(FeatureKey::generate(&benchmark));
@@ -142,21 +112,37 @@ impl PackedBenchmark {
     pub fn build_columns(&self) {
         self.get_labels();
         self.get_code_bits();
-        self.load_feature_key().get_projection(&self.benchmark);
-        self.get_features();
+        let schema = self.benchmark.get_schema();
+        let inputs = NetworkInputs::new(schema, InputOptions::default());
+        let input_count = inputs.get_inputs().len();
+        if input_count <= MAX_INPUT_COUNT {
+            self.load_feature_key().build_projections(&self.benchmark);
+        }
+        // A schema of format 2 admits no proof of version 1.
+        let version =
+            if schema.get_format_version() == 1 { ProofVersion::V1 } else { ProofVersion::V2 };
+        let min_count = ProofFormat::new(version).max_feature_sum_count + 1;
+        if (min_count..=MAX_FORMAT_1_FEATURE_COUNT).contains(&input_count) {
+            self.get_features();
+        }
     }
 
     /// Returns the key, after replacing it if it has expired.
     pub fn load_feature_key(&self) -> Arc<FeatureKey> {
-        if self.feature_key.load().generation != FEATURE_KEY_GENERATION.load(Ordering::Relaxed) {
+        if self.feature_key.load().has_expired() {
             self.feature_key.store(FeatureKey::generate(&self.benchmark));
         }
         self.feature_key.load()
     }
 
+    /// Returns the inputs of a network without options.
     fn get_features(&self) -> &IntegerColumns {
-        let (features, count) = (self.benchmark.get_features(), self.benchmark.get_feature_count());
-        self.features.get_or_init(|| IntegerColumns::new(Backend::select(), features, count))
+        self.features.get_or_init(|| {
+            let inputs = NetworkInputs::new(self.benchmark.get_schema(), InputOptions::default());
+            let limbs =
+                compute_input_limbs(&self.benchmark, &inputs, 0..self.benchmark.get_row_count());
+            IntegerColumns::new(Backend::select(), &limbs[0], inputs.get_inputs().len())
+        })
     }
 
     fn get_code_bits(&self) -> &BitColumns {
@@ -172,7 +158,8 @@ impl PackedBenchmark {
 }
 
 impl BenchmarkSums for PackedBenchmark {
-    fn sum_features(&self, point: &[Field]) -> Vec<Field> {
+    fn sum_features(&self, options: InputOptions, point: &[Field]) -> Vec<Field> {
+        assert!(options.is_default(), "a proof with input options carries its sums");
         self.get_features().evaluate_columns(point)
     }
 
@@ -180,9 +167,13 @@ impl BenchmarkSums for PackedBenchmark {
         self.get_labels().evaluate_columns(point)[0]
     }
 
-    fn are_feature_sums_correct(&self, point: &[Field], sums: &[Field]) -> bool {
-        let key = self.load_feature_key();
-        declassify_verdict(key.get_projection(&self.benchmark).are_values_correct(point, sums))
+    fn are_feature_sums_correct(
+        &self,
+        options: InputOptions,
+        point: &[Field],
+        sums: &[Field],
+    ) -> bool {
+        self.load_feature_key().are_sums_correct(&self.benchmark, options, point, sums)
     }
 }
 

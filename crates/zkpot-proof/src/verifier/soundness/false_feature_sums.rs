@@ -6,9 +6,8 @@
 use rayon::prelude::*;
 
 use super::cheating_prover::{CheatingProver, REJECTED};
-use super::forgery::{Forgery, Shape, Violation};
+use super::forgery::{Forgery, NARROW_TABLE, Shape, Violation, WIDE_TABLE};
 use crate::field::{Field, ONE, ZERO};
-use crate::layout::WEIGHT_OFFSET;
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
@@ -42,9 +41,9 @@ impl Channel for SumEditor<'_> {
     fn send_feature_sums(&mut self, mut sums: Vec<Field>) -> Vec<Field> {
         let forgery = self.forgery;
         let row_weight = build_eq_table(forgery.layout.split_point(&self.challenges).1)[0];
-        let read_weight = |feature: usize| {
-            forgery.read_number(&forgery.locate_weight(0, 0, feature)) - Field::from(WEIGHT_OFFSET)
-        };
+        let offset = Field::from(forgery.layout.layers[0].shape.get_weight_bound());
+        let read_weight =
+            |feature: usize| forgery.read_number(&forgery.locate_weight(0, 0, feature)) - offset;
         let effect: Field = self.proportions.iter().map(|&(f, value)| read_weight(f) * value).sum();
         for &(feature, value) in self.proportions {
             sums[feature] += row_weight * self.logit_error * value / effect;
@@ -54,8 +53,7 @@ impl Channel for SumEditor<'_> {
 }
 
 /// Returns a table in which row 0 has the other prediction, and the error of that row's logit.
-fn invert_first_prediction() -> (Forgery, Field) {
-    let honest = Forgery::generate(SHAPE);
+fn invert_first_prediction(honest: &Forgery) -> (Forgery, Field) {
     let mut forgery = honest.clone();
     let prediction = forgery.get_entry_mut(honest.locate_prediction(0));
     *prediction = ONE - *prediction;
@@ -68,8 +66,11 @@ fn invert_first_prediction() -> (Forgery, Field) {
 }
 
 /// Returns the forgery and a new verifier's result. Asserts that every recorded equation holds.
-fn forge_proof(proportions: &[(usize, Field)]) -> (Statement, Vec<u8>, Result<(), VerifyError>) {
-    let (forgery, logit_error) = &invert_first_prediction();
+fn forge_proof(
+    honest: &Forgery,
+    proportions: &[(usize, Field)],
+) -> (Statement, Vec<u8>, Result<(), VerifyError>) {
+    let (forgery, logit_error) = &invert_first_prediction(honest);
     let (prover, mut writer) = CheatingProver::commit_table_and_draw(
         forgery,
         |_| {},
@@ -88,14 +89,36 @@ fn forge_proof(proportions: &[(usize, Field)]) -> (Statement, Vec<u8>, Result<()
 #[test]
 fn rejects_false_sum_of_each_feature() {
     (0..SHAPE.1).into_par_iter().for_each(|feature| {
-        assert_eq!(forge_proof(&[(feature, ONE)]).2, REJECTED, "feature {feature}");
+        assert_eq!(
+            forge_proof(&Forgery::generate(SHAPE), &[(feature, ONE)]).2,
+            REJECTED,
+            "feature {feature}"
+        );
     });
+}
+
+/// Each group of inputs has 134 or 264 of them, and so more than one projection.
+#[test]
+fn rejects_false_sum_at_each_end_of_each_projection_of_a_table() {
+    let ends = [0, 134, 134 + 264, 2 * 134 + 264]
+        .map(|start| [start, start + 127, start + 128, start + 133]);
+    for options in [NARROW_TABLE, WIDE_TABLE] {
+        let honest = Forgery::generate_on_table((9, 200, &[]), options);
+        assert_eq!(honest.layout.layers[0].shape.input_count, 3 * 134 + 264);
+        ends.as_flattened().par_iter().chain(&[134 + 263]).for_each(|&input| {
+            assert_eq!(forge_proof(&honest, &[(input, ONE)]).2, REJECTED, "input {input}");
+        });
+    }
 }
 
 #[test]
 fn rejects_false_sums_whose_changes_cancel() {
     for feature in [1, 8, 16, SHAPE.1 - 1] {
-        assert_eq!(forge_proof(&[(0, ONE), (feature, -ONE)]).2, REJECTED, "feature {feature}");
+        assert_eq!(
+            forge_proof(&Forgery::generate(SHAPE), &[(0, ONE), (feature, -ONE)]).2,
+            REJECTED,
+            "feature {feature}"
+        );
     }
 }
 
@@ -105,7 +128,8 @@ fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
     let verifier = Verifier::new(Forgery::generate(SHAPE).benchmark);
     let key = verifier.packed_benchmark.load_feature_key();
     let [first, second] = [0, 1].map(|feature| Field::from(key.factors[feature]));
-    let (statement, proof, other_result) = forge_proof(&[(0, second), (1, -first)]);
+    let (statement, proof, other_result) =
+        forge_proof(&Forgery::generate(SHAPE), &[(0, second), (1, -first)]);
     assert_eq!(other_result, REJECTED);
     assert_eq!(verifier.verify_with_dalek(&statement, &proof), REJECTED);
 

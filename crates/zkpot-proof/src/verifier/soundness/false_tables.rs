@@ -7,9 +7,11 @@ use zkpot_model::Benchmark;
 
 use super::cheating_prover::{REJECTED, submit_table};
 use super::forgery::Violation::{DigitRange, PaddingLane, PaddingRow, Score, UnitEquation};
-use super::forgery::{Forgery, LINEAR, ONE_LAYER, SHAPES, THREE_LAYERS, TWO_LAYERS, Violation};
+use super::forgery::{
+    Forgery, LINEAR, ONE_LAYER, SHAPES, THREE_LAYERS, TWO_LAYERS, Violation, WIDE_TABLE,
+};
 use crate::field::{Field, ONE, ZERO};
-use crate::layout::{LANE_COUNT, WEIGHT_OFFSET};
+use crate::layout::LANE_COUNT;
 use crate::testing::ValueDistribution;
 
 #[track_caller]
@@ -26,9 +28,8 @@ fn assert_rejected(forgery: &Forgery, violations: &[Violation]) {
 
 /// Iterates over honest tables, each with the index of one of its layers.
 fn iter_layers() -> impl Iterator<Item = (Forgery, usize)> {
-    SHAPES.into_iter().flat_map(|shape| {
-        let forgery = Forgery::generate(shape);
-        (0..=shape.2.len()).map(move |layer| (forgery.clone(), layer))
+    Forgery::generate_all().into_iter().flat_map(|forgery| {
+        (0..forgery.layout.layers.len()).map(move |layer| (forgery.clone(), layer))
     })
 }
 
@@ -50,7 +51,7 @@ fn find_true_positive(forgery: &Forgery) -> usize {
 
 #[test]
 fn accepts_recomputed_honest_tables() {
-    for honest in SHAPES.map(Forgery::generate) {
+    for honest in Forgery::generate_all() {
         let mut forgery = honest.clone();
         let value_planes = &mut forgery.table.planes[honest.layout.model_plane_count..];
         value_planes.iter_mut().for_each(|plane| plane.fill([ZERO; LANE_COUNT]));
@@ -118,8 +119,10 @@ fn rejects_labels_in_padding_lanes() {
     for (mut forgery, layer) in iter_hidden_layers() {
         let shape = forgery.layout.layers[layer].shape;
         let negative_lane = shape.output_count.next_multiple_of(LANE_COUNT) - 2;
-        // The weights from the other padding lanes are -128, because their digits are zero.
-        forgery.write_number(&forgery.locate_weight(layer + 1, 0, negative_lane + 1), 255.into());
+        // The weights from the other padding lanes are the lowest, because their digits are zero.
+        let highest_weight = Field::from(2 * shape.get_weight_bound() - 1);
+        forgery
+            .write_number(&forgery.locate_weight(layer + 1, 0, negative_lane + 1), highest_weight);
         for (sample, &label) in forgery.benchmark.clone().get_labels().iter().enumerate() {
             let digits = forgery.locate_value(layer, sample, negative_lane + usize::from(label));
             forgery.write_number(&digits, (4 * shape.get_bias_bound() - 1).into());
@@ -248,13 +251,17 @@ fn rejects_other_quotients_in_the_shift() {
 #[test]
 fn rejects_parameters_out_of_range() {
     let half_order = Field::from(Field::MODULUS_MINUS_ONE_DIV_TWO);
-    for (shape, layer) in [(LINEAR, 0), (ONE_LAYER, 1), (THREE_LAYERS, 2)] {
-        let honest = Forgery::generate(shape);
+    let narrow_layers = [(LINEAR, 0), (ONE_LAYER, 1), (THREE_LAYERS, 2)];
+    let narrow_layers = narrow_layers.map(|(shape, layer)| (Forgery::generate(shape), layer));
+    let wide_layers =
+        [0, 1].map(|layer| (Forgery::generate_on_table(TWO_LAYERS, WIDE_TABLE), layer));
+    for (honest, layer) in narrow_layers.into_iter().chain(wide_layers) {
         let unit = get_last_unit(&honest, layer);
         let (weight, bias) =
             (honest.locate_weight(layer, unit, 1), honest.locate_bias(layer, unit));
-        let bias_bound = honest.layout.layers[layer].shape.get_bias_bound();
-        for (digits, bound) in [(weight, WEIGHT_OFFSET), (bias, bias_bound)] {
+        let shape = honest.layout.layers[layer].shape;
+        for (digits, bound) in [(weight, shape.get_weight_bound()), (bias, shape.get_bias_bound())]
+        {
             let write_parameter = |value: Field| {
                 let mut forgery = honest.clone();
                 forgery.write_number(&digits, value + Field::from(bound));

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ark_ff::PrimeField;
-use zkpot_model::{Benchmark, ConfusionMatrix, PrivateModel};
+use zkpot_model::{Benchmark, ConfusionMatrix, InputOptions, NetworkInputs, PrivateModel};
 
 use super::CONTEXT;
 use crate::field::{Field, ZERO, iter_digit_weights};
-use crate::layout::{DIGITS_PER_WEIGHT, LANE_COUNT, Layout, SLOTS_PER_PLANE, WEIGHT_OFFSET};
+use crate::layout::{LANE_COUNT, Layout, SLOTS_PER_PLANE};
 use crate::prover::derive_model_blindings;
 use crate::prover::field_table::FieldTable;
 use crate::prover::witness::Witness;
-use crate::testing::{ValueDistribution, generate_benchmark, generate_model};
+use crate::testing::{
+    ValueDistribution, generate_benchmark, generate_model, generate_network, generate_table,
+};
 
 /// A row count, a feature count and the hidden widths.
 pub(super) type Shape = (usize, usize, &'static [usize]);
@@ -26,6 +28,11 @@ pub(super) const TWO_LAYERS: Shape = (9, 3, &[17, 4]);
 pub(super) const THREE_LAYERS: Shape = (5, 17, &[4, 40, 17]);
 /// Each row count is one more than a power of two, and no width is a multiple of 16.
 pub(super) const SHAPES: [Shape; 4] = [LINEAR, ONE_LAYER, TWO_LAYERS, THREE_LAYERS];
+
+/// Every input of a schema of format 2, at either precision.
+pub(super) const NARROW_TABLE: InputOptions =
+    InputOptions { has_missing_flags: true, has_logarithms: true, is_wide: false };
+pub(super) const WIDE_TABLE: InputOptions = InputOptions { is_wide: true, ..NARROW_TABLE };
 
 /// The plane, sample and lane of a table entry.
 pub(super) type Position = (usize, usize, usize);
@@ -63,7 +70,28 @@ impl Forgery {
         let (row_count, feature_count, hidden_widths) = shape;
         let benchmark = generate_benchmark(row_count, feature_count, ValueDistribution::Uniform, 1);
         let model = generate_model(benchmark.get_schema(), hidden_widths, parameters, model_seed);
-        let layout = Layout::new(model.model.expect_network().get_architecture(), row_count);
+        Self::from_model(benchmark, model)
+    }
+
+    /// Equals [`Self::generate`] on a benchmark with categories, missing values and fractions.
+    pub fn generate_on_table(shape: Shape, options: InputOptions) -> Self {
+        let ((row_count, feature_count, widths), distribution) =
+            (shape, ValueDistribution::Uniform);
+        let benchmark = generate_table(row_count, feature_count, distribution, 1);
+        let model = generate_network(benchmark.get_schema(), widths, options, distribution, 2);
+        Self::from_model(benchmark, model)
+    }
+
+    /// Returns the honest tables of [`SHAPES`], and of a narrow and a wide network with every input.
+    pub fn generate_all() -> Vec<Self> {
+        let tables = [(ONE_LAYER, NARROW_TABLE), (TWO_LAYERS, WIDE_TABLE)];
+        let tables = tables.map(|(shape, options)| Self::generate_on_table(shape, options));
+        SHAPES.map(Self::generate).into_iter().chain(tables).collect()
+    }
+
+    fn from_model(benchmark: Benchmark, model: PrivateModel) -> Self {
+        let architecture = model.model.expect_network().get_architecture();
+        let layout = Layout::new(architecture, benchmark.get_row_count());
         let mut table =
             FieldTable::from(Witness::new(&layout, model.model.expect_network(), &benchmark));
         for plane in &mut table.planes[layout.model_plane_count..] {
@@ -112,9 +140,10 @@ impl Forgery {
     }
 
     pub fn locate_weight(&self, layer_index: usize, unit: usize, input: usize) -> Vec<Position> {
-        let start = self.layout.layers[layer_index].get_weight_slot(input / LANE_COUNT)
-            + unit * DIGITS_PER_WEIGHT;
-        (0..DIGITS_PER_WEIGHT).map(|digit| locate_slot(start + digit, input % LANE_COUNT)).collect()
+        let layer = &self.layout.layers[layer_index];
+        let digit_count = layer.get_weight_digit_count();
+        let start = layer.get_weight_slot(input / LANE_COUNT) + unit * digit_count;
+        (0..digit_count).map(|digit| locate_slot(start + digit, input % LANE_COUNT)).collect()
     }
 
     pub fn locate_bias(&self, layer_index: usize, unit: usize) -> Vec<Position> {
@@ -209,14 +238,16 @@ impl Forgery {
         let layer = &self.layout.layers[layer_index];
         let inputs: Vec<Field> = match layer_index.checked_sub(1) {
             None => {
-                let row = self.benchmark.iter_rows().nth(sample).unwrap();
-                row.iter().map(|&feature| feature.into()).collect()
+                let inputs =
+                    NetworkInputs::new(self.benchmark.get_schema(), self.layout.input_options);
+                let row = inputs.compute_benchmark_rows(&self.benchmark, sample..sample + 1);
+                row.into_iter().map(Field::from).collect()
             }
             Some(previous) => (0..layer.get_input_group_count() * LANE_COUNT)
                 .map(|input| self.read_activation(previous, sample, input))
                 .collect(),
         };
-        let weight_offset = Field::from(WEIGHT_OFFSET);
+        let weight_offset = Field::from(layer.shape.get_weight_bound());
         let compute_unit = |unit| {
             let products = inputs.iter().enumerate().map(|(input, value)| {
                 let digits = self.locate_weight(layer_index, unit, input);

@@ -5,7 +5,6 @@ use super::elementwise::apply_relu;
 use crate::onnx::constant::decode_constant;
 use crate::onnx::data_type::DataType;
 use crate::onnx::error::{NodeError, unsupported};
-use crate::onnx::form::AffineForm;
 use crate::onnx::interpreter::Node;
 use crate::onnx::link::Function;
 use crate::onnx::tensor::Tensor;
@@ -54,24 +53,13 @@ pub(super) fn apply_imputer(node: &mut Node) -> Result<Tensor, NodeError> {
     }
     let values = Tensor::from_elements(vec![values.len()], values, input.data_type)?;
     Tensor::zip_tensors([&input, &values], input.data_type, |[element, value]| {
-        let form = match element.as_affine_form() {
-            Some(form) if form.may_be_missing => form,
-            None if !element.is_constant() => return Err(unsupported::IMPUTER),
-            _ => return Ok(element.clone()),
-        };
-        let mut terms = form.weights.iter().enumerate().filter(|(_, weight)| **weight != 0.0);
-        let (Some((index, weight)), None, []) =
-            (terms.next(), terms.next(), &form.hidden_layers[..])
-        else {
-            return Err(unsupported::IMPUTER);
-        };
-        let value = (value.get_number()? - form.bias) / weight;
-        if !value.is_finite() {
-            return Err(NodeError::NonFinite);
-        } else if *node.interpreter.inputs[index].imputed_value.get_or_insert(value) != value {
-            return Err(unsupported::IMPUTER);
+        match element.as_affine_form() {
+            Some(form) if form.may_be_missing => {
+                Ok(node.interpreter.variables.impute_form(form, value.get_number()?)?.into())
+            }
+            None if !element.is_constant() => Err(unsupported::IMPUTER),
+            _ => Ok(element.clone()),
         }
-        Ok(AffineForm { may_be_missing: false, ..form.clone() }.into())
     })
 }
 

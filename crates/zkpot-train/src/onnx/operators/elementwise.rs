@@ -1,5 +1,6 @@
 //! Operators that act on each element after broadcasting.
 
+use super::cells::{is_cell_flag, replace_cells};
 use crate::onnx::data_type::DataType;
 use crate::onnx::element::{Comparison, Element};
 use crate::onnx::error::{NodeError, unsupported};
@@ -33,6 +34,10 @@ pub(super) fn cast_input(node: &mut Node) -> Result<Tensor, NodeError> {
         || NodeError::DataType { name: node.proto.inputs[0].clone(), data_type: code };
     let target_type = DataType::from_repr(code).ok_or_else(unsupported_type)?;
     let is_from_float = tensor.data_type.is_float();
+    let is_flag = |element: &Element| is_cell_flag(&node.interpreter.variables, element);
+    if target_type != DataType::String && tensor.elements.iter().all(is_flag) {
+        return Ok(tensor.with_type(target_type));
+    }
     let tensor = match target_type {
         DataType::Float16 | DataType::Float32 | DataType::Float64 => tensor,
         DataType::String if is_from_float => return Err(unsupported_type()),
@@ -174,7 +179,7 @@ pub(super) fn test_equality(first: &Tensor, second: &Tensor) -> Result<Tensor, N
     })
 }
 
-/// Supports a constant condition, or constant branches.
+/// Supports a constant condition, constant branches, or an imputer.
 pub(super) fn select_branches(node: &mut Node) -> Result<Tensor, NodeError> {
     let select_branch = |[condition, if_true, if_false]: [&Element; 3]| {
         Ok(if condition.get_number()? != 0.0 { if_true } else { if_false }.clone())
@@ -183,6 +188,8 @@ pub(super) fn select_branches(node: &mut Node) -> Result<Tensor, NodeError> {
     Tensor::zip_tensors(inputs, inputs[1].data_type, |operands| {
         if operands[0].is_constant() {
             select_branch(operands)
+        } else if is_cell_flag(&node.interpreter.variables, operands[0]) {
+            replace_cells(&mut node.interpreter.variables, operands)
         } else {
             Element::map_discrete(operands, select_branch)
         }

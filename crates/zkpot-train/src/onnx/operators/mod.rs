@@ -1,6 +1,7 @@
 //! The supported operators, as functions on symbolic tensors.
 
 mod affine;
+mod cells;
 pub(super) mod classification;
 mod elementwise;
 mod layout;
@@ -28,6 +29,8 @@ pub(super) fn evaluate_operator(node: &mut Node) -> Result<Outputs, NodeError> {
         ("ai.onnx.ml", "Binarizer") => elementwise::binarize_input(node),
         ("ai.onnx.ml", "FeatureVectorizer") => layout::vectorize_features(node),
         ("ai.onnx.ml", "Imputer") => affine::apply_imputer(node),
+        ("ai.onnx.ml", "LabelEncoder") => cells::encode_labels(node),
+        ("ai.onnx.ml", "OneHotEncoder") => cells::encode_one_hot(node),
         ("ai.onnx.ml", "Normalizer") => classification::normalize_probabilities(node),
         ("ai.onnx.ml", "Scaler") => affine::apply_scaler(node),
         ("ai.onnx.ml", "ZipMap") => classification::name_probabilities(node),
@@ -65,7 +68,7 @@ fn evaluate_standard_operator(node: &mut Node, operator: &str) -> Result<Tensor,
         "Softsign" => node.load_input(0)?.apply_function(Function::Softsign),
         "Atan" => node.load_input(0)?.apply_function(Function::Atan),
         "Exp" => node.load_input(0)?.apply_function(Function::Exp),
-        "Log" => node.load_input(0)?.apply_function(Function::Log),
+        "Log" => cells::take_logarithm(node),
         "Sqrt" => node.load_input(0)?.apply_function(Function::Power(0.5)),
         "Reciprocal" => node.load_input(0)?.apply_function(Function::Power(-1.0)),
         "Round" => node.load_input(0)?.apply_function(Function::Round),
@@ -80,6 +83,8 @@ fn evaluate_standard_operator(node: &mut Node, operator: &str) -> Result<Tensor,
             &node.load_input(0)?,
             &Tensor::from_scalar(0.0, DataType::Boolean),
         ),
+        "IsNaN" => cells::test_missing(node),
+        "IsInf" => cells::test_infinite(node),
         "Where" => elementwise::select_branches(node),
 
         "Shape" => layout::get_shape(node),

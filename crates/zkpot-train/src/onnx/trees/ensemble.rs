@@ -164,12 +164,8 @@ fn add_sums(
             });
             scale * extremes.sum::<f64>() + base_values[target]
         });
-        let variable_count = TARGET_COUNT * state.ensemble_node_count;
-        let form = AffineForm::from_variable(
-            &state.hidden_layers,
-            TARGET_COUNT * ensemble_index + target,
-            variable_count,
-        );
+        let form =
+            AffineForm::from_variable(&state.hidden_layers, TARGET_COUNT * ensemble_index + target);
         Sum { element: form.apply_affine_map(scale, base_values[target]).into(), range }
     });
     state.ensembles[ensemble_index] = trees;

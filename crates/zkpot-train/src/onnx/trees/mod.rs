@@ -110,7 +110,7 @@ pub(super) fn build_forest(
         return Err(describe_failure(unsupported::STACKED_TREES));
     }
     let trees = state.ensembles.into_iter().enumerate().flat_map(|(index, trees)| {
-        let [first, second] = [0, 1].map(|target| form.weights[TARGET_COUNT * index + target]);
+        let [first, second] = [0, 1].map(|target| form.get_weight(TARGET_COUNT * index + target));
         trees
             .into_iter()
             .map(move |tree| tree.map_leaves(|weights| first * weights[0] + second * weights[1]))

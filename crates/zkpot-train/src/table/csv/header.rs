@@ -5,7 +5,9 @@ use std::io::Read;
 
 use crate::names::match_names;
 use crate::table::TableErrorKind;
-use crate::table::cell::{DecimalMark, infer_decimal_mark, parse_feature, trim_cell};
+use crate::table::cell::{
+    DecimalMark, infer_decimal_mark, is_missing, parse_binary_label, parse_feature, trim_cell,
+};
 use crate::table::columns::{Columns, join_cells};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -56,17 +58,22 @@ impl Sample {
         &self.records[self.header_index]
     }
 
-    /// Returns whether record `index` has a number in every feature column and has a label.
+    /// Returns whether record `index` has a label and a number in every numeric column. If the label
+    /// is 0, 1 or a Boolean word, the numbers may be missing.
     pub fn is_data_row(&self, index: usize, columns: &Columns) -> bool {
-        let get_cell =
-            |column: usize| self.records[index].get(column).filter(|cell| !cell.is_empty());
-        let is_number = |cell: &String| {
-            [DecimalMark::Point, DecimalMark::Comma]
-                .into_iter()
-                .any(|mark| parse_feature(cell, Some(mark)).is_ok())
+        let get_cell = |column: usize| self.records[index].get(column).map(String::as_str);
+        let label = get_cell(columns.label).unwrap_or_default();
+        let is_binary = parse_binary_label(label).is_some();
+        let is_number = |cell: &str| {
+            let marks = [DecimalMark::Point, DecimalMark::Comma];
+            is_binary && is_missing(cell)
+                || marks.into_iter().any(|mark| parse_feature(cell, Some(mark)).is_ok())
         };
-        get_cell(columns.label).is_some()
-            && columns.features.iter().all(|&column| get_cell(column).is_some_and(is_number))
+        (is_binary || !label.is_empty() && columns.categorical_flags.contains(&false))
+            && columns.iter_features(true).all(|(_, column)| get_cell(column).is_some())
+            && columns
+                .iter_features(false)
+                .all(|(_, column)| get_cell(column).is_some_and(is_number))
     }
 
     /// Returns the mark that most unambiguous feature cells use. If there are none, a comma as the
@@ -74,7 +81,9 @@ impl Sample {
     pub fn infer_decimal_mark(&self, columns: &Columns) -> Option<DecimalMark> {
         let (points, commas): (Vec<_>, Vec<_>) = self.records[self.header_index + 1..]
             .iter()
-            .flat_map(|cells| columns.features.iter().filter_map(|&column| cells.get(column)))
+            .flat_map(|cells| {
+                columns.iter_features(false).filter_map(|(_, column)| cells.get(column))
+            })
             .filter_map(|cell| infer_decimal_mark(cell))
             .partition(|&mark| mark == DecimalMark::Point);
         if commas.len() > points.len() {

@@ -37,7 +37,7 @@ pub(super) fn read_rows<T: Clone + Default + Send>(
     let title_line_count = reader.skip_header(&sample, columns)?;
     let decimal_mark = options.decimal_mark.or_else(|| sample.infer_decimal_mark(columns));
     let cell_count = header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
-    let parser = RowParser { header, cell_count, columns, delimiter, decimal_mark, options };
+    let parser = RowParser { header, cell_count, columns, delimiter, decimal_mark, selection };
     let mut rows = parser.parse_rows(reader, convert_feature)?;
     rows.summary.title_line_count = title_line_count;
     Ok(rows)

@@ -8,13 +8,18 @@ use rayon::prelude::*;
 
 use super::header::Sample;
 use crate::table::cell::{parse_feature, parse_plain_feature, trim_cell};
-use crate::table::columns::Columns;
+use crate::table::columns::{ColumnSelection, Columns};
 use crate::table::error::{RowLocation, abbreviate_text};
 use crate::table::rows::Rows;
-use crate::table::{CellError, DecimalMark, TableErrorKind, TableOptions, parse_binary_label};
+use crate::table::{CellError, DecimalMark, TableErrorKind, parse_binary_label};
 
 /// The number of bytes of cells that are read while the previous batch is parsed.
 const BATCH_LENGTH: usize = 1 << 20;
+/// The fewest cells for which a parallel task pays.
+const MIN_TASK_CELL_COUNT: usize = 1 << 12;
+/// What pandas reads as a missing category. Letter case matters, because `none` is a usual category.
+const MISSING_MARKERS: [&str; 10] =
+    ["NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", "<NA>"];
 
 #[derive(Default)]
 struct Record {
@@ -36,7 +41,9 @@ impl Record {
         index: usize,
         decimal_mark: Option<DecimalMark>,
     ) -> Result<f64, CellError> {
-        if decimal_mark == Some(DecimalMark::Point)
+        if self.cells[index].is_empty() {
+            return Err(CellError::Missing);
+        } else if decimal_mark == Some(DecimalMark::Point)
             && let Some(value) = parse_plain_feature(&self.cells[index])
         {
             return Ok(value);
@@ -119,7 +126,7 @@ pub(super) struct RowParser<'a> {
     pub columns: &'a Columns,
     pub delimiter: u8,
     pub decimal_mark: Option<DecimalMark>,
-    pub options: &'a TableOptions,
+    pub selection: &'a ColumnSelection<'a>,
 }
 
 impl RowParser<'_> {
@@ -129,7 +136,7 @@ impl RowParser<'_> {
         mut reader: RecordReader<impl Read + Send>,
         convert_feature: impl Fn(usize, f64) -> T + Sync,
     ) -> Result<Rows<T>, TableErrorKind> {
-        let mut rows = Rows::new(self.header, self.columns);
+        let mut rows = Rows::new(self.header, self.columns, self.selection);
         let (mut batch, mut next_batch) = (Vec::new(), Vec::new());
         reader.read_batch(&mut batch)?;
         while !batch.is_empty() {
@@ -149,41 +156,51 @@ impl RowParser<'_> {
         rows: &mut Rows<T>,
         convert_feature: &(impl Fn(usize, f64) -> T + Sync),
     ) -> Result<(), TableErrorKind> {
-        let features = rows.append_features(batch.len(), self.options)?;
+        let (options, feature_count) = (self.selection.options, self.columns.features.len());
+        let admits_missing_values = self.selection.admits_missing_values();
+        rows.append_features(batch.len(), options)?;
         let results: Vec<_> =
-            (features.par_chunks_exact_mut(self.columns.features.len()).zip(batch))
-                .with_min_len(256)
-                .map(|(features, record)| self.parse_features(record, features, convert_feature))
+            (rows.get_new_features().par_chunks_exact_mut(feature_count).zip(batch))
+                .with_min_len(MIN_TASK_CELL_COUNT / feature_count)
+                .map(|(features, record)| {
+                    self.parse_numbers(record, features, admits_missing_values, convert_feature)
+                })
                 .collect();
-        // A sequential pass reports the first error of the file.
-        for (record, filled_cell_count) in batch.iter().zip(results) {
-            rows.summary.filled_cell_count += filled_cell_count?;
-            rows.append_label(&record.get_cell(self.columns.label), self.options)
+        // A sequential pass numbers the categories and reports the first error of the file.
+        let categorical_features = Vec::from_iter(self.columns.iter_features(true));
+        for (record, missing_cell_count) in batch.iter().zip(results) {
+            rows.count_missing_numbers(missing_cell_count?, options);
+            for &(index, column) in &categorical_features {
+                let value =
+                    (rows.index_category(index, &record.get_cell(column), &MISSING_MARKERS))
+                        .map_err(|cause| self.describe_cell(record, column, cause))?;
+                rows.get_new_features()[index] = convert_feature(index, value);
+            }
+            rows.append_label(&record.get_cell(self.columns.label), options)
                 .map_err(|cause| self.describe_cell(record, self.columns.label, cause))?;
         }
         Ok(())
     }
 
-    /// Returns the number of missing values that were filled.
-    fn parse_features<T>(
+    /// Sets the numeric `features`, and returns how many of them are missing.
+    fn parse_numbers<T>(
         &self,
         record: &Record,
         features: &mut [T],
+        admits_missing_values: bool,
         convert_feature: impl Fn(usize, f64) -> T,
     ) -> Result<usize, TableErrorKind> {
         self.check_layout(record)?;
-        let mut filled_cell_count = 0;
-        for (index, &column) in self.columns.features.iter().enumerate() {
+        let mut missing_cell_count = 0;
+        for (index, column) in self.columns.iter_features(false) {
             let value = match record.parse_feature(column, self.decimal_mark) {
-                Err(CellError::Missing) if self.options.fills_missing_values => {
-                    filled_cell_count += 1;
-                    f64::NAN
-                }
+                Err(CellError::Missing) if admits_missing_values => f64::NAN,
                 result => result.map_err(|cause| self.describe_cell(record, column, cause))?,
             };
+            missing_cell_count += usize::from(value.is_nan());
             features[index] = convert_feature(index, value);
         }
-        Ok(filled_cell_count)
+        Ok(missing_cell_count)
     }
 
     /// Checks that the cells line up with the header. Only trailing delimiters may differ.
@@ -225,12 +242,13 @@ impl RowParser<'_> {
     /// Returns whether `record` has all cells, a possible label, and text in under half of its features.
     fn resembles_data_row(&self, record: &Record) -> bool {
         let Columns { label, features, .. } = self.columns;
-        let is_text =
-            |&&index: &&usize| record.parse_feature(index, None) == Err(CellError::NotANumber);
+        let is_text = |&(_, column): &(_, usize)| {
+            record.parse_feature(column, None) == Err(CellError::NotANumber)
+        };
         record.cells.len() >= self.cell_count
-            && (self.options.positive_label.is_some()
+            && (self.selection.options.positive_label.is_some()
                 || parse_binary_label(&record.get_cell(*label)).is_some())
-            && 2 * features.iter().filter(is_text).count() < features.len()
+            && 2 * self.columns.iter_features(false).filter(is_text).count() < features.len()
     }
 
     fn describe_cell(&self, record: &Record, column: usize, cause: CellError) -> TableErrorKind {

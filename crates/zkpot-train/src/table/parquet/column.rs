@@ -1,5 +1,7 @@
 //! Decodes one column of a row group to numbers or text.
 
+use std::borrow::Cow;
+
 use parquet::basic::{Compression, ConvertedType, LogicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
@@ -13,6 +15,9 @@ use crate::table::{CellError, DecimalMark, TableErrorKind};
 /// A value of any supported type. Null is NaN.
 pub(super) enum Cell {
     Number(f64),
+    /// An integer is exact as a category.
+    Integer(i128),
+    Boolean(bool),
     Text(String),
 }
 
@@ -21,14 +26,28 @@ impl Cell {
     pub fn to_feature(&self, decimal_mark: Option<DecimalMark>) -> Result<f64, CellError> {
         match self {
             Self::Number(value) => check_feature(*value),
+            Self::Integer(value) => Ok(*value as f64),
+            Self::Boolean(value) => Ok(f64::from(*value)),
             Self::Text(text) => parse_feature(text, decimal_mark),
         }
     }
 
-    pub fn to_text(&self) -> String {
+    /// Returns the cell as a label or for a message.
+    pub fn to_text(&self) -> Cow<'_, str> {
         match self {
-            Self::Number(value) => value.to_string(),
-            Self::Text(text) => text.clone(),
+            Self::Number(value) => value.to_string().into(),
+            Self::Integer(value) => value.to_string().into(),
+            Self::Boolean(value) => u8::from(*value).to_string().into(),
+            Self::Text(text) => text.into(),
+        }
+    }
+
+    /// Returns the cell as a category, which is empty if it is missing.
+    pub fn to_category(&self) -> Cow<'_, str> {
+        match self {
+            Self::Number(value) if value.is_nan() => "".into(),
+            Self::Boolean(value) => value.to_string().into(),
+            _ => self.to_text(),
         }
     }
 }
@@ -69,11 +88,11 @@ impl Annotation {
 
     /// Takes the same bits as a `signed` and as an `unsigned` integer.
     fn convert_integer(self, signed: i64, unsigned: u64) -> Cell {
-        Cell::Number(match self {
-            Self::Unsigned => unsigned as f64,
-            Self::Decimal { divisor } => signed as f64 / divisor,
-            Self::None | Self::Float16 => signed as f64,
-        })
+        match self {
+            Self::Unsigned => Cell::Integer(unsigned.into()),
+            Self::Decimal { divisor } => Cell::Number(signed as f64 / divisor),
+            Self::None | Self::Float16 => Cell::Integer(signed.into()),
+        }
     }
 
     fn convert_bytes(self, bytes: &[u8]) -> Cell {
@@ -122,9 +141,7 @@ impl CellReader {
     pub fn read_cells(&mut self, row_count: usize) -> Result<Vec<Cell>, ParquetError> {
         let annotation = self.annotation;
         match &mut self.reader {
-            ColumnReader::BoolColumnReader(reader) => {
-                read_cells(reader, row_count, |value| Cell::Number(value.into()))
-            }
+            ColumnReader::BoolColumnReader(reader) => read_cells(reader, row_count, Cell::Boolean),
             ColumnReader::FloatColumnReader(reader) => {
                 read_cells(reader, row_count, |value| Cell::Number(value.into()))
             }

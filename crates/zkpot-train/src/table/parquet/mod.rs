@@ -35,11 +35,13 @@ pub(super) fn read_rows<T: Clone + Default>(
             return Err(TableErrorKind::OtherColumns);
         }
         let columns = Columns::select_columns(&header, selection)?;
-        let (_, rows) = table.get_or_insert_with(|| (header.clone(), Rows::new(&header, &columns)));
+        let (_, rows) =
+            table.get_or_insert_with(|| (header.clone(), Rows::new(&header, &columns, selection)));
         let mut converter = RowConverter {
             header,
             columns,
             options,
+            admits_missing_values: selection.admits_missing_values(),
             convert_feature: &convert_feature,
             rows,
             row_count: 0,
@@ -98,6 +100,7 @@ struct RowConverter<'a, T, F> {
     header: Vec<String>,
     columns: Columns,
     options: &'a TableOptions,
+    admits_missing_values: bool,
     convert_feature: F,
     rows: &'a mut Rows<T>,
     /// The number of this file's rows that have been appended.
@@ -134,33 +137,33 @@ impl<T: Clone + Default, F: Fn(usize, f64) -> T> RowConverter<'_, T, F> {
                 value: abbreviate_text(&cell.to_text(), 60),
                 cause,
             };
-        let (feature_count, mut filled_cell_count) = (feature_readers.len(), 0);
-        let features = self.rows.append_features(batch_row_count, self.options)?;
+        let (feature_count, mut missing_number_count) = (feature_readers.len(), 0);
+        self.rows.append_features(batch_row_count, self.options)?;
         for (index, reader) in feature_readers.iter_mut().enumerate() {
+            let is_categorical = self.columns.categorical_flags[index];
             for (row_index, cell) in reader.read_cells(batch_row_count)?.iter().enumerate() {
-                let value = match cell.to_feature(self.options.decimal_mark) {
-                    Ok(value) => value,
-                    Err(CellError::Missing) if self.options.fills_missing_values => {
-                        filled_cell_count += 1;
+                let value = match is_categorical {
+                    true => self.rows.index_category(index, &cell.to_category(), &[]),
+                    false => cell.to_feature(self.options.decimal_mark),
+                };
+                let value = match value {
+                    Err(CellError::Missing) if self.admits_missing_values => {
+                        missing_number_count += 1;
                         f64::NAN
                     }
-                    Err(cause) => {
-                        return Err(describe_cell(
-                            row_index,
-                            self.columns.features[index],
-                            cell,
-                            cause,
-                        ));
-                    }
+                    value => value.map_err(|cause| {
+                        describe_cell(row_index, self.columns.features[index], cell, cause)
+                    })?,
                 };
-                features[row_index * feature_count + index] = (self.convert_feature)(index, value);
+                self.rows.get_new_features()[row_index * feature_count + index] =
+                    (self.convert_feature)(index, value);
             }
         }
         for (row_index, cell) in label_reader.read_cells(batch_row_count)?.iter().enumerate() {
             let result = self.rows.append_label(&cell.to_text(), self.options);
             result.map_err(|cause| describe_cell(row_index, self.columns.label, cell, cause))?;
         }
-        self.rows.summary.filled_cell_count += filled_cell_count;
+        self.rows.count_missing_numbers(missing_number_count, self.options);
         self.row_count += batch_row_count;
         Ok(())
     }

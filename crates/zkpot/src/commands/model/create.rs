@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use zkpot_bank::creation::{ModelInputs, ModelReport, Origin, ScoringRows};
+use zkpot_bank::creation::{ModelInputs, ModelReport, Origin, ScoringRows, WeightBits};
 use zkpot_ledger::Metric;
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
 use zkpot_train::{SourceModel, Threshold};
@@ -34,6 +34,10 @@ pub struct CreateArguments {
     /// Choose the threshold likewise, by the metric of the open round. The file is the bank's bank.toml.
     #[arg(long, value_name = "FILE", requires = "validation", conflicts_with_all = ["threshold", "metric"])]
     config: Option<PathBuf>,
+    /// The width of a network's weights: 8 or 16, which doubles the cost of proofs [default: 8,
+    /// unless that changes too many predictions].
+    #[arg(long, value_name = "BITS")]
+    weight_bits: Option<WeightBits>,
     /// The column that holds the labels [default: the benchmark's].
     #[arg(long, value_name = "NAME")]
     label_column: Option<String>,
@@ -50,6 +54,7 @@ impl CreateArguments {
             let options = self.table_arguments.to_options(MAX_ROW_COUNT);
             inputs.read_validation_rows(path, self.label_column.as_deref(), &options)?;
         }
+        inputs.weight_bits = self.weight_bits;
         inputs.metric = self.fetch_metric()?;
         Ok(inputs)
     }

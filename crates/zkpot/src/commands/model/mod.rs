@@ -12,7 +12,7 @@ use clap::{Args, Subcommand, value_parser};
 use zkpot_bank::creation::{ModelReport, Origin, ScoringRows, TableReport};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
-use zkpot_model::Architecture;
+use zkpot_model::{Architecture, InputOptions};
 use zkpot_output::Output;
 use zkpot_train::table::read_quantized_dataset;
 use zkpot_train::{
@@ -91,7 +91,7 @@ impl TrainArguments {
         if let Some(size) = forest_size {
             size.to_shape(schema.get_feature_count())?;
         } else {
-            Architecture::new(schema.get_feature_count(), &self.hidden)?;
+            Architecture::for_schema(schema, &self.hidden, InputOptions::default())?;
         }
         let label_name = self.create.get_label_name(schema);
         let table_options = self.create.table_arguments.to_options(MAX_TRAINING_ROW_COUNT);
@@ -110,7 +110,7 @@ impl TrainArguments {
                 .with_min_logit(threshold.to_logit())
                 .into(),
         };
-        let training_data = Some(TableReport::new(rows.features.iter(), &rows.labels, summary));
+        let training_data = Some(TableReport::from_training_rows(&rows, summary));
         Ok(ModelReport { training_data, ..self.create.save_model(model, Origin::Trained, inputs)? })
     }
 }

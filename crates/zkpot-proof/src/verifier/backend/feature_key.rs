@@ -1,0 +1,133 @@
+//! Freivalds' check of the sums of a network's inputs. Section 8.4 of the specification.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use zkpot_model::{Benchmark, InputGroup, InputOptions, NetworkInputs, WIDE_INPUT_SCALE};
+use zkpot_simd::{Backend, ColumnProjection};
+
+use crate::benchmark_sums::{INPUT_LIMB_BITS, compute_input_limbs};
+use crate::field::{Field, invert_challenge};
+use crate::verifier::secret::{declassify_verdict, fill_secret};
+
+/// The secret with which the feature sums of a proof are checked. Anyone who learns it can forge
+/// proofs for this verifier, so it has no `Debug` implementation.
+pub(in crate::verifier) struct FeatureKey {
+    /// One for each input of each of `strips`.
+    pub factors: Vec<u128>,
+    strips: Vec<Strip>,
+    generation: u64,
+}
+
+/// As many consecutive inputs of one group as one projection holds.
+struct Strip {
+    group: InputGroup,
+    is_wide: bool,
+    inputs: NetworkInputs,
+    first_factor_index: usize,
+    /// One for each limb.
+    projections: OnceLock<Vec<ColumnProjection>>,
+}
+
+/// Keys of an earlier generation have expired.
+static FEATURE_KEY_GENERATION: AtomicU64 = AtomicU64::new(0);
+
+impl FeatureKey {
+    /// Makes each verifier of the process replace its key before the next use. That takes about 3 ms
+    /// for 50,000 rows of 30 inputs.
+    pub fn expire_all() {
+        FEATURE_KEY_GENERATION.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn generate(benchmark: &Benchmark) -> Self {
+        let schema = benchmark.get_schema();
+        let has_options = schema.get_format_version() > 1;
+        let options = InputOptions {
+            has_missing_flags: has_options,
+            has_logarithms: has_options,
+            is_wide: false,
+        };
+        let narrow_groups = options.iter_groups().map(|group| (group, false));
+        let (mut strips, mut factor_count) = (Vec::new(), 0);
+        for (group, is_wide) in
+            narrow_groups.chain(has_options.then_some((InputGroup::Values, true)))
+        {
+            let inputs = NetworkInputs::from_group(schema, group, is_wide);
+            let input_count = inputs.get_inputs().len();
+            for start in (0..input_count).step_by(ColumnProjection::MAX_COLUMN_COUNT) {
+                let end = input_count.min(start + ColumnProjection::MAX_COLUMN_COUNT);
+                let (inputs, first_factor_index) =
+                    (inputs.select_inputs(start..end), factor_count + start);
+                strips.push(Strip {
+                    group,
+                    is_wide,
+                    inputs,
+                    first_factor_index,
+                    projections: OnceLock::new(),
+                });
+            }
+            factor_count += input_count;
+        }
+        let mut factors = vec![0; factor_count];
+        fill_secret(&mut factors);
+        Self { factors, strips, generation: FEATURE_KEY_GENERATION.load(Ordering::Relaxed) }
+    }
+
+    pub(super) fn has_expired(&self) -> bool {
+        self.generation != FEATURE_KEY_GENERATION.load(Ordering::Relaxed)
+    }
+
+    /// Builds the projections of all inputs that a network can have, the usual ones first.
+    pub(super) fn build_projections(&self, benchmark: &Benchmark) {
+        self.strips.iter().for_each(|strip| _ = self.load_projections(strip, benchmark));
+    }
+
+    /// Returns whether `sums` are those of the inputs that a network with `options` has.
+    pub(super) fn are_sums_correct(
+        &self,
+        benchmark: &Benchmark,
+        options: InputOptions,
+        point: &[Field],
+        mut sums: &[Field],
+    ) -> bool {
+        let inverse_scale = options.is_wide.then(|| invert_challenge(WIDE_INPUT_SCALE.into()));
+        let mut is_correct = true;
+        for group in options.iter_groups() {
+            // Only the values of a wide network are more than a multiple of the narrow inputs.
+            let is_wide = options.is_wide && group == InputGroup::Values;
+            for strip in
+                self.strips.iter().filter(|strip| (strip.group, strip.is_wide) == (group, is_wide))
+            {
+                let strip_sums = sums.split_off(..strip.inputs.get_inputs().len());
+                let mut strip_sums = strip_sums.expect("there is one sum for each input").to_vec();
+                if let Some(scale) = inverse_scale.filter(|_| !is_wide) {
+                    strip_sums.iter_mut().for_each(|sum| *sum *= scale);
+                }
+                is_correct &= match self.load_projections(strip, benchmark) {
+                    [low, high] => {
+                        low.are_limb_values_correct(high, INPUT_LIMB_BITS, point, &strip_sums)
+                    }
+                    projections => projections[0].are_values_correct(point, &strip_sums),
+                };
+            }
+        }
+        assert!(sums.is_empty(), "there is one input for each sum");
+        declassify_verdict(is_correct)
+    }
+
+    fn load_projections<'a>(
+        &self,
+        strip: &'a Strip,
+        benchmark: &Benchmark,
+    ) -> &'a [ColumnProjection] {
+        strip.projections.get_or_init(|| {
+            let factors =
+                &self.factors[strip.first_factor_index..][..strip.inputs.get_inputs().len()];
+            let limbs = compute_input_limbs(benchmark, &strip.inputs, 0..benchmark.get_row_count());
+            limbs
+                .iter()
+                .map(|limb| ColumnProjection::new(Backend::select(), limb, factors))
+                .collect()
+        })
+    }
+}

@@ -1,0 +1,185 @@
+//! The network that a bank trained or imported, before its weights and features are rounded.
+
+mod folding;
+mod variables;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ndarray::Array2;
+use rayon::prelude::*;
+use zkpot_model::{
+    Architecture, Benchmark, FeatureSchema, InputOptions, MAX_FEATURE_MAGNITUDE, NetworkInputs,
+    WIDE_INPUT_BITS, WIDE_INPUT_SCALE,
+};
+
+use self::variables::Units;
+pub(crate) use self::variables::{
+    CellFunction, ImportedInputs, InputType, SourceInput, Variable, VariableReader,
+};
+use crate::original_values::OriginalRows;
+use crate::{FloatLayer, FloatModel, FloatModelError, OriginalValues};
+
+/// The number of rows that inference holds as floats at a time.
+const BLOCK_ROW_COUNT: usize = 256;
+
+/// A network with its input conversions and its decision rule.
+#[derive(Clone, PartialEq)]
+pub struct SourceNetwork {
+    /// Takes the variables of `inputs` if that is present, and otherwise the schema's narrow inputs.
+    pub(crate) network: FloatModel,
+    pub(crate) inputs: Option<ImportedInputs>,
+    /// The least logit that is predicted positive.
+    pub(crate) min_logit: f64,
+    /// Whether the integer model is wide.
+    pub(crate) is_wide: bool,
+}
+
+impl SourceNetwork {
+    /// Wraps a `network` that takes the narrow inputs of the schema.
+    pub fn from_trained(network: FloatModel) -> Self {
+        Self { network, inputs: None, min_logit: 0.0, is_wide: false }
+    }
+
+    pub(crate) fn from_imported(
+        network: FloatModel,
+        inputs: ImportedInputs,
+        min_logit: f64,
+    ) -> Self {
+        Self { network, inputs: Some(inputs), min_logit, is_wide: false }
+    }
+
+    /// Predicts the positive class from `min_logit` up.
+    pub fn with_min_logit(self, min_logit: f64) -> Self {
+        Self { min_logit, ..self }
+    }
+
+    /// Returns the same network, to be quantized with 16-bit weights and 27-bit inputs.
+    pub fn to_wide(&self) -> Self {
+        Self { is_wide: true, ..self.clone() }
+    }
+
+    /// Returns the network that takes the integer inputs of `schema`, and whose logit is nonnegative
+    /// for a positive prediction.
+    pub fn to_schema_units(&self, schema: &FeatureSchema) -> Result<FloatModel, FloatModelError> {
+        if self.is_wide && schema.get_format_version() == 1 {
+            return Err(FloatModelError::WideOnFormat1);
+        }
+        let mut layers = self.network.get_layers().to_vec();
+        let mut options = self.network.get_architecture().get_input_options();
+        if let Some(inputs) = &self.inputs {
+            (layers[0], options) = folding::fold_first_layer(&layers[0], inputs, schema);
+        }
+        options.is_wide = self.is_wide;
+        layers[0].weights /= f64::from(options.get_scale());
+        layers.last_mut().expect("a model has an output layer").biases -= self.min_logit;
+        FloatModel::with_options(layers, options)
+    }
+
+    /// Returns the prediction for each row of `benchmark`, from `original_values` or else from an
+    /// estimate of them.
+    pub fn predict_labels(
+        &self,
+        benchmark: &Benchmark,
+        original_values: Option<&OriginalValues>,
+    ) -> Vec<bool> {
+        let rows = OriginalRows::new(benchmark, original_values, Some(self));
+        let reader = self.create_reader(benchmark.get_schema(), &rows);
+        let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(BLOCK_ROW_COUNT);
+        let logits = blocks.flat_map_iter(|row_indexes| {
+            self.network.compute_logits(reader.convert_rows(&rows.select_rows(&row_indexes)))
+        });
+        logits.map(|logit| logit >= self.min_logit).collect()
+    }
+
+    /// Returns the value that the model's own imputer gives a missing feature.
+    pub(crate) fn get_imputed_value(&self, column_index: usize) -> Option<f64> {
+        self.inputs.as_ref()?.columns[column_index].imputed_value
+    }
+
+    /// Returns whether the network reads the columns of `schema`, which a damaged file may not.
+    pub(crate) fn fits_schema(&self, schema: &FeatureSchema) -> bool {
+        self.inputs.as_ref().is_none_or(|inputs| inputs.columns.len() == schema.get_feature_count())
+    }
+
+    /// Returns the reader of the network's inputs from `rows`.
+    pub(crate) fn create_reader<'a>(
+        &'a self,
+        schema: &'a FeatureSchema,
+        rows: &'a OriginalRows,
+    ) -> VariableReader<'a> {
+        if let Some(ImportedInputs { columns, variables }) = &self.inputs {
+            return VariableReader::new(schema, rows, Units::Original(columns), variables.clone());
+        }
+        let inputs =
+            NetworkInputs::new(schema, self.network.get_architecture().get_input_options());
+        let variables =
+            inputs.get_inputs().iter().map(|&input| Variable::from_input(schema, input));
+        let max_magnitude = match self.is_wide {
+            true => f64::from((1 << WIDE_INPUT_BITS) / WIDE_INPUT_SCALE),
+            false => MAX_FEATURE_MAGNITUDE.into(),
+        };
+        VariableReader::new(schema, rows, Units::Schema { max_magnitude }, variables.collect())
+    }
+
+    /// Writes the inputs, the least positive logit, and then the layers as version 1 does.
+    pub(crate) fn encode_network(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        (&self.inputs, self.min_logit).serialize(writer)?;
+        let layers = self.network.get_layers().iter();
+        let mut parameters = layers.flat_map(|layer| layer.weights.iter().chain(&layer.biases));
+        parameters.try_for_each(|parameter| parameter.serialize(writer))
+    }
+
+    /// Reads the source of an integer model with `architecture`.
+    pub(crate) fn decode_network(
+        reader: &mut impl io::Read,
+        architecture: &Architecture,
+    ) -> io::Result<Self> {
+        let (inputs, min_logit) = <(Option<ImportedInputs>, f64)>::deserialize_reader(reader)?;
+        let options = architecture.get_input_options();
+        let (input_count, source_options) = match &inputs {
+            Some(ImportedInputs { columns, variables }) => {
+                if variables.iter().any(|variable| variable.column_index >= columns.len()) {
+                    return Err(io::Error::other(format!(
+                        "expected one of {} columns",
+                        columns.len()
+                    )));
+                }
+                (variables.len(), InputOptions::default())
+            }
+            None => (architecture.get_input_count(), InputOptions { is_wide: false, ..options }),
+        };
+        let source_architecture = Architecture::with_options(
+            input_count,
+            &architecture.get_hidden_widths(),
+            source_options,
+        );
+        let network = decode_layers(reader, &source_architecture.map_err(io::Error::other)?)?;
+        Ok(Self { network, inputs, min_logit, is_wide: options.is_wide })
+    }
+}
+
+/// Reads each layer's weights, one input after another, and then its biases.
+pub(crate) fn decode_layers(
+    reader: &mut impl io::Read,
+    architecture: &Architecture,
+) -> io::Result<FloatModel> {
+    let mut read_parameters = |count| -> io::Result<Vec<f64>> {
+        (0..count).map(|_| f64::deserialize_reader(reader)).collect()
+    };
+    let mut layers = Vec::new();
+    for shape in architecture.get_layer_shapes() {
+        let dimensions = (shape.input_count, shape.output_count);
+        let weights = read_parameters(shape.input_count * shape.output_count)?;
+        let weights = Array2::from_shape_vec(dimensions, weights).map_err(io::Error::other)?;
+        layers.push(FloatLayer { weights, biases: read_parameters(shape.output_count)?.into() });
+    }
+    FloatModel::with_options(layers, architecture.get_input_options()).map_err(io::Error::other)
+}
+
+/// Omits the parameters, which are secret.
+impl std::fmt::Debug for SourceNetwork {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SourceNetwork({})", self.network.get_architecture())
+    }
+}
