@@ -35,9 +35,14 @@ pub async fn collect_report(client: &Client) -> Report {
     // A new ledger has the same time for its first holdout as for each later one.
     let configuration = client.get_configuration(open_round);
     let ledger_age_seconds = time_ms.saturating_sub(timing.start_time_ms) / 1000;
-    let is_benchmark_expired = !configuration.curators.is_empty()
-        && ledger_age_seconds > configuration.get_max_benchmark_age_seconds().into()
-        && latest.flatten().is_some_and(|header| header.find_benchmark(open_round) == Some(None));
+    let lacks_holdout = configuration.has_curators()
+        && latest
+            .flatten()
+            .map_or(configuration.get_benchmark(open_round.max(1)).is_none(), |header| {
+                header.find_benchmark(open_round) == Some(None)
+            });
+    let is_benchmark_expired =
+        lacks_holdout && ledger_age_seconds > configuration.get_max_benchmark_age_seconds().into();
     let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
     let ready_count = validators.iter().filter(is_ready).count();
     let quorum_size = get_quorum_size(validators.len());
@@ -55,6 +60,7 @@ pub async fn collect_report(client: &Client) -> Report {
         final_round,
         read_error,
         stalled_round,
+        lacks_holdout,
         is_benchmark_expired,
         ready_count,
         quorum_size,
@@ -72,6 +78,7 @@ pub struct Report {
     /// Why `final_round` is unknown.
     read_error: Option<String>,
     stalled_round: Option<Round>,
+    lacks_holdout: bool,
     is_benchmark_expired: bool,
     ready_count: usize,
     quorum_size: usize,
@@ -191,6 +198,9 @@ impl fmt::Display for Report {
             })?;
         }
         match self.stalled_round {
+            _ if self.is_healthy && self.lacks_holdout => {
+                writeln!(formatter, "Healthy, but banks cannot submit before the first holdout")
+            }
             _ if self.is_healthy => writeln!(formatter, "Healthy"),
             Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
             None if let Some(error) = &self.read_error => writeln!(formatter, "Unhealthy: {error}"),

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use url::Url;
+use url::{Position, Url};
 use zkpot_ledger::{Settings, Validator};
 
 use super::GovernanceError;
@@ -28,6 +28,10 @@ pub(super) fn check_new_members(
             return Err(GovernanceError::OnlineOperatorKey { name, holder });
         }
     }
+    let old_bank_names = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_curating_banks));
+    if let Some(name) = iterate_curating_banks(settings).find(|n| !old_bank_names.contains(n)) {
+        return Err(GovernanceError::CuratingBank(name.into()));
+    }
     let old_names = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_names));
     let (kept_names, new_names): (Vec<_>, Vec<_>) =
         iterate_names(settings).partition(|name| old_names.contains(name));
@@ -46,6 +50,14 @@ pub(super) fn check_new_members(
         }
     }
     Ok(())
+}
+
+/// Iterates over the names of the banks whose key is also a curator's.
+fn iterate_curating_banks(settings: &Settings) -> impl Iterator<Item = &str> {
+    let banks = settings.banks.iter().filter(|bank| {
+        settings.curators.iter().any(|curator| bank.public_key == Some(curator.public_key))
+    });
+    banks.map(|bank| bank.name.as_str())
 }
 
 fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &str)> {
@@ -82,6 +94,12 @@ fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
     }
     if is_wildcard(api_url) {
         return reject("api_url", api_url, CONNECTABLE);
+    }
+    if Url::parse(api_url).is_ok_and(|url| &url[Position::BeforePath..] != "/") {
+        return reject("api_url", api_url, "no path, query or fragment after the port");
+    }
+    if Url::parse(api_url).is_ok_and(|url| url.authority() == peer_address) {
+        return reject("api_url", api_url, "another port than that of peer_address");
     }
     Ok(())
 }

@@ -71,6 +71,8 @@ pub enum GovernanceError {
          server could approve changes; generate a separate operator key"
     )]
     OnlineOperatorKey { name: String, holder: String },
+    #[error("bank {0:?} has a curator's key, so it would know each holdout before the cut-off")]
+    CuratingBank(String),
     #[error(
         "with every operator's approval the change would have {length} bytes, over the limit of \
          {MAX_HEADER_LENGTH}; split it into several changes"

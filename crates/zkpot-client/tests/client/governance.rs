@@ -93,6 +93,13 @@ fn names_the_cause_of_each_mistake() {
         ("[::1]:7000", "[::]:7000", "not a wildcard"),
         ("[::1]:7000", "[::1]:0", "not a wildcard"),
         ("north.invalid", "0.0.0.0", "not a wildcard"),
+        ("north.invalid:7001", "north.invalid:7001/v1", "no path"),
+        ("north.invalid:7001", "[::1]:7000", "another port"),
+        (
+            "[[banks]]",
+            "[[curators]]\nname = 'desk'\npublic_key = 'KEY3'\n[[banks]]",
+            "curator's key",
+        ),
         ("'first'", "'first '", "begins or ends with whitespace"),
         ("'north'", "'\u{a0}north'", "begins or ends with whitespace"),
         (

@@ -13,8 +13,8 @@ use zkpot_client::governance::{create_change, review_change};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Approval, Body, ChangeResult, ConfigurationHash, Digest, Ed25519, Edit,
-    Outcome, PublicKey, Round, SignatureScheme, SignedChange, get_quorum_size,
+    ACTIVATION_DELAY, Approval, Body, Change, ChangeResult, ConfigurationHash, Digest, Ed25519,
+    Edit, Outcome, PublicKey, Round, SignatureScheme, SignedChange, get_quorum_size,
 };
 use zkpot_output::{Output, get_exit_code};
 use zkpot_secrets::{KeyLocation, MemberKey};
@@ -203,6 +203,7 @@ async fn submit_change(
     let Draft { signed_change, dropped_keys } = draft;
     dropped_keys.iter().for_each(|key| eprintln!("{}", describe_dropped_key(key)));
     review_change(session.get_client(), &signed_change.change, &exceptions.names).await?;
+    let change = signed_change.change.clone();
     let sent = send.to_options().send_body(&session, Body::Change(signed_change.into())).await?;
     if !wait || sent.outcome != OutcomeName::Saved {
         return print_outcome(&sent, output);
@@ -212,11 +213,28 @@ async fn submit_change(
     session.get_client().wait_for_round(round).await?;
     let inclusion = session.get_send_log().settle_transaction(&sent.header).await?;
     let entry = inclusion.context("the final record lacks the change, despite its receipt")?.entry;
-    let is_applied = entry.outcome == Outcome::Change(ChangeResult::Applied);
+    let activation_round = match entry.outcome {
+        Outcome::Change(ChangeResult::Applied) => Some(round + ACTIVATION_DELAY),
+        _ => find_applied_copy(&session, &change, round).await?,
+    };
+    let is_applied = activation_round.is_some();
     let result = if is_applied { ChangeResult::Applied } else { ChangeResult::Superseded };
-    let activation_round = is_applied.then_some(round + ACTIVATION_DELAY);
     output.print_report(&FinalReport { sent, result, activation_round })?;
     Ok(get_exit_code(is_applied))
+}
+
+/// Returns the activation round of `change` if what superseded it in `round` is the same change.
+async fn find_applied_copy(
+    session: &Session,
+    change: &Change,
+    round: Round,
+) -> anyhow::Result<Option<Round>> {
+    session.synchronize().await?;
+    let [parent, child] = [round, round + ACTIVATION_DELAY]
+        .map(|round| session.get_client().get_configuration(round));
+    let expected = change.apply_to(&parent, child.activation_round);
+    let is_same = expected.is_ok_and(|expected| expected.get_hash() == child.get_hash());
+    Ok(is_same.then_some(child.activation_round))
 }
 
 #[derive(Serialize)]

@@ -166,6 +166,16 @@ fn check_change_results(validator_count: usize) {
 }
 
 #[test]
+fn reports_a_change_as_applied_when_it_is_submitted_again_in_the_next_round() {
+    let cluster = Cluster::start();
+    approve_change(&cluster, "change", "[[edits]]\nset_max_hidden_units = 33", 3);
+    cluster.wait_for_next_round();
+    let submit = || cluster.run_command(format!("change submit change {OPERATOR} --wait")).unwrap();
+    let [first, second] = [submit(), submit()];
+    assert_eq!(second["activation_round"], first["activation_round"]);
+}
+
+#[test]
 fn replaces_a_validator_and_rotates_a_bank_key() {
     let mut cluster = Cluster::start();
     cluster.wait_for_next_round();
