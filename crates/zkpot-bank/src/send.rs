@@ -30,7 +30,7 @@ impl SendOptions {
         transaction: &Transaction,
     ) -> Result<SendReport, SessionError> {
         let header = transaction.get_header();
-        let options = self.to_submit_options();
+        let options = self.to_submit_options(session);
         let outcome = session.get_send_log().send_transaction(transaction, &options).await?;
         Ok(SendReport::new(session, header.clone(), outcome))
     }
@@ -54,10 +54,11 @@ impl SendOptions {
         Ok(report)
     }
 
-    pub(crate) fn to_submit_options(&self) -> SubmitOptions {
+    pub(crate) fn to_submit_options(&self, session: &Session) -> SubmitOptions {
         SubmitOptions {
             allowed_gateways: self.gateways.clone(),
             route: None,
+            uplink_mbit_s: session.get_config().uplink_mbit_s,
             retry_timeout: self.retry_timeout,
             timeout: self
                 .retry_timeout

@@ -68,7 +68,7 @@ impl Bank {
             result = proof.as_mut().then(|()| pending()) => result,
         };
         let round = first_round.max(self.session.get_next_round());
-        client.open_connections(round, &options.to_submit_options());
+        client.open_connections(round, &options.to_submit_options(&self.session));
         if client.get_chain().get_newest().get_hash() != stored.get_hash() {
             proof.set(maybe_done(prove()));
         }

@@ -1,5 +1,6 @@
 //! The client's configuration file, `bank.toml`. Auditors, curators and operators use the same one.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,8 @@ pub struct ClientConfig {
     /// The domains, IP addresses and CIDR blocks that are reached without a proxy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub no_proxy: Vec<String>,
+    /// The rate at which this machine can send. A slow one selects the route that uploads less.
+    pub uplink_mbit_s: Option<NonZeroU32>,
     /// Ignored. Files of release 0.1 may name a first-choice gateway.
     pub gateway: Option<String>,
 }
@@ -45,6 +48,7 @@ impl ClientConfig {
             benchmarks: Vec::new(),
             proxy: None,
             no_proxy: Vec::new(),
+            uplink_mbit_s: None,
             gateway: None,
         }
     }

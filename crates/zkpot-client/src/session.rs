@@ -104,6 +104,11 @@ impl Session {
         Self::from_config(config, key, keyring)
     }
 
+    /// Returns the content of the configuration file.
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.config
+    }
+
     /// Returns a new session if the key file now holds another key.
     pub fn reopen_if_key_changed(&self) -> Result<Option<Self>, SessionError> {
         let Some(location @ KeyLocation::File(_)) = &self.config.key else { return Ok(None) };

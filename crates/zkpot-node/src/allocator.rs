@@ -5,8 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use mimalloc::{MiMalloc, sys};
 
-/// Bounds the delay of a start to about a second.
-const MAX_PREFAULT_LENGTH: usize = 112 << 20;
 const PREFAULT_CHUNK_LENGTH: usize = 1 << 20;
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
@@ -24,6 +22,16 @@ impl BurstAllocator {
         // SAFETY: this takes no pointer, and mimalloc accesses its options atomically.
         unsafe { sys::mi_option_set(sys::mi_option_purge_delay, -1) };
         IS_ENABLED.store(true, Ordering::Relaxed);
+    }
+
+    /// Touches `length` bytes and returns them to mimalloc, if that is enabled.
+    ///
+    /// In a virtual machine, the first write to a page also faults on the host. That takes a fifth
+    /// of a validator's time in the first burst after a start.
+    pub fn prefault_heap(length: usize) {
+        let chunk_count = if Self::is_enabled() { length / PREFAULT_CHUNK_LENGTH } else { 0 };
+        let chunks = (0..chunk_count).map(|_| vec![1_u8; PREFAULT_CHUNK_LENGTH]);
+        std::hint::black_box(chunks.collect::<Vec<_>>());
     }
 
     fn is_enabled() -> bool {
@@ -63,16 +71,6 @@ unsafe impl GlobalAlloc for BurstAllocator {
 
 fn select_allocator(is_mimalloc: bool) -> &'static dyn GlobalAlloc {
     if is_mimalloc { &MiMalloc } else { &System }
-}
-
-/// Touches `length` bytes of the heap and frees them.
-///
-/// In a virtual machine, the first write to a page also faults on the host. That took a third of the
-/// API's time in the first burst after a start.
-pub(crate) fn prefault_heap(length: usize) {
-    let chunk_count = length.min(MAX_PREFAULT_LENGTH) / PREFAULT_CHUNK_LENGTH;
-    let chunks = (0..chunk_count).map(|_| vec![1_u8; PREFAULT_CHUNK_LENGTH]);
-    std::hint::black_box(chunks.collect::<Vec<_>>());
 }
 
 #[cfg(test)]

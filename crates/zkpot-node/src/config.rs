@@ -124,11 +124,15 @@ impl ValidatorConfig {
         self.api_threads.map_or_else(get_default_thread_count, NonZeroUsize::get)
     }
 
-    /// An explicit thread count, as from a launcher of several validators, disables pinning.
+    /// An explicit thread count, as from a launcher of several validators, implies a shared machine.
+    fn is_machine_dedicated(&self) -> bool {
+        self.api_threads.or(self.verifier_threads).is_none()
+    }
+
     pub(crate) fn create_core_pinning(&self) -> CorePinning {
-        match self.api_threads.or(self.verifier_threads) {
-            None => CorePinning::new(get_default_thread_count()),
-            Some(_) => CorePinning::default(),
+        match self.is_machine_dedicated() {
+            true => CorePinning::new(get_default_thread_count()),
+            false => CorePinning::default(),
         }
     }
 
@@ -138,6 +142,7 @@ impl ValidatorConfig {
         WorkerSettings {
             thread_count: self.verifier_threads.map_or(default_count, NonZeroUsize::get),
             niceness: self.verifier_niceness.unwrap_or(DEFAULT_VERIFIER_NICENESS),
+            prefaults_heap: self.is_machine_dedicated(),
         }
     }
 

@@ -12,7 +12,7 @@ use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
 
-use crate::allocator::{BurstAllocator, prefault_heap};
+use crate::allocator::BurstAllocator;
 use crate::api::{self, ApiSettings};
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
@@ -36,8 +36,6 @@ const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking
 /// One of them accepts connections.
 const MAX_API_BLOCKING_THREAD_COUNT: usize = 9;
 const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
-/// A connection and a proof.
-const BURST_BYTES_PER_BANK: usize = 56 << 10;
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
@@ -98,11 +96,10 @@ impl Node {
         let directory = DataDirectory::open(&config.data_directory, identity)?;
         let files = decorate_files(directory.open_store_files()?);
         let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
-        let bank_count = writer.get_store().count_banks();
         // Clients have their own threads, so a flood of requests delays no peer's message.
         let runtimes = vec![
             create_runtime("peer-network", PEER_THREAD_COUNTS)?,
-            create_api_runtime(config, bank_count)?,
+            create_api_runtime(config)?,
             create_runtime("api-background", BACKGROUND_API_THREAD_COUNTS)?,
         ];
         // The only worker starts the blocking threads, which inherit its priority.
@@ -335,10 +332,9 @@ fn create_runtime(name: &str, thread_counts: ThreadCounts) -> Result<Runtime, No
     configure_runtime(name, thread_counts).build().map_err(NodeError::Resources)
 }
 
-/// Creates a runtime whose workers are prepared for a burst of `bank_count` submissions.
-fn create_api_runtime(config: &ValidatorConfig, bank_count: usize) -> Result<Runtime, NodeError> {
+fn create_api_runtime(config: &ValidatorConfig) -> Result<Runtime, NodeError> {
     thread_local! {
-        static IS_PREPARED: Cell<bool> = const { Cell::new(false) };
+        static IS_PINNED: Cell<bool> = const { Cell::new(false) };
     }
     let (workers, max_blocking) = (config.get_api_thread_count(), MAX_API_BLOCKING_THREAD_COUNT);
     let pinning = Arc::new(config.create_core_pinning());
@@ -347,9 +343,8 @@ fn create_api_runtime(config: &ValidatorConfig, bank_count: usize) -> Result<Run
         .on_thread_start(move || inherited_pinning.unpin_current_thread())
         // Only the workers park, not the blocking threads.
         .on_thread_park(move || {
-            if !IS_PREPARED.replace(true) {
+            if !IS_PINNED.replace(true) {
                 pinning.pin_current_thread();
-                prefault_heap(bank_count * BURST_BYTES_PER_BANK / workers);
             }
         })
         .build()

@@ -10,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use zkpot_client::get_time_ms;
 use zkpot_devnet::{ApiScheme, Devnet, Launcher, Layout, Supervisor};
+use zkpot_node::BurstAllocator;
 use zkpot_output::Output;
 
 use super::options::{CacheOptions, ClusterOptions, WorkloadOptions};
@@ -71,7 +72,8 @@ impl Arguments {
         let cache_directory = self.cache.get_directory()?;
         let schedule = build_shard_schedule(&scenario, index, count);
         let requests = prepare_requests(&scenario, schedule, &cache_directory)?;
-        zkpot_node::BurstAllocator::enable();
+        BurstAllocator::enable();
+        BurstAllocator::prefault_heap(estimate_peak_memory(&scenario, &requests));
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
@@ -114,6 +116,18 @@ impl Arguments {
         let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
         Ok(Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true)))
     }
+}
+
+/// Returns the bytes that the connections of the densest three seconds of `requests` can need.
+fn estimate_peak_memory(scenario: &Scenario, requests: &[Request]) -> usize {
+    const CONNECTION_LENGTH: usize = 80 << 10;
+    const MAX_LENGTH: usize = 1 << 30;
+    let submissions = requests.iter().filter(|request| request.transaction.is_some());
+    let times: Vec<_> = submissions.map(|request| request.scheduled.offset_us).collect();
+    let counts = (times.iter().enumerate())
+        .map(|(index, start)| times[index..].partition_point(|time| time - start < 3_000_000));
+    let connection_count = counts.max().unwrap_or(0) * scenario.workload.validator_count;
+    MAX_LENGTH.min(connection_count * CONNECTION_LENGTH)
 }
 
 /// Sends `requests` to validators on this machine or on other hosts, and records the run.

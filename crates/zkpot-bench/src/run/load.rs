@@ -1,6 +1,7 @@
 //! Open-loop load: each request starts at its scheduled time, whatever became of the earlier ones.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -80,7 +81,10 @@ async fn send_request(
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
     let scheduled_us = session.get_time_us(scheduled.offset_us);
-    let mut options = SubmitOptions { route: workload.route, ..SubmitOptions::default() };
+    let uplink_mbit_s =
+        workload.bank_uplink_mbit_s.and_then(|rate| NonZeroU32::new(rate.ceil() as u32));
+    let mut options =
+        SubmitOptions { route: workload.route, uplink_mbit_s, ..SubmitOptions::default() };
     if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {
         options.allowed_gateways = vec![scheduled.validator];
         options.retry_timeout = Some(Duration::ZERO);

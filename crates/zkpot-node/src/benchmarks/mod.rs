@@ -381,7 +381,8 @@ mod tests {
         let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
         let store = BenchmarkStore::open(directory.path().into(), inbox.clone(), &supervisor);
         let store = Arc::new(store.unwrap());
-        let workers = WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0 });
+        let workers =
+            WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0, prefaults_heap: false });
         workers
             .start_threads(
                 create_context(Arc::clone(&store), inbox),

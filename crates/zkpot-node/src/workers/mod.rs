@@ -34,6 +34,8 @@ pub(crate) struct WorkerSettings {
     pub thread_count: usize,
     /// What each thread adds to the nice value of the process.
     pub niceness: u8,
+    /// Whether the memory for a burst is touched at the start.
+    pub prefaults_heap: bool,
 }
 
 /// What the jobs read, and where their results go.
@@ -68,7 +70,7 @@ impl WorkerPool {
         pinning: CorePinning,
         supervisor: &Supervisor,
     ) -> Result<(), NodeError> {
-        let WorkerSettings { thread_count, niceness } = self.0.settings;
+        let WorkerSettings { thread_count, niceness, .. } = self.0.settings;
         for (pool, context, pinning) in
             vec![(self.clone(), Arc::new(context), Arc::new(pinning)); thread_count]
         {

@@ -11,12 +11,17 @@ use zkpot_ledger::BenchmarkDigest;
 
 use super::WorkerSettings;
 use crate::NodeError;
+use crate::allocator::BurstAllocator;
 use crate::benchmarks::BenchmarkStore;
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::view::View;
 
 const THREAD_NAME: &str = "verifier-tables";
+/// A connection with its proof takes 65 KiB, and any burst about 80 MiB more.
+const PREFAULT_LENGTH_PER_BANK: usize = 224 << 10;
+/// Enough for 6,000 banks at once.
+const MAX_PREFAULT_LENGTH: usize = 512 << 20;
 
 /// The handle of the thread, which ends when it is dropped.
 pub(crate) struct TableService(Sender<BenchmarkDigest>);
@@ -40,18 +45,24 @@ impl TableService {
         supervisor: &Supervisor,
     ) -> Result<Self, NodeError> {
         let first_digests = benchmarks.follow_schedule(&view.get_ledger_view().ledger);
-        let background_pool =
-            create_pool(WorkerSettings { thread_count: 1, niceness: BACKGROUND_NICENESS })?;
+        let background_pool = create_pool(WorkerSettings {
+            thread_count: 1,
+            niceness: BACKGROUND_NICENESS,
+            ..settings
+        })?;
         let builder = TableBuilder {
             benchmarks,
             pool: create_pool(settings)?,
             background_pool,
-
             renewal_counter,
         };
         let (sender, digests) = mpsc::channel();
         supervisor.spawn_thread(THREAD_NAME, move || {
             first_digests.into_iter().for_each(|digest| builder.build_tables(digest));
+            if settings.prefaults_heap {
+                let length = view.count_banks() * PREFAULT_LENGTH_PER_BANK;
+                BurstAllocator::prefault_heap(length.min(MAX_PREFAULT_LENGTH));
+            }
             view.finish_warm_up();
             builder.run(&digests, renewal_interval);
             Ok(())
@@ -134,7 +145,7 @@ mod tests {
         store.import_file(&path).unwrap();
         assert!(!view.is_warmed_up());
 
-        let settings = WorkerSettings { thread_count: 1, niceness: 0 };
+        let settings = WorkerSettings { thread_count: 1, niceness: 0, prefaults_heap: false };
         let (interval, counter) = (Duration::from_millis(500), Counter::default());
         let service = TableService::start(
             settings,
