@@ -3,13 +3,13 @@
 import sys
 
 import pandas as pd
-from sklearn.linear_model import LogisticRegression
+from lightgbm import LGBMClassifier
 from zkpot import Bank, Model
 
 csv_path, label_column, config = sys.argv[1:]
 features = pd.read_csv(csv_path)
 labels = features.pop(label_column)
-classifier = LogisticRegression().fit(features, labels)
+classifier = LGBMClassifier(n_estimators=50, n_jobs=1, verbose=-1).fit(features, labels)
 
 bank = Bank(config)
 model = Model.from_estimator(classifier, bank.fetch_benchmark())

@@ -1,5 +1,6 @@
 """Each exception, from its real cause."""
 
+import hashlib
 import os
 import pickle
 import shutil
@@ -115,10 +116,13 @@ def test_outcome_is_unknown_until_paused_validators_resume(benchmark, tmp_path):
         bank.fetch_leaderboard()
 
 
-def test_receipt_of_another_consortium_is_invalid(devnet, fast_devnet, benchmark):
-    receipt = devnet.open_bank().submit(create_model(benchmark))
+def test_receipt_with_a_changed_signature_is_invalid(devnet, benchmark, tmp_path):
+    bank = devnet.open_bank()
+    content = bytearray(bank.submit(create_model(benchmark)).path.read_bytes()[:-32])
+    content[-10] ^= 1
+    (tmp_path / "receipt").write_bytes(content + hashlib.sha256(content).digest())
     with pytest.raises(zkpot.VerificationError, match="invalid"):
-        fast_devnet.open_bank().explain_receipt(receipt)
+        bank.explain_receipt(tmp_path / "receipt")
 
 
 def test_promise_is_broken_if_all_validators_lose_the_submission(benchmark, tmp_path):

@@ -1,19 +1,37 @@
 """Each library's classifiers, from fitting to a receipt."""
 
+import lightgbm
 import pytest
+import xgboost
+from catboost import CatBoostClassifier
 from conftest import generate_rows, split_labels
+from sklearn.base import clone
 from sklearn.compose import make_column_transformer
+from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
 from sklearn.linear_model import LogisticRegression
+from sklearn.model_selection import GridSearchCV
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import MinMaxScaler, StandardScaler
-from zkpot import Model
+from zkpot import InputError, Model
 
 FEATURES, LABELS = split_labels(generate_rows(1000, seed=1))
 # Another order than the benchmark's, and without one of its columns.
 COLUMNS = ["hour", "account age", "amount"]
 
+BOOSTERS = {
+    "lightgbm": lightgbm.LGBMClassifier(n_estimators=20, num_leaves=8, n_jobs=1, verbose=-1),
+    "xgboost": xgboost.XGBClassifier(n_estimators=20, max_depth=3, n_jobs=1),
+    "catboost": CatBoostClassifier(
+        20, depth=4, thread_count=1, verbose=0, allow_writing_files=False
+    ),
+}
 CLASSIFIERS = {
+    **BOOSTERS,
+    **{f"scaled {name}": make_pipeline(StandardScaler(), step) for name, step in BOOSTERS.items()},
+    "random forest": RandomForestClassifier(10, max_depth=4, random_state=0),
+    "histogram boosting": HistGradientBoostingClassifier(max_iter=20, max_leaf_nodes=8),
+    "search": GridSearchCV(BOOSTERS["lightgbm"], {"learning_rate": [0.1, 0.2]}, cv=2),
     "logistic": LogisticRegression(),
     "network": make_pipeline(
         StandardScaler(), MLPClassifier([8], learning_rate_init=0.05, random_state=0)
@@ -32,7 +50,7 @@ def check_predictions(model, benchmark, expected):
 
 @pytest.mark.parametrize("name", CLASSIFIERS)
 def test_classifier_gets_a_receipt_for_its_own_predictions(name, devnet, benchmark_rows):
-    classifier = CLASSIFIERS[name].fit(FEATURES[COLUMNS], LABELS)
+    classifier = clone(CLASSIFIERS[name]).fit(FEATURES[COLUMNS], LABELS)
     bank = devnet.open_bank()
     benchmark = bank.fetch_benchmark()
     model = Model.from_estimator(classifier, benchmark)
@@ -42,17 +60,41 @@ def test_classifier_gets_a_receipt_for_its_own_predictions(name, devnet, benchma
     assert explanation["true_positives"] == model.report["true_positives"]
 
 
-@pytest.mark.parametrize("name", ["logistic"])
+@pytest.mark.parametrize("name", ["logistic", *BOOSTERS])
 def test_classifier_without_column_names_takes_input_columns(name, benchmark, benchmark_rows):
-    classifier = CLASSIFIERS[name].fit(FEATURES[COLUMNS].to_numpy(), LABELS)
+    classifier = clone(CLASSIFIERS[name]).fit(FEATURES[COLUMNS].to_numpy(), LABELS)
     model = Model.from_estimator(classifier, benchmark, input_columns=COLUMNS)
     check_predictions(model, benchmark, classifier.predict(benchmark_rows[COLUMNS].to_numpy()) == 1)
 
 
-@pytest.mark.parametrize("name", ["logistic"])
+@pytest.mark.parametrize("name", ["logistic", "lightgbm", "catboost", "scaled lightgbm"])
 @pytest.mark.parametrize("positive, negative", [("suspect", "ok"), ("fraud", "ok")])
 def test_positive_label_may_be_either_class(name, positive, negative, benchmark, benchmark_rows):
-    classifier = CLASSIFIERS[name].fit(FEATURES, LABELS.map({1: positive, 0: negative}))
+    classifier = clone(CLASSIFIERS[name]).fit(FEATURES, LABELS.map({1: positive, 0: negative}))
     model = Model.from_estimator(classifier, benchmark, positive_label=positive)
     predictions = classifier.predict(benchmark_rows[FEATURES.columns])
     check_predictions(model, benchmark, predictions == positive)
+
+
+def test_boosters_without_a_wrapper_predict_as_their_libraries_do(benchmark, benchmark_rows):
+    rows = benchmark_rows[FEATURES.columns]
+    options = {"objective": "binary", "num_threads": 1, "verbose": -1}
+    booster = lightgbm.train(options, lightgbm.Dataset(FEATURES, LABELS), 20)
+    expected = booster.predict(rows, num_threads=1) > 0.5
+    check_predictions(Model.from_estimator(booster, benchmark), benchmark, expected)
+
+    options = {"objective": "binary:logistic", "nthread": 1, "eta": 0.05}
+    booster = xgboost.train(options, xgboost.DMatrix(FEATURES, LABELS), 40)
+    booster.best_iteration = 0
+    expected = booster.predict(xgboost.DMatrix(rows)) > 0.5
+    check_predictions(Model.from_estimator(booster, benchmark), benchmark, expected)
+
+
+def test_settings_that_an_export_would_lose_are_refused(benchmark):
+    linear_trees = clone(BOOSTERS["lightgbm"]).set_params(linear_tree=True)
+    for classifier, expected in [
+        (clone(BOOSTERS["xgboost"]).set_params(missing=-1), "missing is -1"),
+        (make_pipeline(StandardScaler(), linear_trees), "linear_tree"),
+    ]:
+        with pytest.raises(InputError, match=expected):
+            Model.from_estimator(classifier.fit(FEATURES, LABELS), benchmark)

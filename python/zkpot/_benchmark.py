@@ -7,7 +7,16 @@ from collections.abc import Sequence
 from typing import Any
 
 from zkpot import _native
-from zkpot._rows import DecimalMark, FilePath, Label, RowSource, open_rows
+from zkpot._rows import (
+    DecimalMark,
+    FilePath,
+    Label,
+    Rows,
+    RowSource,
+    format_label,
+    list_names,
+    to_file,
+)
 
 
 class Benchmark:
@@ -36,10 +45,15 @@ class Benchmark:
     ) -> Benchmark:
         """Quantizes a DataFrame, or a CSV or Parquet file, as `zkpot benchmark create` does."""
         template = schema_from._native if schema_from else None
-        with open_rows(
-            rows, label_column, positive_label, ignore_columns, fill_missing, decimal_mark
-        ) as file:
-            native, report = _native.Benchmark.create(file, template, holdout)
+        file = Rows(
+            source=to_file(rows),
+            label_column=label_column,
+            positive_label=format_label(positive_label),
+            ignore_columns=list_names(ignore_columns),
+            fill_missing=fill_missing,
+            decimal_mark=decimal_mark,
+        )
+        native, report = _native.Benchmark.create(file, template, holdout)
         return cls(native, json.loads(report))
 
     @classmethod

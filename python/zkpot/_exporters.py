@@ -7,10 +7,9 @@ import io
 import math
 import sys
 import warnings
-from pathlib import Path
 from typing import Any, NamedTuple
 
-from zkpot._rows import create_memory_file
+from zkpot._native import MemoryFile
 from zkpot.errors import InputError
 
 
@@ -50,6 +49,8 @@ def export_estimator(
         elif is_instance(estimator, "torch.nn", "Module"):
             content = export_torch(estimator, column_count)
         elif is_instance(estimator, "sklearn.base", "BaseEstimator"):
+            from zkpot._sklearn import export_sklearn
+
             fitted_names = list(getattr(estimator, "feature_names_in_", []))
             input_columns = input_columns or fitted_names
             content = export_sklearn(estimator, fitted_names, column_count)
@@ -84,28 +85,9 @@ def export_xgboost_booster(booster: Any) -> bytes:
 
 def export_catboost(model: Any) -> bytes:
     """Returns the JSON, which CatBoost writes only to a path."""
-    with create_memory_file() as path:
-        model.save_model(path, format="json")
-        return Path(path).read_bytes()
-
-
-def export_sklearn(estimator: Any, fitted_names: list[str], column_count: int) -> bytes:
-    """Returns the ONNX graph of a classifier or a pipeline."""
-    from skl2onnx import convert_sklearn
-    from skl2onnx.common.data_types import FloatTensorType
-    from sklearn.compose import ColumnTransformer
-    from sklearn.utils.validation import check_is_fitted
-
-    check_is_fitted(estimator)
-    parts = [estimator, *estimator.get_params(deep=True).values()]
-    if fitted_names and any(isinstance(part, ColumnTransformer) for part in parts):
-        # A ColumnTransformer selects the graph's inputs by name.
-        inputs = [(name, FloatTensorType([None, 1])) for name in fitted_names]
-    else:
-        width = getattr(estimator, "n_features_in_", column_count)
-        inputs = [("features", FloatTensorType([None, width]))]
-    content: bytes = convert_sklearn(estimator, initial_types=inputs).SerializeToString()
-    return content
+    file = MemoryFile()
+    model.save_model(str(file.path), format="json")
+    return file.path.read_bytes()
 
 
 def export_torch(network: Any, column_count: int) -> bytes:

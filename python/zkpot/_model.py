@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 from collections.abc import Sequence
-from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any
 
 from zkpot import _native
@@ -14,10 +13,11 @@ from zkpot._rows import (
     DecimalMark,
     FilePath,
     Label,
+    Rows,
     RowSource,
     format_label,
     list_names,
-    open_rows,
+    to_file,
 )
 from zkpot.errors import InputError
 
@@ -67,14 +67,17 @@ class Model:
             list_names(input_columns),
             format_label(positive_label),
         )
-        with ExitStack() as stack:
-            rows = None
-            if validation is not None:
-                options = label_column, positive_label, (), fill_missing, decimal_mark
-                rows = stack.enter_context(open_rows(validation, *options))
-            native, report = _native.Model.create(
-                exported, benchmark._native, threshold, rows, metric
+        rows = None
+        if validation is not None:
+            rows = Rows(
+                source=to_file(validation),
+                label_column=label_column,
+                positive_label=format_label(positive_label),
+                ignore_columns=[],
+                fill_missing=fill_missing,
+                decimal_mark=decimal_mark,
             )
+        native, report = _native.Model.create(exported, benchmark._native, threshold, rows, metric)
         return cls(native, json.loads(report))
 
     @classmethod

@@ -1,16 +1,23 @@
 from os import PathLike
+from pathlib import Path
 from typing import final
 
 from zkpot._exporters import ExportedModel
 from zkpot._rows import Rows
 
-__all__ = ["VERSION", "Bank", "Benchmark", "Model", "run_command_line"]
+__all__ = ["VERSION", "Bank", "Benchmark", "MemoryFile", "Model", "run_command_line"]
 
 _Path = str | PathLike[str]
 
 VERSION: str
 
 def run_command_line(arguments: list[str], script_path: _Path) -> bool: ...
+
+@final
+class MemoryFile:
+    def __new__(cls) -> MemoryFile: ...
+    @property
+    def path(self) -> Path: ...
 
 @final
 class Benchmark:

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol, TypeAlias
 
+from zkpot._native import MemoryFile
 from zkpot.errors import InputError
 
 if TYPE_CHECKING:
@@ -28,8 +28,7 @@ DecimalMark: TypeAlias = Literal["point", "comma"]
 class Rows(NamedTuple):
     """A CSV or Parquet file, and the options for reading it."""
 
-    path: FilePath
-    is_dataframe: bool
+    source: FilePath | MemoryFile
     label_column: str | None
     positive_label: str | None
     ignore_columns: list[str]
@@ -47,49 +46,27 @@ def format_label(label: Label | None) -> str | None:
     return None if label is None else str(label)
 
 
-@contextmanager
-def create_memory_file() -> Iterator[str]:
-    """Yields the path of a new file that is never on a disk, and that no process leaves behind."""
-    with open(os.memfd_create("zkpot"), "wb") as file:
-        yield f"/proc/self/fd/{file.fileno()}"
-
-
-@contextmanager
-def open_rows(
-    source: RowSource,
-    label_column: str | None,
-    positive_label: Label | None,
-    ignore_columns: Sequence[str],
-    fill_missing: bool,
-    decimal_mark: DecimalMark | None,
-) -> Iterator[Rows]:
-    """Yields the file that `source` names, or else a Parquet copy of `source`."""
-    ignored_names = list_names(ignore_columns)
-    options = label_column, format_label(positive_label), ignored_names, fill_missing, decimal_mark
+def to_file(source: RowSource) -> FilePath | MemoryFile:
+    """Returns a path as it is, and a DataFrame as Parquet, without a pandas index."""
     if isinstance(source, str | os.PathLike):
-        yield Rows(source, False, *options)
-        return
-    with create_memory_file() as path:
-        write_parquet(source, path)
-        yield Rows(path, True, *options)
+        return source
 
-
-def write_parquet(frame: pd.DataFrame | ArrowTable, path: str) -> None:
-    """Writes the columns of `frame`, without a pandas index."""
     import pandas as pd
     import pyarrow as pa
     import pyarrow.parquet as pq
 
+    file = MemoryFile()
     try:
-        if isinstance(frame, pd.DataFrame):
-            table = pa.Table.from_pandas(frame, preserve_index=False)
-        elif hasattr(frame, "__arrow_c_stream__"):
-            table = pa.table(frame)
+        if isinstance(source, pd.DataFrame):
+            table = pa.Table.from_pandas(source, preserve_index=False)
+        elif hasattr(source, "__arrow_c_stream__"):
+            table = pa.table(source)
         else:
-            raise TypeError(f"expected a path or a DataFrame, found {type(frame).__name__}")
-        with open(path, "wb") as file:
+            raise TypeError(f"expected a path or a DataFrame, found {type(source).__name__}")
+        with pa.OSFile(str(file.path), "w") as sink:
             pq.write_table(
-                table, file, compression="none", use_dictionary=False, write_statistics=False
+                table, sink, compression="none", use_dictionary=False, write_statistics=False
             )
     except (pa.ArrowException, TypeError, ValueError) as error:
         raise InputError(f"the rows cannot be read: {error}") from error
+    return file

@@ -26,7 +26,7 @@ impl Benchmark {
         schema_from: Option<&Self>,
         is_holdout: bool,
     ) -> PyResult<(Self, String)> {
-        let rows = Rows::open(rows)?;
+        let rows = Rows::new(rows)?;
         let schema = schema_from.map(|template| template.0.benchmark.get_schema().clone());
         run_blocking(py, move || {
             let source = SchemaSource::new(schema.as_ref(), rows.label_name.as_deref())

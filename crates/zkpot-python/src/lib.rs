@@ -6,6 +6,7 @@ mod bank;
 mod benchmark;
 mod errors;
 mod execution;
+mod memory_file;
 mod model;
 mod rows;
 mod secrets;
@@ -21,7 +22,7 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{bank::Bank, benchmark::Benchmark, model::Model};
+    use crate::{bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -60,7 +60,7 @@ impl Model {
         let threshold =
             threshold.map(|value| parse_parameter("threshold", &value.to_string())).transpose()?;
         let options = ImportOptions { input_columns, positive_label, classes, threshold };
-        let validation = validation.map(Rows::open).transpose()?;
+        let validation = validation.map(Rows::new).transpose()?;
         let mut inputs = ModelInputs::new(Arc::clone(&benchmark.0));
         inputs.metric = metric.map(|text| parse_parameter("metric", text)).transpose()?;
         run_blocking(py, move || {

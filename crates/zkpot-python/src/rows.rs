@@ -1,7 +1,5 @@
 //! Labelled rows, from a user's file or from a DataFrame in an anonymous Parquet file.
 
-use std::fs::File;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use pyo3::prelude::*;
@@ -9,12 +7,18 @@ use zkpot_bank::creation::CreationError;
 use zkpot_train::table::{DecimalMark, TableOptions};
 
 use crate::errors::Error;
+use crate::memory_file::MemoryFile;
+
+#[derive(FromPyObject)]
+enum Source {
+    DataFrame(MemoryFile),
+    File(PathBuf),
+}
 
 /// The attributes of `zkpot._rows.Rows`.
 #[derive(FromPyObject)]
 pub struct RowArguments {
-    path: PathBuf,
-    is_dataframe: bool,
+    source: Source,
     label_column: Option<String>,
     positive_label: Option<String>,
     ignore_columns: Vec<String>,
@@ -23,15 +27,13 @@ pub struct RowArguments {
 }
 
 pub struct Rows {
-    path: PathBuf,
-    /// Python closes its descriptor after an interruption, while the reader may still need one.
-    dataframe_file: Option<File>,
+    source: Source,
     pub label_name: Option<String>,
     pub options: TableOptions,
 }
 
 impl Rows {
-    pub fn open(arguments: RowArguments) -> PyResult<Self> {
+    pub fn new(arguments: RowArguments) -> Result<Self, Error> {
         let decimal_mark = match arguments.decimal_mark.as_deref() {
             None => None,
             Some("point") => Some(DecimalMark::Point),
@@ -41,11 +43,7 @@ impl Rows {
             )))?,
         };
         Ok(Self {
-            dataframe_file: arguments
-                .is_dataframe
-                .then(|| File::open(&arguments.path))
-                .transpose()?,
-            path: arguments.path,
+            source: arguments.source,
             label_name: arguments.label_column,
             options: TableOptions {
                 ignored_names: arguments.ignore_columns,
@@ -62,8 +60,11 @@ impl Rows {
         &self,
         read: impl FnOnce(&Path) -> Result<T, CreationError>,
     ) -> Result<T, Error> {
-        let Some(file) = &self.dataframe_file else { return Ok(read(&self.path)?) };
-        read(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref()).map_err(|error| match error {
+        let path = match &self.source {
+            Source::DataFrame(file) => file.get_path(),
+            Source::File(path) => return Ok(read(path)?),
+        };
+        read(&path).map_err(|error| match error {
             CreationError::Table(error) => Error::from_input(format!("DataFrame: {}", error.kind)),
             error => error.into(),
         })
