@@ -1,5 +1,6 @@
 """The reference verifier gives the Rust verifier's verdict on freshly generated proofs."""
 
+import itertools
 import subprocess
 from pathlib import Path
 
@@ -7,11 +8,13 @@ import pytest
 from zkpot_reference.errors import VerificationError
 from zkpot_reference.group import IDENTITY, decode_point, derive_generator
 from zkpot_reference.opening import check_hint
+from zkpot_reference.schema import FEATURE_OFFSET, MISSING_CODE, OTHER_CATEGORY_CODE
 from zkpot_reference.verifier import read_vector, verify_proof
 
 REPOSITORY = Path(__file__).parent.parent
 STORED_VECTORS = REPOSITORY / "crates/zkpot-proof/tests/vectors"
 VERSIONS = ["v1", "v2"]
+PROOF_KINDS = [*VERSIONS, "forest"]
 
 
 @pytest.fixture(scope="session")
@@ -22,7 +25,7 @@ def output_directory(tmp_path_factory):
     return directory
 
 
-@pytest.fixture(params=VERSIONS)
+@pytest.fixture(params=PROOF_KINDS)
 def vector_directory(output_directory, request):
     return output_directory / request.param
 
@@ -42,19 +45,38 @@ def test_verdicts_agree(vector_directory, expected):
     assert verdicts == dict.fromkeys(verdicts, expected)
 
 
-def test_valid_vectors_cover_every_depth(vector_directory):
-    statements = [read_vector(path)[1] for path in (vector_directory / "valid").iterdir()]
-    assert {len(statement.hidden_widths) for statement in statements} == {0, 1, 2, 3}
+@pytest.mark.parametrize("version", VERSIONS)
+def test_valid_vectors_cover_every_depth(output_directory, version):
+    paths = (output_directory / version / "valid").iterdir()
+    statements = [read_vector(path)[1] for path in paths]
+    assert {len(statement.shape.hidden_widths) for statement in statements} == {0, 1, 2, 3}
 
 
 def test_valid_vectors_cover_every_set_of_input_options(output_directory):
     statements = [read_vector(path)[1] for path in (output_directory / "v2/valid").iterdir()]
-    assert len({statement.input_options for statement in statements}) == 8
+    assert len({statement.shape.input_options for statement in statements}) == 8
 
 
-@pytest.mark.parametrize("version", VERSIONS)
-def test_stored_vector_is_valid(version):
-    assert get_verdict(STORED_VECTORS / version) == "valid"
+def test_forest_score_depends_on_missing_codes_and_categories(output_directory):
+    benchmark, statement, _ = read_vector(output_directory / "forest/valid/categorical")
+    rows = [[cell + FEATURE_OFFSET for cell in row] for row in benchmark.rows]
+    assert {row[2] for row in rows} == {0, 1, 2, OTHER_CATEGORY_CODE, MISSING_CODE}
+    assert MISSING_CODE in {row[0] for row in rows}
+
+    def predict_label(row):
+        """Follows the tree in `write_test_vectors.rs`."""
+        if row[2] in (0, OTHER_CATEGORY_CODE, MISSING_CODE):
+            return row[0] <= 7001 or row[0] == MISSING_CODE
+        return row[2] != 1
+
+    labels = list(itertools.compress(benchmark.labels, map(predict_label, rows)))
+    assert statement.true_positives == labels.count(1)
+    assert statement.false_positives == labels.count(0)
+
+
+@pytest.mark.parametrize("kind", PROOF_KINDS)
+def test_stored_vector_is_valid(kind):
+    assert get_verdict(STORED_VECTORS / kind) == "valid"
 
 
 def test_incorrect_feature_sum_is_rejected(output_directory):

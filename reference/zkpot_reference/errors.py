@@ -1,4 +1,4 @@
-"""The verifier's only error type."""
+"""The verifier's only error type, and the checks that raise it."""
 
 
 class VerificationError(Exception):
@@ -15,3 +15,11 @@ def check_range(name: str, actual: int, minimum: int, maximum: int) -> None:
     """Raises `VerificationError` unless `minimum <= actual <= maximum`."""
     if not minimum <= actual <= maximum:
         raise VerificationError(f"{name} is {actual}, expected {minimum} to {maximum}")
+
+
+def parse_integer(name: str, value: object, minimum: int, maximum: int) -> int:
+    """Returns the JSON value called `name` if it is an integer from `minimum` to `maximum`."""
+    if type(value) is not int:
+        raise VerificationError(f"{name} is {value!r}, expected an integer")
+    check_range(name, value, minimum, maximum)
+    return value

@@ -6,12 +6,12 @@ import struct
 from dataclasses import dataclass
 from typing import Any
 
-from .errors import VerificationError, check_equal, check_range
+from .errors import VerificationError, check_equal, check_range, parse_integer
 from .reader import Reader
 from .schema import FEATURE_OFFSET, Schema, read_schema
+from .shapes import Architecture, ForestShape, parse_architecture, parse_forest_shape
 
 DIGEST_LENGTH = 32
-NETWORK_FAMILY = 0
 
 
 @dataclass(frozen=True)
@@ -24,22 +24,13 @@ class Benchmark:
 
 
 @dataclass(frozen=True)
-class InputOptions:
-    has_missing_flags: bool = False
-    has_logarithms: bool = False
-    is_wide: bool = False
-
-
-@dataclass(frozen=True)
 class Statement:
     chain_id: bytes
     round: int
     bank_id: int
     bank_key: bytes
     proof_version: int
-    feature_count: int
-    hidden_widths: tuple[int, ...]
-    input_options: InputOptions
+    shape: Architecture | ForestShape
     commitment: bytes
     true_positives: int
     true_negatives: int
@@ -50,27 +41,13 @@ class Statement:
         """Returns `2^h` (section 2.3)."""
         return {1: 128, 2: 64}[self.proof_version]
 
-    def count_feature_sums(self) -> int:
-        """Returns `F'` (section 2.3)."""
-        is_sent = not self.is_format_1() or (self.proof_version == 2 and self.feature_count <= 64)
-        return self.feature_count if is_sent else 0
-
-    def is_format_1(self) -> bool:
-        return self.feature_count <= 128 and self.input_options == InputOptions()
-
-    def encode_architecture(self) -> bytes:
-        widths, options = self.hidden_widths, self.input_options
-        bits = options.has_missing_flags + 2 * options.has_logarithms + 4 * options.is_wide
-        inputs = self.feature_count + 8192 * bits
-        return struct.pack(f"<HI{len(widths)}H", inputs, len(widths), *widths)
-
     def encode(self) -> bytes:
         return (
             self.chain_id
             + struct.pack("<QI", self.round, self.bank_id)
             + self.bank_key
-            + (bytes([self.proof_version, NETWORK_FAMILY]) if self.proof_version > 1 else b"")
-            + self.encode_architecture()
+            + (bytes([self.proof_version, self.shape.FAMILY]) if self.proof_version > 1 else b"")
+            + self.shape.encode()
             + self.commitment
             + struct.pack("<II", self.true_positives, self.true_negatives)
             + struct.pack("<II", self.false_positives, self.false_negatives)
@@ -108,12 +85,6 @@ def decode_benchmark(contents: bytes) -> Benchmark:
     return Benchmark(schema, digest, rows, fraction_rows, labels)
 
 
-def parse_integer(name: str, value: Any, minimum: int, maximum: int) -> int:
-    check_equal(f"type of {name}", type(value), int)
-    check_range(name, value, minimum, maximum)
-    return int(value)
-
-
 def parse_digest(name: str, value: Any) -> bytes:
     digest = bytes.fromhex(value)
     check_equal(f"length of {name}", len(digest), DIGEST_LENGTH)
@@ -124,18 +95,17 @@ def parse_statement(contents: bytes) -> Statement:
     """Parses the JSON form of section 10 and checks the limits of section 2.2."""
     try:
         document = json.loads(contents)
-        context, architecture = document["context"], document["architecture"]
-        widths = architecture["hidden_widths"]
-        check_range("hidden layer count", len(widths), 0, 3)
+        context, is_forest = document["context"], "forest" in document
+        check_equal("presence of an architecture", "architecture" in document, not is_forest)
         return Statement(
             chain_id=parse_digest("chain_id", context["chain_id"]),
             round=parse_integer("round", context["round"], 0, 2**64 - 1),
             bank_id=parse_integer("bank_id", context["bank_id"], 0, 2**32 - 1),
             bank_key=parse_digest("bank_key", context["bank_key"]),
             proof_version=parse_integer("proof_version", context.get("proof_version", 1), 1, 2),
-            feature_count=parse_integer("feature_count", architecture["feature_count"], 1, 4096),
-            hidden_widths=tuple(parse_integer("hidden width", width, 1, 128) for width in widths),
-            input_options=InputOptions(**architecture.get("input_options", {})),
+            shape=parse_forest_shape(document["forest"])
+            if is_forest
+            else parse_architecture(document["architecture"]),
             commitment=parse_digest("commitment", document["commitment"]),
             **{
                 name: parse_integer(name, count, 0, 2**32 - 1)

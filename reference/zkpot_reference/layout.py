@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from .errors import check_range
-from .inputs import Statement
+from .shapes import Architecture
 
 LANE_COUNT = 16
 LANE_VARIABLE_COUNT = 4
@@ -55,16 +55,16 @@ class Gate:
     sign_plane: int  # sign_t
 
 
-def build_layers(statement: Statement) -> tuple[list[Layer], int]:
+def build_layers(architecture: Architecture) -> tuple[list[Layer], int]:
     """Returns the layers and the number of model slots, `wslot_L`."""
-    hidden_widths, is_wide = statement.hidden_widths, statement.input_options.is_wide
+    hidden_widths, is_wide = architecture.hidden_widths, architecture.input_options.is_wide
     input_bits, weight_digit_count = (26, 8) if is_wide else (13, 4)
     weight_bits = 2 * weight_digit_count - 1
-    layers, input_count, slot, plane = [], statement.feature_count, 0, 0
+    layers, input_count, slot, plane = [], architecture.feature_count, 0, 0
     cap = ACTIVATION_BITS_BY_HIDDEN_LAYER_COUNT[len(hidden_widths)]
     for index, unit_count in enumerate([*hidden_widths, 1]):
         bias_bits = (input_bits + weight_bits + compute_ceil_log2(input_count)) | 1
-        if index == 0 and not statement.is_format_1():
+        if index == 0 and not architecture.is_format_1():
             cap = WIDE_ACTIVATION_BITS if is_wide else cap + max(0, bias_bits - 25)
         shift = max(0, bias_bits + 1 - cap) if index < len(hidden_widths) else 0
         input_group_count = divide_ceil(input_count, LANE_COUNT)
@@ -99,8 +99,8 @@ def choose_column_variable_count(row_count: int, value_plane_count: int) -> int:
 class Layout:
     """Everything that follows from the architecture and the benchmark's row count."""
 
-    def __init__(self, statement: Statement, row_count: int) -> None:
-        self.layers, slot_count = build_layers(statement)
+    def __init__(self, architecture: Architecture, row_count: int) -> None:
+        self.layers, slot_count = build_layers(architecture)
         self.model_plane_count = divide_ceil(slot_count, SLOTS_PER_PLANE)  # R
 
         output = self.layers[-1]
@@ -113,8 +113,8 @@ class Layout:
         self.plane_count = self.logit_planes.stop  # K
 
         value_planes = range(self.model_plane_count, self.plane_count)
-        if not statement.is_format_1():
-            first, input_count = self.layers[0], statement.feature_count
+        if not architecture.is_format_1():
+            first, input_count = self.layers[0], architecture.feature_count
             digit_count = input_count * first.unit_count * first.weight_digit_count
             cost = len(value_planes) + input_count // 16 + digit_count // 2**14
             check_range("verification cost", cost, 1, MAX_COST)
@@ -143,6 +143,11 @@ class Layout:
         digit_count = layer.bias_digit_count + 1
         first = self.model_plane_count + layer.first_plane + group * digit_count
         return range(first, first + digit_count)
+
+    def list_row_indexes(self) -> list[int]:
+        """Returns each committed row's index in the whole matrix."""
+        shift = LANE_VARIABLE_COUNT + self.sample_variable_count - self.column_variable_count
+        return [(plane << shift) + index for plane, index in self.committed_rows]
 
     def split_point(self, point: list[int]) -> tuple[list[int], list[int], list[int]]:
         """Returns the lane, sample and plane coordinates of `point`."""

@@ -5,8 +5,9 @@ import math
 from fractions import Fraction
 
 from .errors import VerificationError
-from .inputs import Benchmark, InputOptions
+from .inputs import Benchmark
 from .schema import CATEGORICAL, FEATURE_OFFSET, LINEAR, MISSING_CODE, Column
+from .shapes import InputOptions
 
 MAX_NARROW_MAGNITUDE = 8191
 INPUT_UNIT = 256

@@ -3,7 +3,6 @@
 from .errors import VerificationError
 from .expression import Expression, evaluate_polynomial
 from .group import ORDER, Point, combine_points, derive_generator, invert_scalar
-from .layout import LANE_VARIABLE_COUNT, Layout
 from .multilinear import build_eq_table, expand_tensor
 from .sumcheck import Sumcheck
 
@@ -19,23 +18,24 @@ def check_hint(hint: list[Point], fold: list[int]) -> None:
             raise VerificationError(f"hint point {j} is {point.hex()}, expected {expected.hex()}")
 
 
-def combine_rows(layout: Layout, row_commitments: list[Point], point: list[int]) -> Point:
+def combine_rows(rows: dict[int, Point], row_point: list[int]) -> Point:
     """Returns `C_u`."""
-    end = LANE_VARIABLE_COUNT + layout.sample_variable_count
-    index_eq = build_eq_table(point[layout.column_variable_count : end])
-    plane_eq = build_eq_table(point[end:])
-    scalars = (index_eq[index] * plane_eq[plane] for plane, index in layout.committed_rows)
-    return combine_points(zip(scalars, row_commitments, strict=True))
+    row_eq = build_eq_table(row_point)
+    return combine_points((row_eq[index], commitment) for index, commitment in rows.items())
 
 
 def verify_opening(
-    layout: Layout,
+    column_variable_count: int,
     hint_length: int,
-    row_commitments: list[Point],
+    rows: dict[int, Point],
     sumcheck: Sumcheck,
+    point: list[int],
     digit: Expression,
 ) -> None:
-    """Checks that `digit` is `D~(r)` and that every expression in `sumcheck.recorded` is zero."""
+    """Checks that `digit` is `D~(point)` and that every expression in `sumcheck.recorded` is zero.
+
+    `rows` maps the index of each committed row to its commitment.
+    """
     transcript = sumcheck.transcript
     lambda_, rho = transcript.draw_challenge(), transcript.draw_challenge()
     relation = evaluate_polynomial([digit * -1, *sumcheck.recorded], lambda_)  # <M, A0> - Y
@@ -44,7 +44,7 @@ def verify_opening(
     x, xi = transcript.draw_challenge(), transcript.draw_challenge()
     x_inverse = invert_scalar(x)
     q_terms = [  # The terms of Q.
-        (1, combine_rows(layout, row_commitments, sumcheck.point)),
+        (1, combine_rows(rows, point[column_variable_count:])),
         (xi * -relation.constant, derive_generator(b"U")),
         (xi * x_inverse, cross_terms[0]),
         (xi * x, cross_terms[1]),
@@ -56,7 +56,7 @@ def verify_opening(
             a[index] = relation.coefficients.get(index, 0) * pow(rho, -k, ORDER)
 
     hint: list[Point] = []
-    q = [0] * layout.column_variable_count
+    q = [0] * column_variable_count
     for k in reversed(range(len(q))):
         if 2 ** (k + 1) == hint_length:
             hint = [transcript.read_point() for _ in range(hint_length)]
@@ -73,7 +73,7 @@ def verify_opening(
 
     g_final = combine_points(zip(fold[:hint_length], hint, strict=True))
     b_final = 1
-    for r_k, q_k in zip(sumcheck.point[: len(q)], q, strict=True):
+    for r_k, q_k in zip(point[: len(q)], q, strict=True):
         b_final = b_final * (1 - r_k + q_k * r_k) % ORDER
     b_final += x_inverse * sum(value * fold[index] for index, value in a.items())
 

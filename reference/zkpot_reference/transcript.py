@@ -24,6 +24,9 @@ class Transcript:
     def read_scalar(self) -> int:
         return decode_scalar(self.read_element())
 
+    def draw_point(self, coordinate_count: int) -> list[int]:
+        return [self.draw_challenge() for _ in range(coordinate_count)]
+
     def draw_challenge(self) -> int:
         challenge = 0
         while challenge == 0:

@@ -8,7 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use zkpot_files::FileFormat;
-use zkpot_model::{Architecture, Benchmark, ForestShape, InputOptions, ModelShape};
+use zkpot_model::{
+    Architecture, Benchmark, Forest, ForestShape, InputOptions, MISSING_CODE, ModelShape, Node,
+    OTHER_CATEGORY_CODE, PrivateModel, Split, SplitTest, Tree, to_code, to_feature,
+};
 use zkpot_proof::testing::{
     CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark,
     generate_code_benchmark, generate_forest, generate_model, generate_network, generate_table,
@@ -154,7 +157,43 @@ fn write_forest_vectors(output_directory: &Path) -> Result<()> {
             write_vector(&output_directory.join("invalid/as-version-1"), &vector, false)?;
         }
     }
-    Ok(())
+    write_categorical_forest_vectors(output_directory)
+}
+
+/// Writes a forest's vector on a table with categorical columns. In its invalid form, the first
+/// missing cell has another code.
+fn write_categorical_forest_vectors(output_directory: &Path) -> Result<()> {
+    let benchmark = Arc::new(generate_table(200, 3, ValueDistribution::Uniform, 1));
+    let build_branch = |feature_index, test, is_missing_left, left| {
+        let split = Split { feature_index, test, is_missing_left };
+        Node::Branch { split, left, right: left + 1 }
+    };
+    let branches = [
+        build_branch(2, SplitTest::InSet(vec![0, OTHER_CATEGORY_CODE]), true, 1),
+        build_branch(0, SplitTest::AtMost(7001), true, 3),
+        build_branch(2, SplitTest::InSet(vec![1]), false, 5),
+    ];
+    let tree = Tree::new(branches.into_iter().chain([9, -9, -5, 5].map(Node::Leaf)).collect())?;
+    let model = PrivateModel {
+        schema_digest: benchmark.get_schema().get_digest(),
+        model: Forest::new(3, vec![tree], 1)?.into(),
+        blinding_seed: [5; 32],
+    };
+    let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model)?;
+    let mut vector = Vector { benchmark: benchmark.clone(), statement, proof };
+    write_vector(&output_directory.join("valid/categorical"), &vector, true)?;
+
+    let mut features = benchmark.get_features().to_vec();
+    let missing_cell = features.iter_mut().find(|cell| to_code(**cell) == MISSING_CODE);
+    *missing_cell.ok_or("the benchmark has no missing cell")? = to_feature(0);
+    vector.benchmark = Arc::new(Benchmark::with_fractions(
+        benchmark.get_schema().clone(),
+        Benchmark::PUBLIC_SALT,
+        features,
+        benchmark.get_labels().to_vec(),
+        benchmark.get_fractions().to_vec(),
+    )?);
+    write_vector(&output_directory.join("invalid/missing-code"), &vector, false)
 }
 
 fn write_mutations(output_directory: &Path, original: &Vector) -> Result<()> {
