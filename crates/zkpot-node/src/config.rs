@@ -59,6 +59,10 @@ pub struct ValidatorConfig {
     /// send is verified like any other record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bootstrap_peers: Vec<PeerAddress>,
+    /// Lets the validators finalize round 1 more than a day after its deadline. By default they stop,
+    /// because a ledger that is empty by then has probably been lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_late_start: bool,
 }
 
 /// Who can read the ledger through the API.
@@ -106,6 +110,7 @@ impl ValidatorConfig {
             verifier_niceness: None,
             scrub_interval_seconds: None,
             bootstrap_peers: Vec::new(),
+            allow_late_start: false,
         }
     }
 

@@ -25,12 +25,14 @@ use crate::threads::measure_cpu_time;
 use crate::transport::{PeerEndpoint, PeerMessage, Transport};
 use crate::view::View;
 use crate::workers::{Candidate, TableService, WorkerPool};
-use crate::{MessageDecorator, PeerAddress};
+use crate::{MessageDecorator, NodeError, PeerAddress};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// Catch-up can store many rounds before it reports one. Older balances are then skipped.
 const MAX_UNREPORTED_BALANCE_COUNT: usize = 32;
+/// How long after its deadline round 1 may be finalized, without `allow_late_start`.
+const MAX_START_DELAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The parts of the validator that perform effects.
 pub(crate) struct Services {
@@ -45,6 +47,7 @@ pub(crate) struct Services {
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
     pub bootstrap_peers: Vec<PeerAddress>,
+    pub allow_late_start: bool,
 }
 
 pub(crate) struct Driver {
@@ -80,6 +83,9 @@ impl Driver {
     /// Runs until [`Input::Stop`] or a failure of any other part.
     pub fn run(mut self, envelopes: &InboxReceiver, supervisor: &Supervisor) {
         while !supervisor.has_failed() {
+            if self.is_ledger_lost() {
+                return supervisor.report_failure(NodeError::LostLedger);
+            }
             self.perform_effects();
             if self.last_publication.elapsed() >= STATUS_INTERVAL {
                 self.publish_state();
@@ -212,6 +218,20 @@ impl Driver {
         if self.replica.get_ledger().get_round() == final_round {
             self.services.transport.charge_cpu_time(&peer, cpu_time);
         }
+    }
+
+    /// Returns whether recovery has shown that a quorum has no record, long after the start. Nothing
+    /// that was signed since then has left the replica yet.
+    fn is_ledger_lost(&self) -> bool {
+        let ledger = self.replica.get_ledger();
+        if ledger.get_round() > 0 || self.services.allow_late_start {
+            return false;
+        }
+        let deadline_ms = ledger.get_configuration().timing.get_deadline_ms(1);
+        let delay_ms = self.inbox.get_clock().get_timestamp().wall_ms.saturating_sub(deadline_ms);
+        let has_recovered =
+            |status: Status| !status.is_recovering && status.open_rounds[0].is_member;
+        delay_ms > MAX_START_DELAY_MS && has_recovered(self.replica.get_status())
     }
 
     /// Fails once every round whose rules this release implements is stored.

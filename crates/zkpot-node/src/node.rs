@@ -260,6 +260,7 @@ impl Node {
             )?,
             message_decorator: environment.message_decorator,
             bootstrap_peers: config.bootstrap_peers.clone(),
+            allow_late_start: config.allow_late_start,
             transport,
             benchmarks,
             requests: self.requests.clone(),

@@ -83,6 +83,9 @@ fn a_restored_chain_carries_the_balances_and_pays_nothing_twice() {
 
     // The bank's state directory has a receipt of the old chain for this round and this model.
     wait_until("the round opens", || timing.get_round_at(get_time_ms()) >= old_round);
+    let old_submission = old_receipt["submission_file"].as_str().unwrap();
+    let replay = format!("submit {} --submission {old_submission}", select_bank(0));
+    assert_eq!(cluster.run_command(replay).unwrap_err()["outcome"], "refused");
     let receipt = submit(&cluster);
     assert_eq!(receipt["receipt"]["header"]["chain_id"], genesis["chain_id"]);
     let reward = cluster.read_record(&receipt["round"])["entries"][0]["reward"].as_u64().unwrap();
@@ -98,8 +101,6 @@ fn a_restored_chain_carries_the_balances_and_pays_nothing_twice() {
     assert!(message.contains("its own chain's genesis"), "{message}");
     let old_audit = format!("audit {OLD_AUDITOR} --export backup --receipt {old_file}");
     assert_eq!(cluster.run_command(old_audit).unwrap()["total_rewards"], opening[0]);
-    let old_submission = old_receipt["submission_file"].as_str().unwrap();
-    cluster.run_command(format!("submit {} {old_submission}", select_bank(0))).unwrap_err();
 }
 
 #[test]
