@@ -130,7 +130,7 @@ run_case direct-feature-sums rejects_false_sum_of_each_feature "$accepted_by_dal
   benchmark_sums.rs 'sum_features(options, point) == sums' 'sum_features(options, point)[1..] == sums[1..]'
 run_case independent-factors rejects_false_sums_whose_changes_cancel "$accepted" \
   "$feature_key" "$draw_factors" "$draw_factors factors = vec![factors[0]; factors.len()];"
-run_case feature-renewal feature_key_forges "$accepted" "$feature_key" 'fetch_add(1,' 'fetch_add(0,'
+run_case feature-renewal secret_of_one_process 'left != right' "$feature_key" 'key.store(key' 'drop(key'
 run_case every-projection rejects_false_sum_at_each_end "$accepted" \
   "$feature_key" 'is_correct &= ' 'is_correct = '
 run_case wide-feature-sums rejects_false_sum_at_each_end "$accepted" \

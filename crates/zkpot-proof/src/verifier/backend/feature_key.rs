@@ -1,14 +1,13 @@
 //! Freivalds' check of the sums of a network's inputs. Section 8.4 of the specification.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use zkpot_model::{Benchmark, InputGroup, InputOptions, NetworkInputs, WIDE_INPUT_SCALE};
 use zkpot_simd::{Backend, ColumnProjection};
 
 use crate::benchmark_sums::{INPUT_LIMB_BITS, compute_input_limbs};
 use crate::field::{Field, invert_challenge};
-use crate::verifier::secret::{declassify_verdict, fill_secret};
+use crate::verifier::secret::{Renewable, declassify_verdict, fill_secret};
 
 /// The secret with which the feature sums of a proof are checked. Anyone who learns it can forge
 /// proofs for this verifier, so it has no `Debug` implementation.
@@ -16,7 +15,7 @@ pub(in crate::verifier) struct FeatureKey {
     /// One for each input of each of `strips`.
     pub factors: Vec<u128>,
     strips: Vec<Strip>,
-    generation: u64,
+    benchmark: Arc<Benchmark>,
 }
 
 /// As many consecutive inputs of one group as one projection holds.
@@ -29,17 +28,44 @@ struct Strip {
     projections: OnceLock<Vec<ColumnProjection>>,
 }
 
-/// Keys of an earlier generation have expired.
-static FEATURE_KEY_GENERATION: AtomicU64 = AtomicU64::new(0);
+/// The key of each verifier of the process.
+static PROCESS_KEYS: Mutex<Vec<Weak<Renewable<FeatureKey>>>> = Mutex::new(Vec::new());
 
 impl FeatureKey {
-    /// Makes each verifier of the process replace its key before the next use. That takes about 3 ms
-    /// for 50,000 rows of 30 inputs.
-    pub fn expire_all() {
-        FEATURE_KEY_GENERATION.fetch_add(1, Ordering::Relaxed);
+    /// Returns a new key, which [`Self::renew_process_keys`] replaces.
+    pub(super) fn create_renewable(benchmark: Arc<Benchmark>) -> Arc<Renewable<Self>> {
+        let key = Arc::new(Renewable::new(Self::generate(benchmark)));
+        let mut keys = PROCESS_KEYS.lock().unwrap_or_else(PoisonError::into_inner);
+        keys.retain(|key| key.strong_count() > 0);
+        keys.push(Arc::downgrade(&key));
+        key
     }
 
-    pub(super) fn generate(benchmark: &Benchmark) -> Self {
+    /// Replaces the key of each verifier by a new one, once that has the same projections. They take
+    /// up to a second for 50,000 rows, for which no verification should wait.
+    pub fn renew_process_keys() {
+        let keys = PROCESS_KEYS.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        for key in keys.iter().filter_map(Weak::upgrade) {
+            key.store(key.load().generate_successor());
+        }
+    }
+
+    /// Returns a key with a new secret and the same projections.
+    pub fn generate_successor(&self) -> Self {
+        let successor = Self::generate(Arc::clone(&self.benchmark));
+        for index in self.list_built_strips() {
+            successor.load_projections(&successor.strips[index]);
+        }
+        successor
+    }
+
+    /// Returns the indexes of the strips that have their projections.
+    pub fn list_built_strips(&self) -> Vec<usize> {
+        let is_built = |&index: &usize| self.strips[index].projections.get().is_some();
+        (0..self.strips.len()).filter(is_built).collect()
+    }
+
+    fn generate(benchmark: Arc<Benchmark>) -> Self {
         let schema = benchmark.get_schema();
         let has_options = schema.get_format_version() > 1;
         let options = InputOptions {
@@ -70,22 +96,17 @@ impl FeatureKey {
         }
         let mut factors = vec![0; factor_count];
         fill_secret(&mut factors);
-        Self { factors, strips, generation: FEATURE_KEY_GENERATION.load(Ordering::Relaxed) }
-    }
-
-    pub(super) fn has_expired(&self) -> bool {
-        self.generation != FEATURE_KEY_GENERATION.load(Ordering::Relaxed)
+        Self { factors, strips, benchmark }
     }
 
     /// Builds the projections of all inputs that a network can have, the usual ones first.
-    pub(super) fn build_projections(&self, benchmark: &Benchmark) {
-        self.strips.iter().for_each(|strip| _ = self.load_projections(strip, benchmark));
+    pub(super) fn build_projections(&self) {
+        self.strips.iter().for_each(|strip| _ = self.load_projections(strip));
     }
 
     /// Returns whether `sums` are those of the inputs that a network with `options` has.
     pub(super) fn are_sums_correct(
         &self,
-        benchmark: &Benchmark,
         options: InputOptions,
         point: &[Field],
         mut sums: &[Field],
@@ -103,7 +124,7 @@ impl FeatureKey {
                 if let Some(scale) = inverse_scale.filter(|_| !is_wide) {
                     strip_sums.iter_mut().for_each(|sum| *sum *= scale);
                 }
-                is_correct &= match self.load_projections(strip, benchmark) {
+                is_correct &= match self.load_projections(strip) {
                     [low, high] => {
                         low.are_limb_values_correct(high, INPUT_LIMB_BITS, point, &strip_sums)
                     }
@@ -115,15 +136,12 @@ impl FeatureKey {
         declassify_verdict(is_correct)
     }
 
-    fn load_projections<'a>(
-        &self,
-        strip: &'a Strip,
-        benchmark: &Benchmark,
-    ) -> &'a [ColumnProjection] {
+    fn load_projections<'a>(&self, strip: &'a Strip) -> &'a [ColumnProjection] {
         strip.projections.get_or_init(|| {
             let factors =
                 &self.factors[strip.first_factor_index..][..strip.inputs.get_inputs().len()];
-            let limbs = compute_input_limbs(benchmark, &strip.inputs, 0..benchmark.get_row_count());
+            let row_indexes = 0..self.benchmark.get_row_count();
+            let limbs = compute_input_limbs(&self.benchmark, &strip.inputs, row_indexes);
             limbs
                 .iter()
                 .map(|limb| ColumnProjection::new(Backend::select(), limb, factors))

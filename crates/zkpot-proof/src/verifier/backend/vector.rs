@@ -94,12 +94,12 @@ pub(in crate::verifier) struct PackedBenchmark {
     features: OnceLock<IntegerColumns>,
     labels: OnceLock<IntegerColumns>,
     code_bits: OnceLock<BitColumns>,
-    feature_key: Renewable<FeatureKey>,
+    pub feature_key: Arc<Renewable<FeatureKey>>,
 }
 
 impl PackedBenchmark {
     pub fn new(benchmark: Arc<Benchmark>) -> Self {
-        let feature_key = Renewable::new(FeatureKey::generate(&benchmark));
+        let feature_key = FeatureKey::create_renewable(Arc::clone(&benchmark));
         Self {
             benchmark,
             features: OnceLock::new(),
@@ -116,7 +116,7 @@ impl PackedBenchmark {
         let inputs = NetworkInputs::new(schema, InputOptions::default());
         let input_count = inputs.get_inputs().len();
         if input_count <= MAX_INPUT_COUNT {
-            self.load_feature_key().build_projections(&self.benchmark);
+            self.feature_key.load().build_projections();
         }
         // A schema of format 2 admits no proof of version 1.
         let version =
@@ -125,14 +125,6 @@ impl PackedBenchmark {
         if (min_count..=MAX_FORMAT_1_FEATURE_COUNT).contains(&input_count) {
             self.get_features();
         }
-    }
-
-    /// Returns the key, after replacing it if it has expired.
-    pub fn load_feature_key(&self) -> Arc<FeatureKey> {
-        if self.feature_key.load().has_expired() {
-            self.feature_key.store(FeatureKey::generate(&self.benchmark));
-        }
-        self.feature_key.load()
     }
 
     /// Returns the inputs of a network without options.
@@ -173,7 +165,7 @@ impl BenchmarkSums for PackedBenchmark {
         point: &[Field],
         sums: &[Field],
     ) -> bool {
-        self.load_feature_key().are_sums_correct(&self.benchmark, options, point, sums)
+        self.feature_key.load().are_sums_correct(options, point, sums)
     }
 }
 

@@ -11,7 +11,6 @@ use crate::field::{Field, ONE, ZERO};
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
-use crate::verifier::backend::FeatureKey;
 use crate::{Statement, Verifier, VerifyError};
 
 /// Has three input groups, the last with one feature.
@@ -126,7 +125,7 @@ fn rejects_false_sums_whose_changes_cancel() {
 #[test]
 fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
     let verifier = Verifier::new(Forgery::generate(SHAPE).benchmark);
-    let key = verifier.packed_benchmark.load_feature_key();
+    let key = verifier.packed_benchmark.feature_key.load();
     let [first, second] = [0, 1].map(|feature| Field::from(key.factors[feature]));
     let (statement, proof, other_result) =
         forge_proof(&Forgery::generate(SHAPE), &[(0, second), (1, -first)]);
@@ -134,6 +133,6 @@ fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
     assert_eq!(verifier.verify_with_dalek(&statement, &proof), REJECTED);
 
     assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [Ok(())]);
-    FeatureKey::expire_all();
+    verifier.packed_benchmark.feature_key.store(key.generate_successor());
     assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [REJECTED]);
 }

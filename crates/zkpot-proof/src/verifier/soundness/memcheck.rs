@@ -61,7 +61,7 @@ fn verifies_without_a_secret_branch_or_address() {
 #[test]
 #[ignore = "needs Valgrind"]
 fn leaks_the_feature_key() {
-    let key = load_vector(ProofVersion::V2).0.packed_benchmark.load_feature_key();
+    let key = load_vector(ProofVersion::V2).0.packed_benchmark.feature_key.load();
     read_table_entry(key.factors[0] as u8);
 }
 
