@@ -2,6 +2,8 @@
 //!
 //! The self-test, the tests and the fuzzer differ only in the inputs that they choose.
 
+use std::array;
+
 use ark_ff::{AdditiveGroup, Field as _};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -139,14 +141,14 @@ pub fn compare_bit_extensions(
         };
         evaluate_extension(rows().map(sum_row).collect(), point)
     };
-    let get_word = |column: usize, index: usize| {
-        let bits = rows()
-            .skip(64 * index)
-            .take(64)
-            .map(|row| row[column / bit_count] >> (column % bit_count) & 1);
-        bits.rev().fold(0, |word, bit| word << 1 | bit as u64)
+    let get_words = |column: usize, tile: usize| {
+        array::from_fn(|word| {
+            let rows = rows().skip(512 * tile + 32 * word).take(32);
+            let bits = rows.map(|row| row[column / bit_count] >> (column % bit_count) & 1);
+            bits.rev().fold(0, |word, bit| word << 1 | bit as u32)
+        })
     };
-    let columns = BitColumns::new(backend, rows().len(), [weights.len(), bit_count], get_word);
+    let columns = BitColumns::new(backend, rows().len(), [weights.len(), bit_count], get_words);
     let expected: Vec<_> = (0..bit_count).map(evaluate_bit).collect();
     require_match(columns.evaluate_groups(weights, point) == expected, "bit column sums")
 }

@@ -54,23 +54,19 @@ impl CodeBitmaps {
         &self.bits[tile * self.feature_count + feature]
     }
 
-    /// Writes the rows of `tile` that satisfy each of `predicates`.
-    pub fn evaluate_predicates<'a>(
-        &self,
-        tile: usize,
-        predicates: impl Iterator<Item = &'a Predicate>,
-        bitmaps: &mut [TileBitmap],
-    ) {
+    /// Returns the rows of each tile that satisfy `predicate`.
+    pub fn evaluate_predicate(&self, predicate: &Predicate) -> Vec<TileBitmap> {
+        let mut bitmaps = self.rows.clone();
         pulp::Arch::new().dispatch(
             #[inline(always)]
-            || {
-                for (predicate, bitmap) in predicates.zip(bitmaps) {
+            move || {
+                for (tile, bitmap) in bitmaps.iter_mut().enumerate() {
                     let bits = self.get_bits(tile, predicate.feature_index.into());
-                    let decisions = evaluate_predicate(predicate, bits);
-                    *bitmap = combine_bitmaps(&decisions, &self.rows[tile], |a, b| a & b);
+                    *bitmap = combine_bitmaps(bitmap, &test_codes(predicate, bits), |a, b| a & b);
                 }
+                bitmaps
             },
-        );
+        )
     }
 }
 
@@ -88,7 +84,7 @@ pub(crate) fn combine_bitmaps(
 }
 
 #[inline(always)]
-fn evaluate_predicate(predicate: &Predicate, bits: &[TileBitmap; CODE_BITS]) -> TileBitmap {
+fn test_codes(predicate: &Predicate, bits: &[TileBitmap; CODE_BITS]) -> TileBitmap {
     let (position_bits, block_bits) = bits.split_at(POSITION_BITS);
     let spread_bit = |value: u32, index: usize| u64::from(value >> index & 1).wrapping_neg();
     let mut rows = EMPTY_BITMAP;

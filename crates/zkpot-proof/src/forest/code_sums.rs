@@ -79,12 +79,12 @@ fn join_limbs(limbs: &Limbs) -> Field {
 /// Returns the bits of the codes of `benchmark` in the form that the vector kernel reads.
 pub(crate) fn pack_code_bits(benchmark: &Benchmark) -> BitColumns {
     let bitmaps = CodeBitmaps::new(benchmark);
-    let get_word = |column: usize, index: usize| {
-        let bitmap = &bitmaps.get_bits(index / 8, column / CODE_BITS)[column % CODE_BITS];
-        u64::from_le_bytes(bitmap.as_chunks().0[index % 8])
+    let get_words = |column: usize, tile: usize| {
+        let bitmap = &bitmaps.get_bits(tile, column / CODE_BITS)[column % CODE_BITS];
+        std::array::from_fn(|word| u32::from_le_bytes(bitmap.as_chunks().0[word]))
     };
     let dimensions = [benchmark.get_feature_count(), CODE_BITS];
-    BitColumns::new(Backend::select(), benchmark.get_row_count(), dimensions, get_word)
+    BitColumns::new(Backend::select(), benchmark.get_row_count(), dimensions, get_words)
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
-//! Multilinear extensions of columns of bits, by the method of Four Russians.
+//! Multilinear extensions of columns of bits.
 //!
-//! Row `i` has the weight `eq(point, i) = low[i mod n] * high[i div n]`. A table holds the sum of
-//! each subset of a few `low` weights, so one lookup and one addition serve that many bits.
+//! Row `i` has the weight `eq(point, i) = low[i mod n] * high[i div n]`. Each block of `n` rows of a
+//! column is summed with the `low` weights by table lookups, and then multiplied once.
 
 use ark_ff::AdditiveGroup;
 
@@ -9,16 +9,13 @@ use super::Field;
 use super::packed::{MAX_TERM_COUNT, PackedField, ProductSum};
 use super::records::{join_records, split_into_records};
 use super::tensors::{build_eq_chunks, build_eq_prefix};
+use crate::backend::subset_sums::{BitTile, TILE_COLUMN_COUNT, TILE_ROW_COUNT};
 use crate::backend::{Backend, Lanes, Word, dispatch};
 
-/// The number of variables of `low`. The rows that share a `high` weight form a block.
+/// The number of variables of `low`.
 const BLOCK_BITS: usize = 12;
-/// The tables of one pass must fit the L1 cache.
-const TABLE_BITS: usize = 6;
-const TABLES_PER_PASS: usize = 8;
-const ROWS_PER_PASS: usize = TABLE_BITS * TABLES_PER_PASS;
-/// The number of sums that share the tables. They must fit the L2 cache.
-const STRIP_LENGTH: usize = 6144;
+/// The number of groups whose sums share the lookup tables and, at a width of 14, fit the L2 cache.
+const STRIP_LENGTH: usize = 7 * TILE_COLUMN_COUNT;
 
 /// A copy of a bit matrix in the order in which the inner loop reads it. Its columns form groups of
 /// equal width.
@@ -27,38 +24,36 @@ pub struct BitColumns {
     row_count: usize,
     group_count: usize,
     group_width: usize,
-    /// For each pass, [`ROWS_PER_PASS`] rows of each block and column. The last block is omitted
-    /// where it has no rows.
-    passes: Vec<Vec<u64>>,
+    /// The blocks side by side, as rows of tiles. The last block is omitted where it has no rows.
+    tile_rows: Vec<Vec<BitTile>>,
 }
 
 impl BitColumns {
-    /// Copies the matrix in which `get_word(column, k)` has the rows from `64 k`, the first in its
-    /// least significant bit. Bits from `row_count` on must be 0.
+    /// Copies the matrix in which `get_words(column, k)` has the rows from `512 k`, the first in the
+    /// least significant bit of the first word. Bits from `row_count` on must be 0.
     pub fn new(
         backend: Backend,
         row_count: usize,
         [group_count, group_width]: [usize; 2],
-        get_word: impl Fn(usize, usize) -> u64,
+        get_words: impl Fn(usize, usize) -> [u32; TILE_ROW_COUNT / 32],
     ) -> Self {
         let column_count = group_count * group_width;
-        let build_pass = |first_row: usize| {
-            let mask = (1 << ROWS_PER_PASS.min((1 << BLOCK_BITS) - first_row)) - 1;
+        let build_tile_row = |first_row: usize| {
             let rows = (first_row..row_count).step_by(1 << BLOCK_BITS);
-            let mut words = Vec::with_capacity(rows.len() * column_count);
-            for row in rows {
-                let has_next_word = (row / 64 + 1) * 64 < row_count;
-                words.extend((0..column_count).map(|column| {
-                    let high = if has_next_word { get_word(column, row / 64 + 1) } else { 0 };
-                    let window = u128::from(high) << 64 | u128::from(get_word(column, row / 64));
-                    (window >> (row % 64)) as u64 & mask
-                }));
+            let tile_count = (rows.len() * column_count).div_ceil(TILE_COLUMN_COUNT);
+            let mut tiles = vec![BitTile(Default::default()); tile_count];
+            let columns = rows.flat_map(|row| (0..column_count).map(move |column| (column, row)));
+            for (index, (column, row)) in columns.enumerate() {
+                let tile = &mut tiles[index / TILE_COLUMN_COUNT].0;
+                for (words, word) in tile.iter_mut().zip(get_words(column, row / TILE_ROW_COUNT)) {
+                    words[index % TILE_COLUMN_COUNT] = word;
+                }
             }
-            words
+            tiles
         };
-        let first_rows = (0..row_count.min(1 << BLOCK_BITS)).step_by(ROWS_PER_PASS);
-        let passes = first_rows.map(build_pass).collect();
-        Self { backend, row_count, group_count, group_width, passes }
+        let first_rows = (0..row_count.min(1 << BLOCK_BITS)).step_by(TILE_ROW_COUNT);
+        let tile_rows = first_rows.map(build_tile_row).collect();
+        Self { backend, row_count, group_count, group_width, tile_rows }
     }
 
     /// Returns, for each `k` below the group width, the sum of `group_weights[g] * eq(point, i)`
@@ -79,26 +74,23 @@ impl BitColumns {
         let weights = high.iter().flat_map(|high| group_weights.iter().map(move |w| *high * w));
         let weights: Vec<Field> = weights.collect();
         let mut low = convert_to_records(&build_eq_chunks::<W>(low_point));
-        low.resize(self.passes.len() * ROWS_PER_PASS, Lanes::default());
+        low.resize(self.tile_rows.len() * TILE_ROW_COUNT, Lanes::default());
 
-        let mut totals = vec![Field::ZERO; self.group_width];
-        let groups_per_strip = STRIP_LENGTH.div_ceil(self.group_width);
-        let mut sums = Vec::new();
-        for (strip, weights) in weights.chunks(groups_per_strip).enumerate() {
-            let start = strip * groups_per_strip * self.group_width;
-            sums.clear();
-            sums.resize(weights.len() * self.group_width, Lanes::default());
-            for (words, low) in self.passes.iter().zip(low.as_chunks().0) {
-                add_pass::<W>(&mut sums, words.get(start..).unwrap_or_default(), low);
-            }
-            add_weighted_sums::<W>(&mut totals, &sums, weights);
+        let (mut totals, mut sums) = (vec![Field::ZERO; self.group_width], Vec::new());
+        for (strip, weights) in weights.chunks(STRIP_LENGTH).enumerate() {
+            let start = strip * STRIP_LENGTH * self.group_width / TILE_COLUMN_COUNT;
+            let tiles = self.tile_rows.iter().map(|tiles| tiles.get(start..).unwrap_or_default());
+            let tile_count = (weights.len() * self.group_width).div_ceil(TILE_COLUMN_COUNT);
+            sums.resize(tile_count, Default::default());
+            W::sum_subsets(&Vec::from_iter(tiles.zip(low.as_chunks().0)), &mut sums);
+            add_weighted_sums::<W>(&mut totals, sums.as_flattened(), weights);
         }
         totals
     }
 }
 
 fn convert_to_records<W: Word>(chunks: &[PackedField<W>]) -> Vec<Lanes> {
-    let mut records = Vec::with_capacity(chunks.len() * W::LANE_COUNT + ROWS_PER_PASS);
+    let mut records = Vec::with_capacity(chunks.len() * W::LANE_COUNT);
     W::run(
         #[inline(always)]
         || {
@@ -110,55 +102,24 @@ fn convert_to_records<W: Word>(chunks: &[PackedField<W>]) -> Vec<Lanes> {
     records
 }
 
-/// Adds to each of `sums` the `weights` of the set bits of its word.
-fn add_pass<W: Word>(sums: &mut [Lanes], words: &[u64], weights: &[Lanes; ROWS_PER_PASS]) {
-    W::run(
-        #[inline(always)]
-        || {
-            let mut tables = [[Lanes::default(); 1 << TABLE_BITS]; TABLES_PER_PASS];
-            for (table, weights) in tables.iter_mut().zip(weights.chunks(TABLE_BITS)) {
-                for (bit, weight) in weights.iter().enumerate() {
-                    for index in 0..1 << bit {
-                        table[1 << bit | index] = W::add_lanes(&table[index], weight);
-                    }
-                }
-            }
-            for (stored_sum, &word) in sums.iter_mut().zip(words) {
-                let mut sum = *stored_sum;
-                for (index, table) in tables.iter().enumerate() {
-                    let entry = &table[(word >> (index * TABLE_BITS)) as usize % table.len()];
-                    sum = W::add_lanes(&sum, entry);
-                }
-                *stored_sum = sum;
-            }
-        },
-    );
-}
-
-/// Adds `weights[g] * sums[g * totals.len() + k]` to `totals[k]`.
+/// Adds `weights[g] * sums[g * totals.len() + k]` to `totals[k]`, for the groups `g` of one strip.
 fn add_weighted_sums<W: Word>(totals: &mut [Field], sums: &[Lanes], weights: &[Field]) {
+    const { assert!(STRIP_LENGTH <= MAX_TERM_COUNT) };
     let (width, zero) = (totals.len(), Lanes::default());
-    let groups_per_block = MAX_TERM_COUNT * W::LANE_COUNT;
-    for (sums, weights) in
-        sums.chunks(groups_per_block * width).zip(weights.chunks(groups_per_block))
-    {
-        let mut products = vec![ProductSum::<W>::zero(); width];
-        for (sums, weights) in sums.chunks(W::LANE_COUNT * width).zip(weights.chunks(W::LANE_COUNT))
-        {
-            let weights = PackedField::from_fields(weights);
-            W::run(
-                #[inline(always)]
-                || {
-                    for (column, product) in products.iter_mut().enumerate() {
-                        let limbs =
-                            W::gather(|lane| sums.get(lane * width + column).unwrap_or(&zero));
-                        product.add_product(join_records(limbs).reduce(), weights);
-                    }
-                },
-            );
-        }
-        for (total, product) in totals.iter_mut().zip(products) {
-            *total += product.convert_elements().sum::<Field>();
-        }
+    let mut products = vec![ProductSum::<W>::zero(); width];
+    for (sums, weights) in sums.chunks(W::LANE_COUNT * width).zip(weights.chunks(W::LANE_COUNT)) {
+        let weights = PackedField::from_fields(weights);
+        W::run(
+            #[inline(always)]
+            || {
+                for (column, product) in products.iter_mut().enumerate() {
+                    let limbs = W::gather(|lane| sums.get(lane * width + column).unwrap_or(&zero));
+                    product.add_product(join_records(limbs).reduce(), weights);
+                }
+            },
+        );
+    }
+    for (total, product) in totals.iter_mut().zip(products) {
+        *total += product.convert_elements().sum::<Field>();
     }
 }

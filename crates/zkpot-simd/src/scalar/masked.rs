@@ -31,6 +31,9 @@ const TERMS_PER_CARRY: usize = 2048;
 /// The most terms of one sum, which the top limb holds without a carry.
 const MAX_TERM_COUNT: usize = 1 << 19;
 
+/// How far ahead of its use a vector is prefetched. It exceeds the L2 cache.
+const PREFETCH_CHUNK_COUNT: usize = 8;
+
 /// A list of tables, each of the form `constant + sum_k weights[k] * bitmaps[k](row)`. The terms of
 /// all tables are numbered consecutively.
 pub struct MaskedSums {
@@ -78,17 +81,8 @@ impl MaskedSums {
         let lengths = [vec![2; table_count / 2], vec![1]].concat();
         dispatch!(self.backend, W => {
             let mut accumulator = ProductAccumulator::<W>::new(&lengths);
-            let row_weights = row_weights.get_chunks::<W>();
-            self.visit_chunks(source, tiles, |index, values: &[PackedField<W>]| {
-                let (lines, weight) = accumulator.get_inputs_mut().split_at_mut(table_count);
-                W::run(
-                    #[inline(always)]
-                    || {
-                        lines.iter_mut().zip(values).for_each(|(line, value)| *line = *value);
-                        weight[0] = row_weights.load_chunk(index);
-                    },
-                );
-                accumulator.add_product();
+            self.visit_chunk_pairs::<W>(source, row_weights, tiles, |pair| {
+                pair.into_iter().for_each(|inputs| accumulator.add_product(inputs));
             });
             accumulator.convert_to_coefficients()
         })
@@ -102,17 +96,19 @@ impl MaskedSums {
         tile_count: usize,
     ) -> FieldVector {
         dispatch!(self.backend, W => {
-            let chunks = vector.get_chunks::<W>();
             let mut products = Vec::with_capacity(tile_count * TILE_LENGTH / W::LANE_COUNT);
-            self.visit_chunk_pairs(source, 0..tile_count, |index, [first, second]| {
+            self.visit_chunk_pairs::<W>(source, vector, 0..tile_count, |[first, second]| {
                 W::run(
                     #[inline(always)]
                     || {
-                        let mut pair = [chunks.load_chunk(index), chunks.load_chunk(index + 1)];
-                        for (&first, &second) in first.iter().zip(second) {
+                        // The entry of `vector` comes first, so every product is below `2 l`.
+                        let count = self.sums.len();
+                        let mut pair = [first[count], second[count]];
+                        for (&first, &second) in first[..count].iter().zip(second) {
                             pair = [pair[0] * first, pair[1] * second];
                         }
-                        products.extend(pair);
+                        products.push(pair[0]);
+                        products.push(pair[1]);
                     },
                 );
             });
@@ -120,34 +116,34 @@ impl MaskedSums {
         })
     }
 
-    /// Calls `visit(chunk_index, values)` with each table's values on each chunk of `tiles`.
-    fn visit_chunks<W: Word>(
-        &self,
-        source: BitmapSource,
-        tiles: Range<usize>,
-        mut visit: impl FnMut(usize, &[PackedField<W>]),
-    ) {
-        self.visit_chunk_pairs(source, tiles, |index, [first, second]| {
-            visit(index, first);
-            visit(index + 1, second);
-        });
-    }
-
-    /// Two chunks share each load of a weight.
+    /// Calls `visit` on each two chunks of `tiles`, with the values of each table and then of `vector`.
+    /// The two chunks share each load of a weight.
     fn visit_chunk_pairs<W: Word>(
         &self,
         source: BitmapSource,
+        vector: &FieldVector,
         tiles: Range<usize>,
-        mut visit: impl FnMut(usize, [&[PackedField<W>]; 2]),
+        mut visit: impl FnMut([&[PackedField<W>]; 2]),
     ) {
+        let (chunks, count) = (vector.get_chunks::<W>(), self.sums.len());
         let mut bitmaps = vec![[0; TILE_LENGTH / 8]; self.weights.len()];
-        let mut values = vec![PackedField::splat(&[0; 5]); 2 * self.sums.len()];
-        let (first, second) = values.split_at_mut(self.sums.len());
+        let mut values = vec![PackedField::splat(&[0; 5]); 2 * (count + 1)];
+        let (first, second) = values.split_at_mut(count + 1);
         for tile in tiles {
             source(tile, &mut bitmaps);
             for row in (0..TILE_LENGTH).step_by(2 * W::LANE_COUNT) {
+                let index = (tile * TILE_LENGTH + row) / W::LANE_COUNT;
+                W::run(
+                    #[inline(always)]
+                    || {
+                        chunks.prefetch_chunk(index + PREFETCH_CHUNK_COUNT);
+                        chunks.prefetch_chunk(index + PREFETCH_CHUNK_COUNT + 1);
+                        (first[count], second[count]) =
+                            (chunks.load_chunk(index), chunks.load_chunk(index + 1));
+                    },
+                );
                 self.evaluate_chunk_pair(&bitmaps, row, first, second);
-                visit((tile * TILE_LENGTH + row) / W::LANE_COUNT, [first, second]);
+                visit([first, second]);
             }
         }
     }
@@ -218,7 +214,9 @@ impl FieldVector {
                     #[inline(always)]
                     || {
                         for row in (0..TILE_LENGTH).step_by(W::LANE_COUNT) {
-                            let chunk = chunks.load_chunk((tile * TILE_LENGTH + row) / W::LANE_COUNT);
+                            let index = (tile * TILE_LENGTH + row) / W::LANE_COUNT;
+                            chunks.prefetch_chunk(index + PREFETCH_CHUNK_COUNT);
+                            let chunk = chunks.load_chunk(index);
                             let mut records = [Lanes::default(); W::LANE_COUNT];
                             split_into_records(chunk, |lane, record| records[lane] = record);
                             for (indexes, buckets) in indexes.iter().zip(buckets.chunks_mut(bucket_count)) {

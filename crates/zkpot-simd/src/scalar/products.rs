@@ -15,13 +15,35 @@ use crate::backend::{Word, build_array, dispatch};
 
 const CHUNKS_PER_TASK: usize = 128;
 
+/// The coefficients of a factor among the inputs, or of a partial product.
+enum Operand {
+    Input(Range<usize>),
+    Partial(Range<usize>),
+}
+
+impl Operand {
+    #[inline(always)]
+    fn get_coefficients<'a, T>(&self, inputs: &'a [T], partials: &'a [T]) -> &'a [T] {
+        match self {
+            Self::Input(range) => &inputs[range.clone()],
+            Self::Partial(range) => &partials[range.clone()],
+        }
+    }
+
+    fn count_coefficients(&self) -> usize {
+        let (Self::Input(range) | Self::Partial(range)) = self;
+        range.len()
+    }
+}
+
+/// Two operands, and the position of their product among the partial products.
+type Step = ([Operand; 2], Range<usize>);
+
 /// Sums the products of polynomials whose integers are below `15 l`, over at most 8,192 chunks.
 pub(super) struct ProductAccumulator<W> {
-    /// The coefficients of the factors, then those of the partial products.
-    coefficients: Vec<PackedField<W>>,
-    input_count: usize,
-    /// The two operands of each partial product. The last is the root.
-    steps: Vec<[Range<usize>; 2]>,
+    partials: Vec<PackedField<W>>,
+    steps: Vec<Step>,
+    root: [Operand; 2],
     recent_sums: Vec<ProductSum<W>>,
     /// The most products in an entry of `recent_sums`.
     recent_term_count: usize,
@@ -31,45 +53,45 @@ pub(super) struct ProductAccumulator<W> {
 impl<W: Word> ProductAccumulator<W> {
     /// Takes the number of coefficients of each of two or more factors.
     pub fn new(lengths: &[usize]) -> Self {
-        let input_count = lengths.iter().sum();
-        let (mut steps, mut end) = (Vec::new(), input_count);
-        let root = plan_product(lengths, 0, &mut end, &mut steps);
+        let mut steps = Vec::new();
+        plan_product(lengths, 0, &mut steps);
+        let (root, product) = steps.pop().expect("there are two or more factors");
         Self {
-            coefficients: vec![PackedField::splat(&[0; 5]); root.start],
-            input_count,
+            partials: vec![PackedField::splat(&[0; 5]); product.start],
             steps,
-            recent_sums: vec![ProductSum::zero(); root.len()],
+            root,
+            recent_sums: vec![ProductSum::zero(); product.len()],
             recent_term_count: 0,
-            totals: vec![ProductSum::zero(); root.len()],
+            totals: vec![ProductSum::zero(); product.len()],
         }
     }
 
-    pub fn get_inputs_mut(&mut self) -> &mut [PackedField<W>] {
-        &mut self.coefficients[..self.input_count]
-    }
-
-    /// Adds the product of the current inputs.
+    /// Adds the product of the factors whose coefficients are `inputs`.
     #[inline(never)]
-    pub fn add_product(&mut self) {
-        let (root, steps) = self.steps.split_last().expect("there are two or more factors");
-        let term_count = root[0].len().min(root[1].len());
+    pub fn add_product(&mut self, inputs: &[PackedField<W>]) {
         W::run(
             #[inline(always)]
             || {
-                let mut output = self.input_count;
-                for operands in steps {
-                    for degree in 0..count_coefficients(operands) {
-                        let sum = sum_partial_products(&self.coefficients, operands, degree);
-                        self.coefficients[output] = ProductSum(sum).reduce();
-                        output += 1;
+                for ([left, right], product) in &self.steps {
+                    let (partials, outputs) =
+                        self.partials[..product.end].split_at_mut(product.start);
+                    let (left, right) = (
+                        left.get_coefficients(inputs, partials),
+                        right.get_coefficients(inputs, partials),
+                    );
+                    for (degree, output) in outputs.iter_mut().enumerate() {
+                        *output = ProductSum(sum_partial_products(left, right, degree)).reduce();
                     }
                 }
+                let left = self.root[0].get_coefficients(inputs, &self.partials);
+                let right = self.root[1].get_coefficients(inputs, &self.partials);
                 for (degree, sum) in self.recent_sums.iter_mut().enumerate() {
-                    let columns = sum_partial_products(&self.coefficients, root, degree);
+                    let columns = sum_partial_products(left, right, degree);
                     sum.0 = build_array!(10, |i| sum.0[i] + columns[i]);
                 }
             },
         );
+        let term_count = self.root[0].count_coefficients().min(self.root[1].count_coefficients());
         self.recent_term_count += term_count;
         if self.recent_term_count + term_count > MAX_TERM_COUNT {
             self.reduce_recent_sums();
@@ -104,39 +126,27 @@ impl<W: Word> ProductAccumulator<W> {
     }
 }
 
-/// Appends the steps that multiply the factors from `start`, and returns the product's coefficients.
-fn plan_product(
-    lengths: &[usize],
-    start: usize,
-    end: &mut usize,
-    steps: &mut Vec<[Range<usize>; 2]>,
-) -> Range<usize> {
+/// Appends the steps that multiply the factors from input `start`, and returns their product.
+fn plan_product(lengths: &[usize], start: usize, steps: &mut Vec<Step>) -> Operand {
     if let &[length] = lengths {
-        return start..start + length;
+        return Operand::Input(start..start + length);
     }
     let (left, right) = lengths.split_at(lengths.len() / 2);
     let right_start = start + left.iter().sum::<usize>();
-    let operands =
-        [plan_product(left, start, end, steps), plan_product(right, right_start, end, steps)];
-    let product = *end..*end + count_coefficients(&operands);
-    *end = product.end;
-    steps.push(operands);
-    product
+    let operands = [plan_product(left, start, steps), plan_product(right, right_start, steps)];
+    let product_start = steps.last().map_or(0, |(_, product)| product.end);
+    let length = operands.iter().map(Operand::count_coefficients).sum::<usize>() - 1;
+    steps.push((operands, product_start..product_start + length));
+    Operand::Partial(product_start..product_start + length)
 }
 
-#[inline(always)]
-fn count_coefficients([left, right]: &[Range<usize>; 2]) -> usize {
-    left.len() + right.len() - 1
-}
-
-/// Returns the unreduced coefficient of `degree` in the product of `operands`.
+/// Returns the unreduced coefficient of `degree` in the product of two polynomials.
 #[inline(always)]
 fn sum_partial_products<W: Word>(
-    coefficients: &[PackedField<W>],
-    [left, right]: &[Range<usize>; 2],
+    left: &[PackedField<W>],
+    right: &[PackedField<W>],
     degree: usize,
 ) -> [W; 10] {
-    let [left, right] = [&coefficients[left.clone()], &coefficients[right.clone()]];
     let first = degree.saturating_sub(right.len() - 1);
     let pairs = left[first..].iter().zip(right[..=degree - first].iter().rev());
     W::sum_products(pairs.map(|(left, right)| (left.0, right.0)))
@@ -156,8 +166,8 @@ impl FieldVector {
             let chunk_count = factors.iter().map(|factor| factor.count_pair_chunks()).min().unwrap_or(0);
             let sum_task = |start: usize| {
                 let mut accumulator = ProductAccumulator::<W>::new(&vec![2; factors.len()]);
+                let mut lines = vec![[PackedField::splat(&[0; 5]); 2]; factors.len()];
                 for index in start..chunk_count.min(start + CHUNKS_PER_TASK) {
-                    let lines = accumulator.get_inputs_mut().as_chunks_mut::<2>().0;
                     W::run(
                         #[inline(always)]
                         || {
@@ -166,7 +176,7 @@ impl FieldVector {
                             }
                         },
                     );
-                    accumulator.add_product();
+                    accumulator.add_product(lines.as_flattened());
                 }
                 accumulator.convert_to_coefficients()
             };

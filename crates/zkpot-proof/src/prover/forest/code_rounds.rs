@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use zkpot_model::{CODE_COUNT, MISSING_CODE, Predicate};
-use zkpot_simd::{Backend, FieldVector, TILE_LENGTH, TileBitmap};
+use zkpot_simd::{Backend, FieldVector, TILE_LENGTH};
 
+use super::bitmaps::append_bits;
 use super::group_rounds::{Group, GroupSum};
 use super::rounds::{add_polynomials, run_product_rounds};
-use super::tree::append_bits;
 use super::witness::ForestWitness;
 use crate::field::{Field, ONE, ZERO, iter_powers};
 use crate::forest::constraints::Challenges;
@@ -119,16 +119,20 @@ pub(super) fn run_bit_sumcheck(
 ) {
     let build_group = |(feature, value): (usize, Field)| {
         let bits = challenges.code_point.iter().enumerate();
-        let factors = bits.map(|(bit, &r)| BTreeMap::from([((feature, bit), r + r - ONE)]));
+        let factors =
+            bits.map(|(bit, &r)| BTreeMap::from([(feature * CODE_BITS + bit, r + r - ONE)]));
         Group { value, factors: factors.collect() }
     };
     let features = (0..layout.feature_count).zip(build_eq_table(&challenges.feature_point));
-    let write_bitmaps = |tile: usize, keys: &[(usize, usize)], bitmaps: &mut [TileBitmap]| {
-        for (&(feature, bit), bitmap) in keys.iter().zip(bitmaps) {
-            *bitmap = witness.codes.get_bits(tile, feature)[bit];
-        }
+    let list_tiles = |index: usize| {
+        let tiles = 0..witness.codes.get_tile_count();
+        tiles
+            .map(|tile| witness.codes.get_bits(tile, index / CODE_BITS)[index % CODE_BITS])
+            .collect()
     };
+    let bitmaps: Vec<_> =
+        (0..layout.feature_count * CODE_BITS).into_par_iter().map(list_tiles).collect();
     let constants = challenges.code_point.iter().map(|r| ONE - r).collect();
-    let sum = GroupSum { layout, constants, write_bitmaps: &write_bitmaps };
+    let sum = GroupSum { layout, constants, bitmaps: &bitmaps };
     sum.run_rounds(features.map(build_group).collect(), layout.feature_bits, row_weights, channel);
 }

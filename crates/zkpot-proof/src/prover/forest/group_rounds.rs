@@ -5,22 +5,37 @@
 //! table has an entry for every `g` and `i`.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use rayon::prelude::*;
-use zkpot_model::Predicate;
 use zkpot_simd::{Backend, FieldVector, MaskedSums, TILE_LENGTH, TileBitmap};
 
+use super::bitmaps::{BitmapList, append_bits};
 use super::rounds::{add_polynomials, run_product_rounds};
 use super::tree::SlottedTree;
 use super::witness::ForestWitness;
 use crate::field::{Field, ONE, ZERO, iter_powers};
-use crate::forest::code_bitmaps::EMPTY_BITMAP;
 use crate::forest::constraints::{Challenges, multiply_inputs};
 use crate::forest::layout::ForestLayout;
 use crate::prover::cancellation::check_cancellation;
 use crate::prover::channel::Channel;
 
-const TILES_PER_TASK: usize = 8;
+const TILES_PER_TASK: usize = 4;
+/// Two oblivious trees of depth 6 have 12 bitmaps, and so at most 2^12 distinct rows.
+const MAX_PATTERN_BITS: usize = 14;
+
+/// Bitmap `k` has the rows whose index has bit `k`.
+static PATTERN_BITMAPS: LazyLock<[Vec<TileBitmap>; MAX_PATTERN_BITS]> = LazyLock::new(|| {
+    std::array::from_fn(|bit| {
+        let build_byte = |first_row: usize| {
+            (0..8).fold(0, |byte, k| byte | ((first_row + k) >> bit & 1) << k) as u8
+        };
+        let first_rows = (0..1 << MAX_PATTERN_BITS).step_by(TILE_LENGTH);
+        first_rows
+            .map(|first_row| std::array::from_fn(|byte| build_byte(first_row + 8 * byte)))
+            .collect()
+    })
+});
 
 /// Proves `sum_{t,i} e(i) V(t) prod_d F_d(t, i)`, given `e` and `V`.
 pub(super) fn run_sample_sumcheck(
@@ -37,37 +52,34 @@ pub(super) fn run_sample_sumcheck(
     let build_group = |(tree, value): (&SlottedTree, Field)| {
         let mut factors = vec![BTreeMap::new(); tree.get_depth().max(1)];
         for (index, slot) in tree.slots.iter().enumerate() {
-            factors[slot.level].insert(slot.predicate, powers[slot.level][index]);
+            factors[slot.level].insert(witness.find_predicate(slot), powers[slot.level][index]);
         }
         Group { value, factors }
     };
     let groups = witness.model.trees.iter().zip(tree_values).map(build_group).collect();
-    let write_bitmaps = |tile: usize, predicates: &[Predicate], bitmaps: &mut [TileBitmap]| {
-        witness.codes.evaluate_predicates(tile, predicates.iter(), bitmaps);
-    };
     let constants = vec![ONE; layout.depth];
-    let sum = GroupSum { layout, constants, write_bitmaps: &write_bitmaps };
+    let sum = GroupSum { layout, constants, bitmaps: &witness.decisions };
     let result = sum.run_rounds(groups, layout.tree_bits, row_weights, channel);
     (challenges.tree_point, challenges.sample_point) = (result.group_point, result.sample_point);
     channel.prove_polynomial(&result.inputs, layout.depth + 1, &multiply_inputs);
 }
 
 /// The extensions of `V` and `F_d` for one value of the unbound variables.
-pub(super) struct Group<Key> {
+pub(super) struct Group {
     pub value: Field,
-    /// For one or more factors, the weight of each bitmap. Omitted factors must be 1.
-    pub factors: Vec<BTreeMap<Key, Field>>,
+    /// For one or more factors, the weight of each bitmap's index. Omitted factors must be 1.
+    pub factors: Vec<BTreeMap<usize, Field>>,
 }
 
-impl<Key: Copy + Ord> Group<Key> {
+impl Group {
     /// A missing second group is padding: its value is 0 and it has no bitmaps.
     fn fold_pair(pair: &[Self], challenge: Field) -> Self {
         let mut folded = Self { value: ZERO, factors: vec![BTreeMap::new(); count_factors(pair)] };
         for (group, scale) in pair.iter().zip([ONE - challenge, challenge]) {
             folded.value += scale * group.value;
             for (sums, weights) in folded.factors.iter_mut().zip(&group.factors) {
-                for (&key, weight) in weights {
-                    *sums.entry(key).or_insert(ZERO) += scale * weight;
+                for (&index, weight) in weights {
+                    *sums.entry(index).or_insert(ZERO) += scale * weight;
                 }
             }
         }
@@ -75,19 +87,17 @@ impl<Key: Copy + Ord> Group<Key> {
     }
 }
 
-fn count_factors<Key>(pair: &[Group<Key>]) -> usize {
+fn count_factors(pair: &[Group]) -> usize {
     pair.iter().map(|group| group.factors.len()).max().unwrap_or(0)
 }
 
-/// Writes the bitmap of each key, for the tile with the given index. Padding rows are in no bitmap.
-type KeySource<'a, Key> = &'a (dyn Fn(usize, &[Key], &mut [TileBitmap]) + Sync);
-
 /// The parts of the sum that all groups share.
-pub(super) struct GroupSum<'a, Key> {
+pub(super) struct GroupSum<'a> {
     pub layout: &'a ForestLayout,
     /// The constant of each factor.
     pub constants: Vec<Field>,
-    pub write_bitmaps: KeySource<'a, Key>,
+    /// Each has the rows of each tile. Padding rows are in no bitmap.
+    pub bitmaps: &'a [Vec<TileBitmap>],
 }
 
 pub(super) struct BoundGroups {
@@ -97,10 +107,10 @@ pub(super) struct BoundGroups {
     pub inputs: Vec<Field>,
 }
 
-impl<Key: Copy + Ord + Send + Sync> GroupSum<'_, Key> {
+impl GroupSum<'_> {
     pub fn run_rounds(
         &self,
-        mut groups: Vec<Group<Key>>,
+        mut groups: Vec<Group>,
         group_bits: usize,
         row_weights: FieldVector,
         channel: &mut dyn Channel,
@@ -125,59 +135,80 @@ impl<Key: Copy + Ord + Send + Sync> GroupSum<'_, Key> {
         BoundGroups { group_point, sample_point, inputs }
     }
 
-    fn count_tiles(&self) -> usize {
-        self.layout.sample_count.div_ceil(TILE_LENGTH)
-    }
-
-    fn sum_pair(&self, pair: &[Group<Key>], row_weights: &FieldVector) -> Vec<Field> {
-        let (mut keys, mut tables) = (Vec::new(), Vec::new());
+    fn sum_pair(&self, pair: &[Group], row_weights: &FieldVector) -> Vec<Field> {
+        let (mut bitmaps, mut tables) = (Vec::new(), Vec::new());
         for (factor, &constant) in self.constants[..count_factors(pair)].iter().enumerate() {
             for side in 0..2 {
                 let terms = pair.get(side).and_then(|group| group.factors.get(factor));
-                keys.extend(terms.into_iter().flat_map(BTreeMap::keys));
-                tables.push((
-                    constant,
-                    terms.into_iter().flat_map(BTreeMap::values).copied().collect(),
-                ));
+                let (table_bitmaps, weights) =
+                    terms.map(|terms| self.list_terms(terms)).unwrap_or_default();
+                bitmaps.extend(table_bitmaps.0);
+                tables.push((constant, weights));
             }
         }
-        let lines = MaskedSums::new(Backend::select(), tables);
-        let sum_tiles = |start: usize| {
-            check_cancellation();
-            let source = |tile: usize, bitmaps: &mut [TileBitmap]| {
-                (self.write_bitmaps)(tile, &keys, bitmaps)
+        let (lines, bitmaps) = (MaskedSums::new(Backend::select(), tables), BitmapList(bitmaps));
+        let tile_count = self.layout.sample_count.div_ceil(TILE_LENGTH);
+        let bit_count = bitmaps.0.len();
+        let sums = if bit_count <= MAX_PATTERN_BITS && 4 << bit_count <= self.layout.sample_count {
+            // The rows that are in the same bitmaps have the same lines, so they are merged.
+            let write_patterns = |tile: usize, histograms: &mut [[u16; TILE_LENGTH]]| {
+                histograms[0] = [0; TILE_LENGTH];
+                append_bits(&mut histograms[0], &bitmaps.load_tile(tile, bit_count));
             };
-            let tiles = start..self.count_tiles().min(start + TILES_PER_TASK);
-            lines.sum_line_products(&source, row_weights, tiles)
+            let weights =
+                row_weights.sum_histograms(&write_patterns, tile_count, 1, 1 << bit_count);
+            let patterns =
+                BitmapList(PATTERN_BITMAPS[..bit_count].iter().map(Vec::as_slice).collect());
+            let pattern_weights = FieldVector::from_fields(Backend::select(), &weights);
+            sum_line_products(
+                &lines,
+                &patterns,
+                &pattern_weights,
+                weights.len().div_ceil(TILE_LENGTH),
+            )
+        } else {
+            sum_line_products(&lines, &bitmaps, row_weights, tile_count)
         };
-        let starts = (0..self.count_tiles()).into_par_iter().step_by(TILES_PER_TASK);
-        let sums = starts.map(sum_tiles).reduce(Vec::new, add_polynomials);
-
         let (low, high) = (pair[0].value, pair.get(1).map_or(ZERO, |group| group.value));
         let shifted = [ZERO].iter().chain(&sums).map(|sum| (high - low) * sum);
         add_polynomials(shifted.collect(), sums.iter().map(|sum| low * sum).collect())
     }
 
+    fn list_terms(&self, terms: &BTreeMap<usize, Field>) -> (BitmapList<'_>, Vec<Field>) {
+        let bitmaps = terms.keys().map(|&index| &self.bitmaps[index][..]).collect();
+        (BitmapList(bitmaps), terms.values().copied().collect())
+    }
+
     /// Returns the table of each factor, including the padding rows.
-    fn build_tables(&self, factors: &[BTreeMap<Key, Field>]) -> Vec<FieldVector> {
+    fn build_tables(&self, factors: &[BTreeMap<usize, Field>]) -> Vec<FieldVector> {
         let tile_count = (1 << self.layout.benchmark_bits) / TILE_LENGTH;
         let ones = FieldVector::from_outer_product(
             Backend::select(),
             &[ONE; TILE_LENGTH],
             &vec![ONE; tile_count],
         );
-        let build_table = |(terms, &constant): (&BTreeMap<Key, Field>, &Field)| {
-            let (keys, weights): (Vec<Key>, Vec<Field>) = terms.iter().unzip();
-            let source = |tile: usize, bitmaps: &mut [TileBitmap]| {
-                if tile < self.count_tiles() {
-                    (self.write_bitmaps)(tile, &keys, bitmaps);
-                } else {
-                    bitmaps.fill(EMPTY_BITMAP);
-                }
-            };
+        let build_table = |(terms, &constant): (&BTreeMap<usize, Field>, &Field)| {
+            let (bitmaps, weights) = self.list_terms(terms);
+            let source =
+                |tile: usize, outputs: &mut [TileBitmap]| bitmaps.write_tile(tile, 0, outputs);
             MaskedSums::new(Backend::select(), [(constant, weights)])
                 .multiply_vector(&source, &ones, tile_count)
         };
         factors.par_iter().zip(&self.constants).map(build_table).collect()
     }
+}
+
+fn sum_line_products(
+    lines: &MaskedSums,
+    bitmaps: &BitmapList,
+    row_weights: &FieldVector,
+    tile_count: usize,
+) -> Vec<Field> {
+    let sum_tiles = |start: usize| {
+        check_cancellation();
+        let source = |tile: usize, outputs: &mut [TileBitmap]| bitmaps.write_tile(tile, 0, outputs);
+        lines.sum_line_products(&source, row_weights, start..tile_count.min(start + TILES_PER_TASK))
+    };
+    let starts = (0..tile_count).into_par_iter().step_by(TILES_PER_TASK);
+    starts.map(sum_tiles).reduce(Vec::new, add_polynomials)
 }

@@ -7,11 +7,12 @@
 use rayon::prelude::*;
 use zkpot_simd::{Backend, FieldVector, MaskedSums, TILE_LENGTH, TileBitmap};
 
+use super::bitmaps::{BitmapList, append_bits, iter_set_bits};
 use super::rounds::add_polynomials;
-use super::tree::{Frontier, Leaf, SlottedTree, append_bits};
+use super::tree::{Frontier, Leaf, SlottedTree};
 use super::witness::ForestWitness;
+use crate::constraints::add_scaled;
 use crate::field::{Field, ONE, ZERO, iter_powers};
-use crate::forest::code_bitmaps::CodeBitmaps;
 use crate::forest::constraints::Challenges;
 use crate::forest::layout::ForestLayout;
 use crate::prover::cancellation::check_cancellation;
@@ -37,10 +38,14 @@ pub(super) fn run_level_rounds(
 ) -> Vec<Field> {
     let cached_tree_count =
         MAX_CACHE_BYTES / (FieldVector::BYTES_PER_ELEMENT * layout.sample_count);
-    let build_state = |(index, tree): (usize, _)| TreeState::new(tree, index < cached_tree_count);
+    let build_state =
+        |(index, tree): (usize, _)| TreeState::new(witness, tree, index < cached_tree_count);
     let mut states: Vec<_> = witness.model.trees.iter().enumerate().map(build_state).collect();
-    let mut context =
-        Context { codes: &witness.codes, row_weights, powers: vec![Vec::new(); layout.depth] };
+    let mut context = Context {
+        tile_count: witness.codes.get_tile_count(),
+        row_weights,
+        powers: vec![Vec::new(); layout.depth],
+    };
     let slot_count = layout.get_slot_count();
     for level in (0..layout.depth).rev() {
         let states_by_task = states.par_iter_mut().with_max_len(1);
@@ -57,7 +62,7 @@ pub(super) fn run_level_rounds(
 }
 
 struct Context<'a> {
-    codes: &'a CodeBitmaps,
+    tile_count: usize,
     /// `e(i)`.
     row_weights: &'a FieldVector,
     /// The powers of the challenge of each bound level.
@@ -70,6 +75,7 @@ type MemberSums = Vec<Vec<Field>>;
 
 struct TreeState<'a> {
     tree: &'a SlottedTree,
+    bitmaps: BitmapList<'a>,
     /// Each leaf's value times its bound factors `G_d`.
     leaf_values: Vec<Field>,
     /// The sums of every level below the deepest split.
@@ -82,9 +88,10 @@ struct TreeState<'a> {
 }
 
 impl<'a> TreeState<'a> {
-    fn new(tree: &'a SlottedTree, fits_cache: bool) -> Self {
+    fn new(witness: &'a ForestWitness, tree: &'a SlottedTree, fits_cache: bool) -> Self {
         Self {
             tree,
+            bitmaps: witness.list_slot_bitmaps(tree),
             leaf_values: tree.leaves.iter().map(|leaf| leaf.value.into()).collect(),
             leaf_sums: None,
             is_cached: fits_cache && tree.get_depth() > MAX_UNCACHED_DEPTH,
@@ -126,10 +133,9 @@ impl<'a> TreeState<'a> {
     }
 
     fn sum_rows(&mut self, context: &Context, frontier: &Frontier, level: usize) -> MemberSums {
-        let (tree, slots) = (self.tree, self.tree.find_slots(level));
-        let write_indexes = |tile: usize, histograms: &mut [[u16; TILE_LENGTH]]| {
-            let bitmaps = tree.evaluate_slots(context.codes, tile, slots.end);
-            histograms.fill(frontier.find_members(&bitmaps));
+        let slots = self.tree.find_slots(level);
+        let write_indexes = |bitmaps: &[TileBitmap], histograms: &mut [[u16; TILE_LENGTH]]| {
+            histograms.fill(frontier.find_members(bitmaps));
             let groups = bitmaps[slots.start..].chunks(SLOTS_PER_HISTOGRAM);
             histograms
                 .iter_mut()
@@ -156,14 +162,11 @@ impl<'a> TreeState<'a> {
     }
 
     fn sum_patterns(&mut self, context: &Context, frontier: &Frontier, level: usize) -> MemberSums {
-        let (tree, slots) = (self.tree, self.tree.find_slots(level));
+        let slots = self.tree.find_slots(level);
         if self.pattern_weights.is_empty() {
-            let write_indexes = |tile: usize, histograms: &mut [[u16; TILE_LENGTH]]| {
+            let write_indexes = |bitmaps: &[TileBitmap], histograms: &mut [[u16; TILE_LENGTH]]| {
                 histograms[0] = [0; TILE_LENGTH];
-                append_bits(
-                    &mut histograms[0],
-                    &tree.evaluate_slots(context.codes, tile, slots.end),
-                );
+                append_bits(&mut histograms[0], bitmaps);
             };
             self.pattern_weights =
                 self.sum_histograms(context, level, &write_indexes, 1, 1 << slots.end);
@@ -174,11 +177,7 @@ impl<'a> TreeState<'a> {
         for (pattern, weights) in (1..).zip(bound_weights.chunks(1 << slots.end)) {
             let powers = &context.powers[level + 1][slots.end + 1..];
             let factor = iter_set_bits(pattern).fold(ONE, |sum, bit| sum + powers[bit]);
-            crate::constraints::add_scaled(
-                &mut self.pattern_weights,
-                factor,
-                weights.iter().copied(),
-            );
+            add_scaled(&mut self.pattern_weights, factor, weights.iter().copied());
         }
         let mut sums = vec![vec![ZERO; 1 + slots.len()]; frontier.member_count];
         for (pattern, weight) in self.pattern_weights.iter().enumerate() {
@@ -189,16 +188,17 @@ impl<'a> TreeState<'a> {
     }
 
     /// Calls [`FieldVector::sum_histograms`] on the rows' weights in the round of `level`.
+    /// `write_indexes` receives a tile's bitmaps of the unbound slots.
     fn sum_histograms(
         &mut self,
         context: &Context,
         level: usize,
-        write_indexes: &dyn Fn(usize, &mut [[u16; TILE_LENGTH]]),
+        write_indexes: &dyn Fn(&[TileBitmap], &mut [[u16; TILE_LENGTH]]),
         histogram_count: usize,
         bucket_count: usize,
     ) -> Vec<Field> {
         let (tree, cache) = (self.tree, self.cache.take());
-        let tile_count = context.codes.get_tile_count();
+        let (tile_count, slot_count) = (context.tile_count, tree.find_slots(level).end);
         let (weights, end_level) = match &cache {
             Some((weights, first_level)) => (weights, *first_level),
             None => (context.row_weights, tree.get_depth()),
@@ -209,19 +209,16 @@ impl<'a> TreeState<'a> {
             };
             let factors =
                 MaskedSums::new(Backend::select(), (level + 1..end_level).map(list_terms));
-            let slots = &tree.slots[tree.find_slots(level).end..];
             let write_bitmaps = |tile: usize, bitmaps: &mut [TileBitmap]| {
-                context.codes.evaluate_predicates(
-                    tile,
-                    slots.iter().map(|slot| &slot.predicate),
-                    bitmaps,
-                );
+                self.bitmaps.write_tile(tile, slot_count, bitmaps)
             };
             factors.multiply_vector(&write_bitmaps, weights, tile_count)
         });
         let weights = product.as_ref().unwrap_or(weights);
-        let buckets =
-            weights.sum_histograms(write_indexes, tile_count, histogram_count, bucket_count);
+        let source = |tile: usize, histograms: &mut [[u16; TILE_LENGTH]]| {
+            write_indexes(&self.bitmaps.load_tile(tile, slot_count), histograms);
+        };
+        let buckets = weights.sum_histograms(&source, tile_count, histogram_count, bucket_count);
         self.cache = product.filter(|_| self.is_cached).map(|weights| (weights, level + 1));
         buckets
     }
@@ -235,10 +232,4 @@ fn iter_leaf_terms(
 ) -> impl Iterator<Item = (usize, bool)> {
     let constant = (leaf.left_levels >> level & 1 == 0).then_some((slot_count, false));
     leaf.path.iter().map(move |&(slot, sign)| (slot_count - 1 - slot, sign < 0)).chain(constant)
-}
-
-fn iter_set_bits(pattern: usize) -> impl Iterator<Item = usize> {
-    std::iter::successors(Some(pattern), |pattern| Some(pattern & pattern.wrapping_sub(1)))
-        .take_while(|&pattern| pattern != 0)
-        .map(|pattern| pattern.trailing_zeros() as usize)
 }

@@ -23,7 +23,7 @@ pub(crate) fn estimate_memory(layout: &ForestLayout) -> u64 {
         sample_count + (layout.count_model_rows() << (layout.get_column_bits() - LANE_BITS));
     let witness_bytes = (leaf_count + slot_count) * BYTES_PER_NODE
         + leaf_count * depth * 24
-        + sample_count * (2 * feature_count + 2 * element_bytes)
+        + sample_count * (slot_count / 8 + 4 * feature_count + 2 * element_bytes)
         + table_sample_count * 32;
 
     let row_table_bytes = element_bytes * sample_count;

@@ -1,5 +1,6 @@
 //! The prover of a forest. [`reduce_statement`] lists its sumchecks, which mirror the verifier's.
 
+mod bitmaps;
 mod code_rounds;
 mod digit_rounds;
 mod group_rounds;

@@ -10,6 +10,7 @@ use crate::forest::constraints::{ArraySum, Challenges, multiply_inputs};
 use crate::forest::layout::ForestLayout;
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::Channel;
+use crate::prover::polynomial::bind_variable;
 
 /// The number of entries of an array that one task sums. Their sums fit the L1 cache.
 const ENTRIES_PER_TASK: usize = 128;
@@ -71,9 +72,7 @@ pub(super) fn run_slot_sumcheck(
         let values =
             pairs.fold(|| vec![ZERO; degree + 2], add_pair).reduce(Vec::new, add_polynomials);
         let challenge = channel.exchange_padded_round(interpolate_values(values), degree + 1);
-        tables
-            .par_iter_mut()
-            .for_each(|table| *table = crate::prover::polynomial::bind_variable(table, challenge));
+        tables.par_iter_mut().for_each(|table| *table = bind_variable(table, challenge));
         challenges.slot_point.push(challenge);
     }
     let inputs: Vec<_> = tables[1..].iter().map(|table| table[0]).collect();

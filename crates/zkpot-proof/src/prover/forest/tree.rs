@@ -5,7 +5,8 @@ use std::ops::Range;
 use zkpot_model::{Node, Slot, Tree};
 use zkpot_simd::{TILE_LENGTH, TileBitmap};
 
-use crate::forest::code_bitmaps::{CodeBitmaps, EMPTY_BITMAP, combine_bitmaps};
+use super::bitmaps::{append_bits, iter_set_bits};
+use crate::forest::code_bitmaps::{EMPTY_BITMAP, combine_bitmaps};
 
 /// A slot's index and its coefficient, 1 or -1.
 pub(crate) type SlotTerm = (usize, i8);
@@ -20,7 +21,7 @@ struct SlottedNode {
 
 #[derive(Clone, Default)]
 pub(crate) struct Leaf {
-    pub value: i64,
+    pub value: i32,
     /// The terms of the literals of all levels.
     pub path: Vec<SlotTerm>,
     /// Bit `d` is set if the path goes left at level `d`, whose literal then has no constant term.
@@ -48,7 +49,7 @@ impl SlottedTree {
             path.nodes.push(index);
             nodes.push(match node {
                 &Node::Leaf(value) => {
-                    leaves.push(Leaf { value: i64::from(value) + i64::from(bias), ..path });
+                    leaves.push(Leaf { value: value + bias, ..path });
                     SlottedNode { level, children: None, terms: Vec::new() }
                 }
                 Node::Branch { split, left, right } => {
@@ -80,22 +81,6 @@ impl SlottedTree {
         let [start, end] =
             [level, level + 1].map(|level| self.slots.partition_point(|slot| slot.level < level));
         start..end
-    }
-
-    /// Returns the rows of `tile` that satisfy each of the first `slot_count` slots.
-    pub fn evaluate_slots(
-        &self,
-        codes: &CodeBitmaps,
-        tile: usize,
-        slot_count: usize,
-    ) -> Vec<TileBitmap> {
-        let mut bitmaps = vec![EMPTY_BITMAP; slot_count];
-        codes.evaluate_predicates(
-            tile,
-            self.slots.iter().map(|slot| &slot.predicate),
-            &mut bitmaps,
-        );
-        bitmaps
     }
 
     pub fn build_frontier(&self, level: usize) -> Frontier<'_> {
@@ -149,9 +134,9 @@ impl Frontier<'_> {
         let mut index_bits =
             vec![EMPTY_BITMAP; self.member_count.next_power_of_two().ilog2() as usize];
         let mut pending = vec![(0, [u8::MAX; TILE_LENGTH / 8])];
-        pulp::Arch::new().dispatch(
+        let index_bits = pulp::Arch::new().dispatch(
             #[inline(always)]
-            || {
+            move || {
                 while let Some((mut index, mut rows)) = pending.pop() {
                     while self.member_indexes[index].is_none() {
                         let SlottedNode { children, terms, .. } = &self.tree.nodes[index];
@@ -165,36 +150,15 @@ impl Frontier<'_> {
                         (index, rows) = (left, combine_bitmaps(&rows, &is_left, |a, b| a & b));
                     }
                     let member = self.member_indexes[index].unwrap_or_default();
-                    for (bit, bitmap) in index_bits.iter_mut().enumerate() {
-                        let mask = ((member >> bit & 1) as u64).wrapping_neg();
-                        *bitmap = combine_bitmaps(bitmap, &rows, |a, b| a | b & mask);
+                    for bit in iter_set_bits(member) {
+                        index_bits[bit] = combine_bitmaps(&index_bits[bit], &rows, |a, b| a | b);
                     }
                 }
+                index_bits
             },
         );
         let mut members = [0; TILE_LENGTH];
         append_bits(&mut members, &index_bits);
         members
     }
-}
-
-/// Shifts each row's index left, and sets its bit `k` if the row is in `bitmaps[k]`.
-pub(crate) fn append_bits(indexes: &mut [u16; TILE_LENGTH], bitmaps: &[TileBitmap]) {
-    const LANE_BITS: [u16; 16] =
-        [1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192, 16384, 32768];
-    pulp::Arch::new().dispatch(
-        #[inline(always)]
-        || {
-            for (word, stored) in indexes.as_chunks_mut::<16>().0.iter_mut().enumerate() {
-                let mut lanes = *stored;
-                for bitmap in bitmaps.iter().rev() {
-                    let bits = u16::from_le_bytes(bitmap.as_chunks().0[word]);
-                    for (lane, mask) in lanes.iter_mut().zip(LANE_BITS) {
-                        *lane = *lane << 1 | u16::from(bits & mask != 0);
-                    }
-                }
-                *stored = lanes;
-            }
-        },
-    );
 }

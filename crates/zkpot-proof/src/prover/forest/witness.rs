@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use zkpot_model::{Benchmark, ConfusionMatrix, Forest, Node, Slot, Tree};
-use zkpot_simd::TILE_LENGTH;
+use zkpot_model::{Benchmark, ConfusionMatrix, Forest, Node, Predicate, Slot, Tree};
+use zkpot_simd::{TILE_LENGTH, TileBitmap};
 
+use super::bitmaps::BitmapList;
 use super::tree::SlottedTree;
 use crate::forest::code_bitmaps::CodeBitmaps;
 use crate::forest::layout::{ForestLayout, SIGN_LANE, VALUE_OFFSET};
@@ -58,7 +59,7 @@ fn write_leaves(layout: &ForestLayout, trees: &[SlottedTree], digits: &mut [u8])
                 write_digit(array, u8::from(leaf.left_levels >> level & 1 == 0));
             }
             for (digit, array) in arrays.values.clone().enumerate() {
-                write_digit(array, extract_digit(leaf.value + VALUE_OFFSET, digit));
+                write_digit(array, extract_digit(i64::from(leaf.value) + VALUE_OFFSET, digit));
             }
         }
     }
@@ -92,29 +93,54 @@ fn write_slots(layout: &ForestLayout, trees: &[SlottedTree], digits: &mut [u8]) 
 pub(crate) struct ForestWitness {
     pub model: EncodedForest,
     pub codes: CodeBitmaps,
+    /// The distinct predicates, in ascending order.
+    predicates: Vec<Predicate>,
+    /// For each of them, the rows of each tile that satisfy it.
+    pub decisions: Vec<Vec<TileBitmap>>,
 }
 
 impl ForestWitness {
     pub fn new(layout: &ForestLayout, forest: &Forest, benchmark: &Benchmark) -> Self {
         let (model, codes) =
             rayon::join(|| EncodedForest::new(layout, forest), || CodeBitmaps::new(benchmark));
-        Self { model, codes }
+        let slots = model.trees.iter().flat_map(|tree| &tree.slots);
+        let mut predicates: Vec<_> = slots.map(|slot| slot.predicate).collect();
+        predicates.sort_unstable();
+        predicates.dedup();
+        let decisions =
+            predicates.par_iter().map(|predicate| codes.evaluate_predicate(predicate)).collect();
+        Self { model, codes, predicates, decisions }
+    }
+
+    /// Returns the index of the predicate of `slot` in `decisions`.
+    pub(super) fn find_predicate(&self, slot: &Slot) -> usize {
+        self.predicates.binary_search(&slot.predicate).expect("the forest has the predicate")
+    }
+
+    pub(super) fn list_slot_bitmaps(&self, tree: &SlottedTree) -> BitmapList<'_> {
+        BitmapList(
+            tree.slots.iter().map(|slot| &self.decisions[self.find_predicate(slot)][..]).collect(),
+        )
     }
 
     pub fn compute_margins(&self, layout: &ForestLayout) -> Vec<i64> {
-        let trees = &self.model.trees;
-        let frontiers: Vec<_> =
-            trees.iter().map(|tree| tree.build_frontier(layout.depth)).collect();
-        let mut margins = vec![0i64; layout.sample_count];
-        margins.par_chunks_mut(TILE_LENGTH).enumerate().for_each(|(tile, margins)| {
-            for (tree, frontier) in trees.iter().zip(&frontiers) {
-                let slots = tree.evaluate_slots(&self.codes, tile, tree.slots.len());
-                for (margin, leaf) in margins.iter_mut().zip(frontier.find_members(&slots)) {
-                    *margin += tree.leaves[usize::from(leaf)].value;
-                }
+        let add_tree = |mut margins: Vec<i32>, tree: &SlottedTree| {
+            let (frontier, slots) =
+                (tree.build_frontier(layout.depth), self.list_slot_bitmaps(tree));
+            let values: Vec<_> = tree.leaves.iter().map(|leaf| leaf.value).collect();
+            for (tile, margins) in margins.chunks_mut(TILE_LENGTH).enumerate() {
+                let leaves = frontier.find_members(&slots.load_tile(tile, tree.slots.len()));
+                margins
+                    .iter_mut()
+                    .zip(&leaves)
+                    .for_each(|(sum, &leaf)| *sum += values[usize::from(leaf)]);
             }
-        });
-        margins
+            margins
+        };
+        let add_margins =
+            |left: Vec<i32>, right: Vec<i32>| left.iter().zip(right).map(|(a, b)| a + b).collect();
+        let sums = self.model.trees.par_iter().fold(|| vec![0; layout.sample_count], add_tree);
+        sums.reduce_with(add_margins).expect("there is a tree").into_iter().map(i64::from).collect()
     }
 
     /// Returns the model plane and the plane of `margins`.

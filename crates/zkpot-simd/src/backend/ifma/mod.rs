@@ -2,10 +2,13 @@
 
 #![allow(unsafe_code)]
 
+mod subset_sums;
+
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::intrinsics::{call_intrinsic, define_kernel_trait, implement_operators, prefetch_line};
+use super::subset_sums::{TILE_COLUMN_COUNT, TileRow};
 use super::{
     GROUP_ORDER, LaneMask, Lanes, MONTGOMERY_FACTOR, Word, build_array, for_each_limb,
     propagate_carries,
@@ -18,10 +21,11 @@ pub(super) fn is_supported() -> bool {
         && is_x86_feature_detected!("avx512dq")
         && is_x86_feature_detected!("avx512vl")
         && is_x86_feature_detected!("avx512ifma")
+        && is_x86_feature_detected!("avx512vbmi")
         && is_x86_feature_detected!("avx512vnni")
 }
 
-define_kernel_trait!("avx512f,avx512bw,avx512dq,avx512vl,avx512ifma,avx512vnni");
+define_kernel_trait!("avx512f,avx512bw,avx512dq,avx512vl,avx512ifma,avx512vbmi,avx512vnni");
 
 #[derive(Clone, Copy)]
 pub(crate) struct IfmaWord(__m512i);
@@ -134,6 +138,10 @@ impl Word for IfmaWord {
     #[inline(always)]
     fn add_lanes(left: &Lanes, right: &Lanes) -> Lanes {
         (Self::load(left) + Self::load(right)).to_lanes()
+    }
+
+    fn sum_subsets(rows: &[TileRow], sums: &mut [[Lanes; TILE_COLUMN_COUNT]]) {
+        subset_sums::sum_with_permutations(rows, sums);
     }
 
     #[inline(always)]
