@@ -162,4 +162,59 @@ run_case factor-masks each_element_has_its_own_mask "$failed" \
 run_case model-blinding seed_shared_by_two_models "$failed" \
   prover/mod.rs '&(bank_id, model)' '&(bank_id, model.blinding_seed)'
 
+# Forests: the recorded equations.
+forest=verifier/forest_reduction.rs
+forms=forest/digit_forms.rs
+digit_rounds=prover/forest/digit_rounds.rs
+for case in 'level middle' 'sample product * sample' 'bit cell_weight' 'leaf product * tree' 'slot value' 'digit Affine'; do
+  run_case "forest-${case%% *}-equation" rejects_error_in_each_recorded "$accepted" \
+    "$forest" "sumcheck.require_summand(${case#* }" "drop(${case#* }"
+done
+run_case forest-result-equation rejects_error_in_each_recorded "$accepted" \
+  "$sumcheck" 'self.relation.require_equal(value' '(|_, _| ())(value'
+run_case forest-code-bits rejects_inference_on_another_code "$accepted" \
+  "$forest" 'sumcheck.require_summand(cell_weight' 'drop(cell_weight'
+run_case forest-table-opening rejects_digit_sumcheck_on_another "$accepted" \
+  "$sumcheck" 'digit * -ONE' "digit * $zero" \
+  matrix.rs 'plane_eq[plane] *' "$zero * plane_eq[plane] *"
+
+# Forests: the constraints.
+no_forest_range_check=(
+  "$forest" '[evaluate_eq(&sigma' "[$zero * evaluate_eq(&sigma"
+  "$digit_rounds" '* evaluate_eq(&sigma' "* $zero * evaluate_eq(&sigma"
+)
+run_case forest-margin-range rejects_other_sign_with "$accepted" "${no_forest_range_check[@]}"
+run_case forest-sign-range rejects_tripled_sign_out_of "$accepted" "${no_forest_range_check[@]}"
+run_case forest-model-range rejects_model_digits_out_of "$accepted" "${no_forest_range_check[@]}"
+run_case forest-tripled-sign twice_by_a_sign_of_two "$accepted" \
+  "$forms" 'let mut margin_weights' 'let triple_weight = ZERO; let mut margin_weights'
+run_case forest-margins rejects_false_margin_of "$accepted" \
+  "$forms" 'let mut margin_weights' 'let margin_weight = ZERO; let mut margin_weights'
+run_case forest-levels rejects_change_to_each_array "$accepted" \
+  "$forms" 'let levels = ' 'let scale = ZERO * scale; let levels = '
+run_case forest-padding-rows rejects_padding_row_that "$accepted" \
+  "$forms" 'sum_eq_prefix(row_point, layout.sample_count)' ONE \
+  "$digit_rounds" 'get_labels().iter()' 'get_labels().iter().chain(&[false; 512]).take(512)'
+
+# Forests: the challenges.
+one_half='ONE / (ONE + ONE)'
+run_case forest-tau margins_whose_errors_cancel_across "$accepted" \
+  "$forest" 'let mut margin_sum' "challenges.tau.fill($one_half); let mut margin_sum" \
+  prover/forest/mod.rs 'let row_weights' "use crate::field::ONE; let tau = vec![$one_half; tau.len()]; let row_weights"
+run_case forest-gamma rejects_false_factors_whose "$accepted" \
+  "$forest" 'let weights = iter_powers' 'challenges.gamma = ONE; let weights = iter_powers' \
+  prover/forest/code_rounds.rs 'let build_tables' 'challenges.gamma = ONE; let build_tables'
+no_beta=("$forms" 'iter_powers(beta)' 'iter_powers(ONE + ZERO * beta)')
+run_case forest-beta-inputs rejects_false_inputs_whose "$accepted" "${no_beta[@]}"
+run_case forest-beta-counts rejects_false_counts_of_a_forest "$accepted" "${no_beta[@]}"
+run_case forest-beta-sign whose_error_cancels_that_of "$accepted" "${no_beta[@]}"
+
+# Forests: the commitment, and zero knowledge.
+run_case forest-hashed-shape forest_rows_under_another_shape "$accepted" statement.rs "$hashed" '(bank_id, schema_digest)'
+run_case forest-hashed-bank forest_rows_under_another_bank "$accepted" statement.rs "$hashed" '(shape, schema_digest)'
+run_case forest-hashed-schema forest_rows_under_another_schema "$accepted" statement.rs "$hashed" '(bank_id, shape)'
+run_case forest-hashed-rows the_last_forest_row "$accepted" statement.rs 'model_rows.iter()' 'model_rows.iter().take(3)'
+run_case forest-input-masks of_a_forest_has_its_own_mask "$failed" \
+  prover/forest/rounds.rs '|_| channel.sample_mask()' '|_| ZERO * channel.sample_mask()'
+
 ((failure_count == 0))

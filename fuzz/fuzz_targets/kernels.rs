@@ -11,9 +11,9 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use libfuzzer_sys::arbitrary::{Arbitrary, Unstructured};
 use libfuzzer_sys::fuzz_target;
 use zkpot_simd::differential::{
-    Comparison, MAX_COORDINATE_LIMB, compare_column_extensions, compare_coordinate_arithmetic,
-    compare_decoding, compare_edwards_sum, compare_outer_products, compare_public_sum,
-    compare_row_projections, compare_secret_sum, list_boundary_encodings,
+    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_column_extensions,
+    compare_coordinate_arithmetic, compare_decoding, compare_edwards_sum, compare_outer_products,
+    compare_public_sum, compare_row_projections, compare_secret_sum, list_boundary_encodings,
 };
 use zkpot_simd::{Backend, Field, SecretScalars, SignedBit};
 
@@ -75,7 +75,7 @@ impl<'a> Input<'a> {
 }
 
 fn compare_kernel(backend: Backend, input: &mut Input) -> Comparison {
-    match input.read_value::<u8>() % 8 {
+    match input.read_value::<u8>() % 9 {
         0 => {
             let read_pair =
                 |input: &mut Input| [[(); 5]; 2].map(|limbs| limbs.map(|()| input.read_limb()));
@@ -139,6 +139,21 @@ fn compare_kernel(backend: Backend, input: &mut Input) -> Comparison {
             let candidate = terms[terms.len() - 1].0;
             terms.retain(|term| term.0 == candidate || term.0.decompress().is_some());
             compare_edwards_sum(backend, &terms)
+        }
+        7 => {
+            let row_count =
+                1 + usize::from(input.read_value::<u16>() >> (3 + input.read_value::<u8>() % 13));
+            let weights = input.read_list(4, Input::read_field);
+            let pattern = input.read_list(64, Input::read_value::<i16>);
+            let entries: Vec<_> =
+                pattern.into_iter().cycle().take(row_count * weights.len()).collect();
+            compare_bit_extensions(
+                backend,
+                &entries,
+                14,
+                &weights,
+                &[(); 13].map(|()| input.read_field()),
+            )
         }
         _ => {
             let tables = input.read_list(4, |input| {

@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 use libfuzzer_sys::fuzz_target;
 use zkpot_model::{ConfusionMatrix, ModelShape};
 use zkpot_proof::testing::{
-    PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_forest,
+    generate_model,
 };
 use zkpot_proof::{Prover, Statement, Verifier};
 
@@ -18,7 +19,11 @@ static FIXTURE: LazyLock<(Verifier, Vec<(Statement, Vec<u8>)>)> = LazyLock::new(
         let prover = Prover::new(benchmark.clone());
         PROOF_VERSIONS.map(|version| prover.prove(&build_context(version), &model).unwrap())
     });
-    (Verifier::new(benchmark), proofs.concat())
+    let forest_proofs = ["3x5d4m", "20x17d9"].map(|dimensions| {
+        let model = generate_forest(benchmark.get_schema(), dimensions.parse().unwrap(), 1);
+        Prover::new(benchmark.clone()).prove(&CONTEXT, &model).unwrap()
+    });
+    (Verifier::new(benchmark), [proofs.as_flattened(), &forest_proofs].concat())
 });
 
 fuzz_target!(|input: (u8, u16, Option<u16>, &[u8], &[u8])| {

@@ -84,6 +84,12 @@ fn proves_the_most_leaves_and_levels() {
     check_dimensions(600, 3, ForestDimensions::new(2, 256, 64, Thresholds), 1);
 }
 
+/// The rows outnumber the patterns of two trees' splits, so the prover merges them.
+#[test]
+fn proves_shallow_trees_on_many_rows() {
+    check_dimensions(16_500, 2, ForestDimensions::new(5, 64, 6, Oblivious), 1);
+}
+
 /// The leaf values differ, so any wrong decision changes a margin and breaks the proof.
 #[test]
 fn proves_every_code_against_the_boundaries_of_each_test() {

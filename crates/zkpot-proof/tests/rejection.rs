@@ -2,29 +2,33 @@
 
 use std::sync::{Arc, LazyLock};
 
-use zkpot_model::Architecture;
+use rayon::prelude::*;
+use zkpot_model::{Architecture, Benchmark, ForestShape, ModelShape};
 use zkpot_proof::testing::{
-    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
+    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_forest,
+    generate_model,
 };
 use zkpot_proof::{ProveError, Prover, Statement, Verifier, VerifyError};
 
-/// One proof of each version.
-static HONEST: LazyLock<[(Verifier, Statement, Vec<u8>); 2]> = LazyLock::new(|| {
+/// A network's proof of each version, and a forest's proof.
+static HONEST: LazyLock<[(Verifier, Statement, Vec<u8>); 3]> = LazyLock::new(|| {
     let benchmark = Arc::new(generate_benchmark(100, 5, ValueDistribution::Uniform, 1));
-    let model = generate_model(benchmark.get_schema(), &[12], ValueDistribution::Uniform, 2);
-    PROOF_VERSIONS.map(build_context).map(|context| {
-        let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model).unwrap();
+    let network = generate_model(benchmark.get_schema(), &[12], ValueDistribution::Uniform, 2);
+    let forest = generate_forest(benchmark.get_schema(), "16x9d5".parse().unwrap(), 2);
+    let [first, second] = PROOF_VERSIONS.map(build_context);
+    [(first, &network), (second, &network), (CONTEXT, &forest)].map(|(context, model)| {
+        let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, model).unwrap();
         (Verifier::new(benchmark.clone()), statement, proof)
     })
 });
 
-/// Asserts that both versions give the same result.
+/// Asserts that all proofs give the same result.
 fn verify_changed(change: impl Fn(&mut Statement, &mut Vec<u8>)) -> Result<(), VerifyError> {
-    let [first, second] = HONEST.clone().map(|(verifier, mut statement, mut proof)| {
+    let [first, others @ ..] = HONEST.clone().map(|(verifier, mut statement, mut proof)| {
         change(&mut statement, &mut proof);
         verifier.verify(&statement, &proof)
     });
-    assert_eq!(first, second);
+    assert_eq!(others, [first.clone(), first.clone()]);
     first
 }
 
@@ -50,11 +54,28 @@ fn rejects_other_bank_commitment_or_architecture() {
     let expected = Err(VerifyError::CommitmentMismatch);
     assert_eq!(verify_changed(|statement, _| statement.context.bank_id += 1), expected);
     assert_eq!(verify_changed(|statement, _| statement.commitment[0] ^= 1), expected);
-    let architecture = Architecture::new(5, &[13]).unwrap();
-    assert_eq!(
-        verify_changed(|statement, _| statement.shape = architecture.clone().into()),
-        expected
-    );
+    for (verifier, mut statement, proof) in HONEST[..2].iter().cloned() {
+        statement.shape = Architecture::new(5, &[13]).unwrap().into();
+        assert_eq!(verifier.verify(&statement, &proof), expected);
+    }
+}
+
+#[test]
+fn rejects_other_salt_feature_or_labels() {
+    let benchmark = HONEST[0].0.get_benchmark();
+    let (features, labels) = (benchmark.get_features().to_vec(), benchmark.get_labels().to_vec());
+    let mut cases = [(); 3].map(|()| (Benchmark::PUBLIC_SALT, features.clone(), labels.clone()));
+    cases[0].0[0] ^= 1;
+    cases[1].1[499] /= 2;
+    cases[2].2.rotate_left(1);
+    for (salt, features, labels) in cases {
+        let changed =
+            Benchmark::new(benchmark.get_schema().clone(), salt, features, labels).unwrap();
+        let verifier = Verifier::new(Arc::new(changed));
+        for (_, statement, proof) in &*HONEST {
+            assert_eq!(verifier.verify(statement, proof), Err(VerifyError::EquationFailed));
+        }
+    }
 }
 
 #[test]
@@ -68,14 +89,20 @@ fn rejects_inflated_score() {
 
 #[test]
 fn rejects_wrong_class_totals() {
-    let result = verify_changed(|statement, _| statement.score.true_negatives = u32::MAX);
+    let result = verify_changed(|statement, _| {
+        (statement.score.true_negatives, statement.score.false_positives) = (u32::MAX, 48)
+    });
     assert!(matches!(result, Err(VerifyError::ClassTotals { .. })), "{result:?}");
 }
 
 #[test]
 fn rejects_wrong_feature_count() {
-    let architecture = Architecture::new(6, &[12]).unwrap();
-    let result = verify_changed(|statement, _| statement.shape = architecture.clone().into());
+    let result = verify_changed(|statement, _| {
+        statement.shape = match statement.shape {
+            ModelShape::Network(_) => Architecture::new(6, &[12]).unwrap().into(),
+            ModelShape::Forest(_) => ModelShape::Forest(ForestShape::new(6, 9, 4, 3, 3).unwrap()),
+        }
+    });
     assert_eq!(
         result,
         Err(zkpot_model::ModelError::FeatureCount { expected: 6, actual: 5 }.into())
@@ -112,13 +139,32 @@ fn rejects_invalid_encodings() {
 #[test]
 fn rejects_each_element_set_to_zero() {
     for (verifier, statement, proof) in &*HONEST {
-        for offset in (32..proof.len()).step_by(32) {
+        let model_row_count = if matches!(statement.shape, ModelShape::Forest(_)) { 4 } else { 1 };
+        for offset in (0..proof.len()).step_by(32) {
             let mut proof = proof.clone();
             proof[offset..offset + 32].fill(0);
-            let result = verifier.verify(statement, &proof);
-            assert_eq!(result, Err(VerifyError::EquationFailed), "offset {offset}");
+            let is_model_row = offset < 32 * model_row_count;
+            let expected = if is_model_row {
+                VerifyError::CommitmentMismatch
+            } else {
+                VerifyError::EquationFailed
+            };
+            assert_eq!(verifier.verify(statement, &proof), Err(expected), "offset {offset}");
         }
     }
+}
+
+#[test]
+fn rejects_a_flipped_bit_in_each_byte_of_a_forest_proof() {
+    let (verifier, statement, proof) = &HONEST[2];
+    let flip_bit = |index: usize| {
+        let mut proof = proof.clone();
+        proof[index] ^= 1 << (index / 32 % 8);
+        proof
+    };
+    (0..proof.len()).into_par_iter().for_each(|index| {
+        assert_ne!(verifier.verify(statement, &flip_bit(index)), Ok(()), "byte {index}");
+    });
 }
 
 #[test]

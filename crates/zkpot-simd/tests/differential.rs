@@ -10,9 +10,9 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zkpot_simd::differential::{
-    Comparison, MAX_COORDINATE_LIMB, compare_column_extensions, compare_coordinate_arithmetic,
-    compare_decoding, compare_edwards_sum, compare_outer_products, compare_public_sum,
-    compare_row_projections, compare_secret_sum, list_boundary_encodings,
+    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_column_extensions,
+    compare_coordinate_arithmetic, compare_decoding, compare_edwards_sum, compare_outer_products,
+    compare_public_sum, compare_row_projections, compare_secret_sum, list_boundary_encodings,
 };
 use zkpot_simd::{Backend, Field, SECRET_SCALAR_COUNT, SecretScalars, SignedBit};
 
@@ -193,6 +193,37 @@ fn column_extensions_match_at_the_largest_entries_and_limbs() {
                 (vec![entry; row_count * column_count], vec![u128::MAX; column_count]);
             assert_backends_match(|backend| {
                 compare_column_extensions(backend, &entries, &factors, &point)
+            });
+        }
+    }
+}
+
+/// The sizes cross the boundaries of a word, a tile, a block and a strip. With every bit set and the
+/// coordinates 1/2, every sum has the most terms.
+#[test]
+fn bit_extensions_match() {
+    let mut rng = ChaCha8Rng::seed_from_u64(9);
+    let sizes = [
+        (1, 1, 0),
+        (33, 3, 6),
+        (512, 225, 9),
+        (513, 2, 12),
+        (4096, 3, 12),
+        (4097, 5, 13),
+        (20_000, 50, 16),
+    ];
+    for (row_count, group_count, dimension) in sizes {
+        let entries: Vec<i16> = (0..row_count * group_count).map(|_| rng.random()).collect();
+        let weights: Vec<_> = (0..group_count).map(|_| sample_field(&mut rng)).collect();
+        let point: Vec<_> = (0..dimension).map(|_| sample_field(&mut rng)).collect();
+        let halves = vec![Field::from(1) / Field::from(2); dimension];
+        for (entries, point) in [
+            (&entries, &point),
+            (&vec![-1; entries.len()], &point),
+            (&vec![-1; entries.len()], &halves),
+        ] {
+            assert_backends_match(|backend| {
+                compare_bit_extensions(backend, entries, 14, &weights, point)
             });
         }
     }

@@ -3,7 +3,7 @@
 use ark_ff::{AdditiveGroup, BigInt, Field as _, PrimeField};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zkpot_simd::{Backend, DigitLookup, Field, FieldVector};
+use zkpot_simd::{Backend, DigitLookup, Field, FieldVector, MaskedSums, TILE_LENGTH, TileBitmap};
 use zkpot_simd::{accumulate_pattern_weights, combine_integer_rows};
 
 /// Around the word length and the block lengths of the kernels.
@@ -221,5 +221,98 @@ fn histogram_adds_the_weights_of_equal_patterns() {
         }
         let sample_weights = FieldVector::from_fields(backend, &sample_weights);
         assert!(accumulate_pattern_weights(&planes, &plane_weights, &sample_weights) == expected);
+    });
+}
+
+fn evaluate_coefficients(coefficients: &[Field], t: Field) -> Field {
+    coefficients.iter().rev().fold(Field::ZERO, |sum, coefficient| sum * t + coefficient)
+}
+
+#[test]
+fn long_product_round_matches() {
+    run_on_each_configuration(|backend, sampler| {
+        for (factor_count, length) in [(2, 0), (2, 4097), (3, 17), (15, 2100), (66, 300)] {
+            let tables: Vec<_> = (0..factor_count).map(|_| sampler.sample_fields(length)).collect();
+            let vectors: Vec<_> =
+                tables.iter().map(|table| FieldVector::from_fields(backend, table)).collect();
+            let (coefficients, t) =
+                (FieldVector::compute_long_product_round(&vectors), -Field::from(u128::MAX));
+            let multiply_lines =
+                |pair| tables.iter().map(|table| evaluate_line(table, pair, t)).product::<Field>();
+            let expected: Field = (0..length.div_ceil(2)).map(multiply_lines).sum();
+            assert_eq!(
+                (coefficients.len(), evaluate_coefficients(&coefficients, t)),
+                (factor_count + 1, expected)
+            );
+        }
+    });
+}
+
+/// The term counts surround the limits for a reduction and for a carry.
+#[test]
+fn masked_sums_match() {
+    const TILE_COUNT: usize = 2;
+    run_on_each_configuration(|backend, sampler| {
+        for term_counts in [&[14, 14][..], &[0, 15, 1, 4100], &[14; 22]] {
+            let tables: Vec<_> = term_counts
+                .iter()
+                .map(|&count| (sampler.sample_field(), sampler.sample_fields(count)))
+                .collect();
+            let term_count: usize = term_counts.iter().sum();
+            let bytes = sampler.sample_bytes(TILE_COUNT * term_count * TILE_LENGTH / 8);
+            let tiles: Vec<&[TileBitmap]> = bytes.as_chunks().0.chunks(term_count).collect();
+            let evaluate_row = |row: usize| {
+                let mut bits = tiles[row / TILE_LENGTH]
+                    .iter()
+                    .map(|bitmap| bitmap[row % TILE_LENGTH / 8] >> (row % 8) & 1 == 1);
+                let sum_table = |(constant, weights): &(Field, Vec<Field>)| {
+                    weights.iter().filter(|_| bits.next().unwrap()).sum::<Field>() + constant
+                };
+                tables.iter().map(sum_table).collect()
+            };
+            let weights = sampler.sample_fields(TILE_COUNT * TILE_LENGTH - 9);
+            let rows: Vec<Vec<Field>> = (0..weights.len()).map(evaluate_row).collect();
+            let (sums, vector) = (
+                MaskedSums::new(backend, tables.clone()),
+                FieldVector::from_fields(backend, &weights),
+            );
+            let source =
+                |tile: usize, bitmaps: &mut [TileBitmap]| bitmaps.copy_from_slice(tiles[tile]);
+
+            let (products, t) =
+                (sums.multiply_vector(&source, &vector, TILE_COUNT), -Field::from(u128::MAX));
+            let mut expected = Field::ZERO;
+            for (index, (row, weight)) in rows.iter().zip(&weights).enumerate() {
+                assert_eq!(products.get_element(index), row.iter().product::<Field>() * weight);
+                expected +=
+                    (0..row.len() / 2).map(|pair| evaluate_line(row, pair, t)).product::<Field>()
+                        * weight;
+            }
+            let coefficients = sums.sum_line_products(&source, &vector, 0..TILE_COUNT);
+            assert_eq!(evaluate_coefficients(&coefficients, t), expected);
+        }
+    });
+}
+
+#[test]
+fn histograms_match() {
+    run_on_each_configuration(|backend, sampler| {
+        let (values, bytes) =
+            (sampler.sample_fields(9001), sampler.sample_bytes(2 * 18 * TILE_LENGTH));
+        let get_index = |row: usize, histogram: usize| u16::from(bytes[2 * row + histogram] % 5);
+        let source = |tile: usize, histograms: &mut [[u16; TILE_LENGTH]]| {
+            for (histogram, indexes) in histograms.iter_mut().enumerate() {
+                *indexes =
+                    std::array::from_fn(|row| get_index(tile * TILE_LENGTH + row, histogram));
+            }
+        };
+        let mut expected = [Field::ZERO; 10];
+        for (row, histogram) in (0..values.len()).flat_map(|row| [(row, 0), (row, 1)]) {
+            expected[5 * histogram + usize::from(get_index(row, histogram))] += values[row];
+        }
+        assert_eq!(
+            FieldVector::from_fields(backend, &values).sum_histograms(&source, 18, 2, 5),
+            expected
+        );
     });
 }

@@ -145,7 +145,7 @@ impl<'a> TreeState<'a> {
         let histogram_count = slots.len().div_ceil(SLOTS_PER_HISTOGRAM).max(1);
         let bucket_count = frontier.member_count << slots.len().min(SLOTS_PER_HISTOGRAM);
         let buckets =
-            self.sum_histograms(context, level, &write_indexes, histogram_count, bucket_count);
+            self.sum_histograms(context, level, write_indexes, histogram_count, bucket_count);
 
         let mut sums = vec![vec![ZERO; 1 + slots.len()]; frontier.member_count];
         for (histogram, buckets) in buckets.chunks(bucket_count).enumerate() {
@@ -169,7 +169,7 @@ impl<'a> TreeState<'a> {
                 append_bits(&mut histograms[0], bitmaps);
             };
             self.pattern_weights =
-                self.sum_histograms(context, level, &write_indexes, 1, 1 << slots.end);
+                self.sum_histograms(context, level, write_indexes, 1, 1 << slots.end);
             self.cache = None;
         }
         // The remaining bits are the slots of the level that the last round bound.
@@ -193,7 +193,7 @@ impl<'a> TreeState<'a> {
         &mut self,
         context: &Context,
         level: usize,
-        write_indexes: &dyn Fn(&[TileBitmap], &mut [[u16; TILE_LENGTH]]),
+        write_indexes: impl Fn(&[TileBitmap], &mut [[u16; TILE_LENGTH]]),
         histogram_count: usize,
         bucket_count: usize,
     ) -> Vec<Field> {

@@ -31,7 +31,10 @@ impl EncodedForest {
         let mut trees: Vec<_> = trees.par_iter().enumerate().map(convert_tree).collect();
         // A round of the sample sumcheck costs what the deeper of two adjacent trees does.
         trees.sort_by_key(|tree| Reverse(tree.get_depth()));
+        Self::encode_trees(layout, trees)
+    }
 
+    pub fn encode_trees(layout: &ForestLayout, trees: Vec<SlottedTree>) -> Self {
         let mut digits = vec![0; layout.count_model_digits()];
         write_leaves(layout, &trees, &mut digits);
         write_slots(layout, &trees, &mut digits);

@@ -5,11 +5,11 @@ use rand::rngs::StdRng;
 
 use super::CONTEXT;
 use super::forgery::Forgery;
+use crate::VerifyError;
 use crate::constraints::Constraints;
 use crate::field::{Field, ZERO, compute_inner_product, iter_powers};
 use crate::format::ProofFormat;
 use crate::layout::Layout;
-use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
 use crate::prover::field_table::FieldTable;
@@ -19,8 +19,8 @@ use crate::prover::plane_rounds::run_plane_rounds;
 use crate::prover::sample_rounds::{BoundSamples, run_sample_rounds};
 use crate::prover::table::DigitTable;
 use crate::statement::{Instance, Statement, hash_model_rows};
+use crate::verifier::soundness::support::{compute_residual, verify_on_both_backends};
 use crate::verifier::sumcheck::OpeningClaim;
-use crate::{Verifier, VerifyError};
 
 pub(super) const FORMAT: ProofFormat = ProofFormat::new(CONTEXT.proof_version);
 pub(super) const HINT_LENGTH: usize = FORMAT.get_hint_length();
@@ -136,14 +136,7 @@ impl<'a> CheatingProver<'a> {
         table: &FieldTable,
         writer: &ProofWriter,
     ) -> Field {
-        let row = table.combine_rows(&self.forgery.layout, &claim.row_weights);
-        let messages = writer.openings.iter().zip(&claim.message_weights);
-        let messages: Vec<Field> = messages
-            .flat_map(|(message, weight)| message.values.iter().map(move |value| *value * weight))
-            .collect();
-        compute_inner_product(&row, &build_eq_table(&claim.column_point))
-            + compute_inner_product(&messages, &claim.coefficients)
-            - claim.target
+        compute_residual(&self.forgery.layout, claim, table, writer)
     }
 
     /// Sends `T1` and `T2`.
@@ -166,10 +159,7 @@ impl<'a> CheatingProver<'a> {
 
     /// Asserts that both backends return the same result.
     pub fn verify_proof(&self, proof: &[u8]) -> Result<(), VerifyError> {
-        let verifier = Verifier::new(self.forgery.benchmark.clone());
-        let result = verifier.verify(&self.statement, proof);
-        assert_eq!(result, verifier.verify_with_dalek(&self.statement, proof));
-        result
+        verify_on_both_backends(&self.forgery.benchmark, &self.statement, proof)
     }
 
     /// Returns `g(0) + g(1) - target` for the first round's polynomial `g`.

@@ -15,6 +15,7 @@ use crate::prover::witness::Witness;
 use crate::testing::{
     ValueDistribution, generate_benchmark, generate_model, generate_network, generate_table,
 };
+use crate::verifier::soundness::support::shift_score;
 
 /// A row count, a feature count and the hidden widths.
 pub(super) type Shape = (usize, usize, &'static [usize]);
@@ -112,11 +113,7 @@ impl Forgery {
 
     /// Adds to the counts of positive predictions, and keeps the class totals.
     pub fn shift_score(&mut self, true_positives: i32, false_positives: i32) {
-        let score = &mut self.score;
-        score.true_positives = score.true_positives.strict_add_signed(true_positives);
-        score.false_negatives = score.false_negatives.strict_sub_signed(true_positives);
-        score.false_positives = score.false_positives.strict_add_signed(false_positives);
-        score.true_negatives = score.true_negatives.strict_sub_signed(false_positives);
+        shift_score(&mut self.score, true_positives, false_positives);
     }
 
     pub fn get_output_index(&self) -> usize {

@@ -4,100 +4,32 @@ use std::collections::BTreeSet;
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 use zkpot_model::{IntegerModel, PrivateModel};
 
 use super::CONTEXT;
-use super::cheating_prover::{CheatingProver, FORMAT, HINT_LENGTH};
+use super::cheating_prover::{CheatingProver, FORMAT};
 use super::forgery::{Forgery, ONE_LAYER, THREE_LAYERS};
-use crate::field::{Field, ZERO, encode_field, iter_powers};
+use crate::field::{Field, ZERO};
 use crate::generators::derive_column_generator;
 use crate::layout::ELEMENT_LENGTH;
-use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::table::DigitTable;
 use crate::prover::witness::Witness;
 use crate::prover::{derive_model_blindings, prove_table};
+use crate::verifier::soundness::support::assert_own_masks;
 use crate::{Prover, compute_commitment};
 
 type Element = [u8; ELEMENT_LENGTH];
 
-/// Keeps the prover's elements out of the transcript, so that the challenges are always the same.
-struct FixedChallenges {
-    writer: ProofWriter,
-    masks: Vec<Field>,
-    elements: Vec<Element>,
-}
-
-impl FixedChallenges {
-    fn record_elements(&mut self, elements: impl Iterator<Item = Element>) {
-        for element in elements {
-            self.elements.push(element);
-            self.writer.send_scalars(&[ZERO]);
-        }
-    }
-}
-
-impl Channel for FixedChallenges {
-    fn get_writer(&mut self) -> &mut ProofWriter {
-        &mut self.writer
-    }
-
-    fn sample_mask(&mut self) -> Field {
-        self.masks.remove(0)
-    }
-
-    fn send_points(&mut self, points: &[CompressedRistretto]) {
-        self.record_elements(points.iter().map(|point| point.0));
-    }
-
-    fn send_scalars(&mut self, values: &[Field]) {
-        self.record_elements(values.iter().copied().map(encode_field));
-    }
-}
-
-/// With the witness and the challenges fixed, the map from masks to elements is triangular: each
-/// mask changes an element of its own, which no later mask changes.
 #[test]
 fn each_element_has_its_own_mask() {
     let honest = Forgery::generate(ONE_LAYER);
     let (prover, _) = CheatingProver::commit_table(&honest);
     let (instance, layout) = (prover.get_instance(), &honest.layout);
     let witness = Witness::new(layout, honest.model.model.expect_network(), &honest.benchmark);
-    let list_elements = |masks: Vec<Field>| {
-        let writer = ProofWriter::new(&instance, StdRng::seed_from_u64(0));
-        let mut channel = FixedChallenges { writer, masks, elements: Vec::new() };
-        prove_table(&instance, &witness, &honest.model_blindings, &mut channel);
-        assert_eq!(channel.masks, [], "unused masks");
-        channel.elements
-    };
-
-    // `Nonce` is a function of the other elements, but the two responses have a mask each.
-    let element_count = layout.get_proof_length(FORMAT) / ELEMENT_LENGTH;
-    let hint_end = element_count - 3 - 2 * FORMAT.hint_bits;
-    let mut expected: BTreeSet<usize> = (layout.model_plane_count..element_count).collect();
-    expected.retain(|index| !(hint_end - HINT_LENGTH..hint_end).contains(index));
     let feature_sums = layout.count_rows()..layout.count_rows() + layout.count_feature_sums(FORMAT);
-    expected.retain(|index| !feature_sums.contains(index));
-    expected.remove(&(element_count - 3));
-    let masks: Vec<Field> = iter_powers(Field::from(u64::MAX)).take(expected.len()).collect();
-    let original = list_elements(masks.clone());
-    let mut change_sets: Vec<BTreeSet<usize>> = (0..masks.len())
-        .map(|index| {
-            let mut masks = masks.clone();
-            masks[index] += Field::from(5);
-            let elements = list_elements(masks);
-            expected.iter().copied().filter(|&k| elements[k] != original[k]).collect()
-        })
-        .collect();
-
-    // Gaussian elimination: remove a mask that changes one remaining element, with that element.
-    while let Some(index) =
-        change_sets.iter().position(|set| set.intersection(&expected).count() == 1)
-    {
-        expected = &expected - &change_sets.remove(index);
-    }
-    assert_eq!(expected, BTreeSet::new(), "elements without a mask of their own");
+    assert_own_masks(&instance, (0..layout.model_plane_count).chain(feature_sums), |channel| {
+        prove_table(&instance, &witness, &honest.model_blindings, channel);
+    });
 }
 
 #[test]

@@ -1,0 +1,9 @@
+//! Cheating provers of forests. The opening, the hint and the batches are those of networks, whose
+//! tests cover them.
+
+mod binding;
+mod cheating_prover;
+mod false_sumchecks;
+mod false_tables;
+mod forgery;
+mod zero_knowledge;
