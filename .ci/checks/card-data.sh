@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Trains on the ULB card data, imports and proves the ONNX models that were trained on it, and runs a
+# Trains on the ULB card data, imports and proves the networks and trees that were trained on it, and runs a
 # public and a holdout round on it.
 # The data is not in the repository, so the check is skipped where it is absent.
 set -euo pipefail

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs every kind of fault on 31 validator processes, and checks the history. At the same time it
-# runs rolling holdouts, and a small workload as two hosts and two load generators would.
+# runs rolling holdouts, trees, and a small workload as two hosts and two load generators would.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -14,6 +14,7 @@ cluster=(workloads/smoke.toml --hosts 127.0.0.2,127.0.0.3 --first-port 15000)
 $bench prepare workloads/smoke.toml
 $bench prepare workloads/all-faults.toml
 $bench prepare workloads/rolling.toml
+$bench prepare workloads/trees.toml
 cluster+=(--start-time $(($(date +%s) + 10)))
 for index in 0 1; do
   $bench host "${cluster[@]}" --host-index $index --listen-address 127.0.0.$((index + 2)) \
@@ -26,10 +27,13 @@ $bench run "${cluster[@]}" >"$directory/summary" &
 cluster_process_id=$!
 $bench run workloads/rolling.toml --require-receipts >"$directory/rolling" &
 rolling_process_id=$!
+$bench run workloads/trees.toml --require-receipts >"$directory/trees" &
+trees_process_id=$!
 
 status=0
 $bench run workloads/all-faults.toml --require-receipts || status=$?
 wait $cluster_process_id || status=$?
 wait $rolling_process_id || status=$?
-cat "$directory/summary" "$directory/rolling"
+wait $trees_process_id || status=$?
+cat "$directory/summary" "$directory/rolling" "$directory/trees"
 exit $status

@@ -7,7 +7,7 @@ use zkpot_ledger::{
     HeaderError, Metric, ModelLimit, NEWEST_RULES_VERSION, RecordHash, Registration, RewardRule,
     SecretKey, Settings, Signer, Transaction, UnsupportedRules,
 };
-use zkpot_model::{Architecture, ProofVersion};
+use zkpot_model::{Architecture, ForestShape, ModelShape, ProofVersion};
 
 use crate::holdout::describe_holdout;
 use crate::support::TestLedger;
@@ -154,6 +154,28 @@ fn values_of_both_versions_round_trip_and_version_1_has_no_new_field() {
         if !has_new_fields {
             activate_rules(&mut ledger, 2);
         }
+    }
+}
+
+#[test]
+fn a_forest_needs_rules_version_2_and_a_limit_on_verification_cost() {
+    let shape = ModelShape::Forest(ForestShape::new(30, 100, 31, 30, 16).unwrap());
+    let check_forest = |ledger: &TestLedger| {
+        let mut body = ledger.sign_submission(0, 50).get_header().get_submission().unwrap().clone();
+        body.shape = shape.clone();
+        let transaction = ledger.sign_body(&ledger.consortium.bank_keys[0], Body::Submission(body));
+        assert_round_trips(transaction.get_header());
+        ledger.check_admission(&transaction)
+    };
+    let mut ledger = TestLedger::with_settings(4, 1, select_version_1);
+    assert!(check_forest(&ledger).is_err());
+    activate_rules(&mut ledger, 2);
+    assert_eq!(check_forest(&ledger), Err(HeaderError::ForestNotAdmitted));
+    let cost = shape.estimate_verification_cost();
+    for (max, is_admitted) in [(cost - 1, false), (cost, true)] {
+        ledger.settle_round(&[ledger.sign_edits(vec![Edit::SetMaxVerificationCost(max)])]);
+        ledger.settle_round(&[]);
+        assert_eq!(check_forest(&ledger).is_ok(), is_admitted, "{max}");
     }
 }
 

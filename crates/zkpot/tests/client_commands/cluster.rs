@@ -92,11 +92,13 @@ impl Workspace {
         workspace
     }
 
-    /// Has the ULB card data in `data/`.
+    /// Has the ULB card data in `data/`, and models of it in `models/` and `tree-models/`.
     pub fn with_card_data() -> Self {
         let directory = PathBuf::from(std::env::var_os("ZKPOT_CARD_DATA_DIRECTORY").unwrap());
         let workspace = Self::new();
-        std::os::unix::fs::symlink(directory.join("data"), workspace.get_path("data")).unwrap();
+        for name in ["data", "models", "tree-models"] {
+            std::os::unix::fs::symlink(directory.join(name), workspace.get_path(name)).unwrap();
+        }
         workspace
     }
 

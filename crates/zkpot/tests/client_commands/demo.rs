@@ -1,6 +1,6 @@
 //! `zkpot demo`, from training to the audit.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::cluster::Workspace;
 
@@ -12,6 +12,13 @@ fn check_demo(options: &str, expected_round: u64, expected_refusals: &[(&str, &s
     assert_eq!(round["round"], expected_round);
     assert_eq!(round["saved_count"], 4);
     assert!(["precision", "recall"].iter().all(|key| round["leaderboard"][0].get(key).is_some()));
+    let has_trees = |standing: &Value| standing.get("forest").is_some();
+    let standings = round["leaderboard"].as_array().unwrap();
+    // A bank that does not beat the constant classifier has no rank.
+    assert!(
+        standings.iter().all(|standing| has_trees(standing) == (standing["bank"] == 1)),
+        "{round}"
+    );
     let refusals = round["refusals"].as_array().unwrap().iter();
     let refusals: Vec<_> =
         refusals.map(|refusal| (&refusal["cheat"], &refusal["error_code"])).collect();

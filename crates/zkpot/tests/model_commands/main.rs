@@ -104,6 +104,25 @@ fn trained_model_is_private_accurate_and_provable() {
 }
 
 #[test]
+fn trained_trees_are_accurate_provable_and_within_their_size() {
+    let workspace = Workspace::with_generated_rows();
+    let arguments = "model train bank.csv --benchmark public --trees 40 --leaves 20 --depth 7";
+    let report = workspace.run_command(&format!("{arguments} --output model")).unwrap();
+    assert!(report["accuracy"].as_f64().unwrap() > 0.96, "{report}");
+    let dimensions =
+        ["tree_count", "leaf_count", "depth"].map(|name| report["forest"][name].as_u64());
+    assert_eq!(dimensions, [64, 32, 8].map(Some));
+    workspace.assert_evaluation_is_provable("model");
+
+    let lower =
+        workspace.run_command(&format!("{arguments} --threshold 0.01 --output lower")).unwrap();
+    assert!(lower["false_positives"].as_u64() > report["false_positives"].as_u64(), "{lower}");
+    let error = workspace
+        .run_command("model train absent.csv --benchmark public --trees 9 --leaves 257 --output x");
+    assert!(error.unwrap_err().contains("at most 256 leaves"));
+}
+
+#[test]
 fn lower_threshold_predicts_more_positives() {
     let workspace = Workspace::with_generated_rows();
     let [high, low] = ["0.5", "0.05"].map(|threshold| {

@@ -8,7 +8,7 @@ use serde_json::Value;
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Metric;
-use zkpot_model::{Benchmark, ConfusionMatrix};
+use zkpot_model::{Benchmark, ConfusionMatrix, Model};
 use zkpot_train::ModelFile;
 
 use crate::Workspace;
@@ -22,8 +22,12 @@ impl Workspace {
         let metric: Metric = metric_name.parse().unwrap();
         let benchmark = Benchmark::read_file(&self.get_path(benchmark_name)).unwrap();
         let model_file = ModelFile::read_file(&self.get_path(metric_name)).unwrap();
-        let model = model_file.get_private_model().model.expect_network();
-        let logits = model.compute_logits(&benchmark, 0..benchmark.get_row_count()).unwrap();
+        let logits = match &model_file.get_private_model().model {
+            Model::Network(network) => {
+                network.compute_logits(&benchmark, 0..benchmark.get_row_count()).unwrap()
+            }
+            Model::Forest(forest) => forest.compute_margins(benchmark.get_features()),
+        };
         let compute_score = |min_logit: i64| {
             let predictions = logits.iter().map(|&logit| logit >= min_logit);
             ConfusionMatrix::count_outcomes(benchmark.get_labels().iter().copied().zip(predictions))
@@ -45,6 +49,25 @@ fn trained_model_gets_the_best_threshold_for_each_metric_and_stays_provable() {
     for metric in METRICS {
         let arguments = format!(
             "model train bank.csv --benchmark public --hidden 8 --validation second.csv --metric {metric} --output {metric}"
+        );
+        workspace.assert_threshold_is_optimal(
+            metric,
+            "second",
+            &workspace.run_command(&arguments).unwrap(),
+        );
+    }
+    workspace.assert_evaluation_is_provable("cost:1:40");
+}
+
+#[test]
+fn trees_get_the_best_threshold_for_each_metric_and_stay_provable() {
+    let workspace = Workspace::with_generated_rows();
+    workspace
+        .run_command("benchmark create second.csv --schema-from public --output second")
+        .unwrap();
+    for metric in METRICS {
+        let arguments = format!(
+            "model train bank.csv --benchmark public --trees 16 --validation second.csv --metric {metric} --output {metric}"
         );
         workspace.assert_threshold_is_optimal(
             metric,

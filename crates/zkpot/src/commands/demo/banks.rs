@@ -14,13 +14,17 @@ use zkpot_ledger::{
 use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_proof::{Prover, compute_commitment};
 use zkpot_train::{
-    ClassWeight, ModelFile, SyntheticPopulation, TrainingOptions, generate_secret, train_model,
+    ClassWeight, ForestSize, ModelFile, SyntheticPopulation, TrainingOptions, generate_secret,
+    train_model,
 };
 
 use crate::terminal::create_progress_bar;
 
 const FEATURE_COUNT: usize = 30;
 const HIDDEN_WIDTHS: [usize; 1] = [16];
+const FOREST_SIZE: ForestSize = ForestSize { tree_count: 32, leaf_count: 8, depth: 8 };
+/// One in this many banks has a forest, starting with bank 1. The others have a network.
+pub const BANKS_PER_FOREST: u32 = 4;
 
 /// The generated world: a benchmark, and different private rows for each bank.
 pub struct Dataset {
@@ -37,7 +41,13 @@ impl Dataset {
     }
 
     pub fn train_model(&self, bank_id: BankId) -> anyhow::Result<PrivateModel> {
-        Ok(self.population.train_bank_model(bank_id, &HIDDEN_WIDTHS, 0)?.into_private_model())
+        let model_file = match bank_id % BANKS_PER_FOREST {
+            1 => {
+                self.population.train_bank_forest(bank_id, FOREST_SIZE, ClassWeight::Ratio(1.0))?
+            }
+            _ => self.population.train_bank_model(bank_id, &HIDDEN_WIDTHS, 0)?,
+        };
+        Ok(model_file.into_private_model())
     }
 
     /// Trains on the benchmark itself, which a holdout round makes worthless.

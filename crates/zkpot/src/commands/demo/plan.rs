@@ -8,7 +8,7 @@ use zkpot_ledger::{ACTIVATION_DELAY, Round, get_fault_limit};
 use zkpot_proof::{ProofContext, ProofVersion, Prover, Verifier};
 
 use super::Arguments;
-use super::banks::Dataset;
+use super::banks::{BANKS_PER_FOREST, Dataset};
 
 const BANKS_PER_CORE: usize = 20;
 const MAX_DEFAULT_BANK_COUNT: usize = 600;
@@ -42,7 +42,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Times one proof and its verification, and derives the durations from them.
+    /// Times a proof of each model family and its verification, and derives the durations from them.
     pub fn measure(arguments: Arguments, dataset: &Dataset) -> anyhow::Result<Self> {
         let core_count = rayon::current_num_threads();
         let default_bank_count = (core_count * BANKS_PER_CORE).min(MAX_DEFAULT_BANK_COUNT);
@@ -108,8 +108,21 @@ struct Costs {
 }
 
 impl Costs {
+    /// Returns the costs of an average bank, and of the tables that all models need.
     fn measure(dataset: &Dataset) -> anyhow::Result<Self> {
-        let model = dataset.train_model(0)?;
+        let (network, forest) = (Self::measure_bank(dataset, 0)?, Self::measure_bank(dataset, 1)?);
+        let average = |network_cost: Duration, forest_cost| {
+            (network_cost * (BANKS_PER_FOREST - 1) + forest_cost) / BANKS_PER_FOREST
+        };
+        Ok(Self {
+            prove: average(network.prove, forest.prove),
+            warm_up: network.warm_up + forest.warm_up,
+            verify: average(network.verify, forest.verify),
+        })
+    }
+
+    fn measure_bank(dataset: &Dataset, bank_id: u32) -> anyhow::Result<Self> {
+        let model = dataset.train_model(bank_id)?;
         let context = ProofContext {
             chain_id: [0; 32],
             round: 0,

@@ -10,6 +10,7 @@ use zkpot_bank::ScoreReport;
 use zkpot_client::SubmitOutcome;
 use zkpot_client::audit::AuditSummary;
 use zkpot_ledger::{BankId, Entry, Metric, Outcome, Record, RecordHash, Round};
+use zkpot_model::ModelShape;
 
 use super::banks::{Cheat, Request};
 use super::plan::Plan;
@@ -51,6 +52,8 @@ pub struct RoundReport {
 struct Standing {
     rank: u32,
     bank: BankId,
+    #[serde(flatten)]
+    shape: ModelShape,
     #[serde(flatten)]
     score: ScoreReport,
     reward: u64,
@@ -130,8 +133,9 @@ impl RoundReport {
 
 fn find_standing(entry: &Entry, metric: Metric) -> Option<Standing> {
     let Outcome::Scored { bank, rank, reward } = entry.outcome else { return None };
-    let score = ScoreReport::new(metric, entry.header.get_submission()?.score);
-    Some(Standing { rank: rank?, bank, score, reward })
+    let submission = entry.header.get_submission()?;
+    let score = ScoreReport::new(metric, submission.score);
+    Some(Standing { rank: rank?, bank, shape: submission.shape.clone(), score, reward })
 }
 
 impl fmt::Display for Report {
@@ -159,12 +163,17 @@ impl fmt::Display for RoundReport {
              took {} ms and the slowest {} ms.\n",
             self.median_receipt_ms, self.max_receipt_ms
         )?;
-        let header = ["Rank", "Bank", "Accuracy", "Precision", "Recall", "Reward"];
-        let rows = self.leaderboard.iter().map(|Standing { rank, bank, score, reward }| {
+        let header = ["Rank", "Bank", "Model", "Accuracy", "Precision", "Recall", "Reward"];
+        let rows = self.leaderboard.iter().map(|Standing { rank, bank, shape, score, reward }| {
             let [accuracy, precision, recall] = score.format_values();
             [
                 rank.to_string(),
                 format!("bank-{bank}"),
+                match shape {
+                    ModelShape::Network(_) => "network",
+                    ModelShape::Forest(_) => "trees",
+                }
+                .into(),
                 accuracy,
                 precision,
                 recall,
