@@ -19,9 +19,10 @@ import socket
 import subprocess
 import tempfile
 import time
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
+
+import tomllib
 
 # Behind a proxy, a validator listens on its usual port at this address.
 PROXIED_HOST = "127.0.0.2"

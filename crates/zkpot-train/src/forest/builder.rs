@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use zkpot_model::{FeatureColumn, FeatureSchema, Node, Tree};
+use zkpot_model::{FeatureColumn, FeatureSchema, Node, OTHER_CATEGORY_CODE, Tree};
 
-use super::input::{CategoryIds, Cell, ForestInput, Operation};
+use super::input::{CategoryIds, Cell, ForestInput, Operation, is_missing_spelling};
 use super::quantizer::find_max_magnitude;
 use super::{SourceForest, SourceForestError, SourceSplit, SourceTest, SourceTree};
 
@@ -38,15 +38,36 @@ impl<'a> ForestBuilder<'a> {
         self.category_ids.assign_id(self.get_column(column_index), text)
     }
 
+    /// Refuses the model's complete list of `categories` if no cell of the column can be one of them.
+    pub fn check_categories(
+        &self,
+        column_index: usize,
+        categories: &[impl AsRef<str>],
+    ) -> Result<(), SourceForestError> {
+        let column = self.get_column(column_index);
+        let can_occur = |text| match column.get_categories() {
+            Some(_) => column.encode_category(text) != OTHER_CATEGORY_CODE,
+            None => Cell::Category(text).to_number().is_some(),
+        };
+        let mut texts =
+            categories.iter().map(AsRef::as_ref).filter(|text| !is_missing_spelling(column, text));
+        if texts.clone().next().is_some() && !texts.any(can_occur) {
+            return Err(SourceForestError::ForeignCategories { name: column.name.clone() });
+        }
+        Ok(())
+    }
+
     /// Returns the operations that give a category its index in `categories`, and others NaN.
     pub fn encode_categories(
         &mut self,
         column_index: usize,
         categories: &[String],
-    ) -> Vec<Operation> {
+    ) -> Result<Vec<Operation>, SourceForestError> {
+        self.add_size(categories.len())?;
+        self.check_categories(column_index, categories)?;
         let ids = categories.iter().map(|text| self.assign_category_id(column_index, text));
         let lookup = Operation::new_lookup(ids.zip((0..).map(f64::from)), f64::NAN);
-        vec![Operation::ReadCategory, lookup]
+        Ok(vec![Operation::ReadCategory, lookup])
     }
 
     /// Returns the index of the input with `key`, which `create_input` defines at its first use.

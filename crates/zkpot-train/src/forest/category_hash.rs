@@ -7,14 +7,14 @@ pub(crate) fn hash_category(text: &str) -> i32 {
 
 /// Returns the hash among the ascending `known_hashes` of a text whose normal form is `category`.
 pub(crate) fn find_known_hash(category: &str, known_hashes: &[i32]) -> Option<i32> {
-    let suffixed = format!("{category}.0");
-    let other_spellings: &[&str] = match category {
-        "true" => &["True", "TRUE", "1"],
-        "false" => &["False", "FALSE", "0"],
-        _ if category.parse::<i64>().is_ok() => &[&suffixed],
-        _ => &[],
+    let spellings = match category {
+        "true" => ["True", "TRUE", "1"].map(String::from),
+        "false" => ["False", "FALSE", "0"].map(String::from),
+        // A file may have a space beside each delimiter, and a data frame gives integers a fraction.
+        _ => [format!(" {category}"), format!("{category} "), format!("{category}.0")],
     };
-    let mut hashes = [&category].into_iter().chain(other_spellings).map(|text| hash_category(text));
+    let mut hashes =
+        [category].into_iter().chain(spellings.iter().map(String::as_str)).map(hash_category);
     hashes.find(|hash| known_hashes.binary_search(hash).is_ok())
 }
 

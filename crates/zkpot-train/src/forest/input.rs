@@ -16,13 +16,14 @@ pub(crate) const MISSING_ID: f64 = -2.0;
 /// The number of a category that has none. No library has it in a set of categories.
 const UNNAMED_NUMBER: f64 = (1 << 30) as f64;
 /// What users write for a missing category before a library that needs text, in lower case.
-pub(crate) const MISSING_SPELLINGS: [&str; 11] = [
+pub(crate) const MISSING_SPELLINGS: [&str; 12] = [
     "",
     "nan",
     "none",
     "<na>",
     "na",
     "n/a",
+    "#n/a",
     "null",
     "missing",
     "missing_value",

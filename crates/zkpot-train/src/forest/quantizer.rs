@@ -32,6 +32,11 @@ pub enum SourceForestError {
          export the encoder as part of the model"
     )]
     TextColumn { name: String, category: String },
+    #[error(
+        "none of the model's categories for column {name:?} occurs in the benchmark; train on the \
+         column's original values, not on codes"
+    )]
+    ForeignCategories { name: String },
     #[error("{0}; train fewer or smaller trees, with a limit on their depth (max_depth)")]
     Shape(#[from] ForestError),
 }

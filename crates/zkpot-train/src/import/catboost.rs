@@ -1,20 +1,22 @@
 //! The JSON that CatBoost's `save_model` writes.
 
 use serde::Deserialize;
-use zkpot_model::{FeatureColumn, FeatureSchema, Node};
+use zkpot_model::{FeatureColumn, FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, Node};
 
 use super::columns::ColumnBinding;
 use super::decision::Decision;
 use super::error::unsupported;
 use super::json::Label;
 use super::{ImportError, ImportOptions};
-use crate::forest::category_hash::hash_category;
+use crate::forest::category_hash::{find_known_hash, hash_category};
 use crate::forest::input::{ForestInput, MISSING_SPELLINGS, Operation, is_missing_spelling};
-use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree};
-use crate::{InputType, SourceForest};
+use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree, find_text_category};
+use crate::{InputType, SourceForest, SourceForestError};
 
 /// CatBoost's own limit on the depth of an oblivious tree.
 const MAX_DEPTH: usize = 16;
+/// The most categories of one feature that may all be absent from the benchmark.
+const MAX_RARE_CATEGORY_COUNT: usize = 3;
 
 #[derive(Deserialize)]
 struct Document {
@@ -258,7 +260,7 @@ impl TreeReader<'_> {
             Ok::<_, ImportError>(if is_categorical {
                 ForestInput::new(
                     column_index,
-                    [read_hash(builder.get_column(column_index), feature)],
+                    [read_hash(builder.get_column(column_index), feature)?],
                 )
             } else {
                 ForestInput::new(
@@ -280,7 +282,7 @@ impl TreeReader<'_> {
 }
 
 /// CatBoost refuses a missing category, so the model knows it by the text that replaced it.
-fn read_hash(column: &FeatureColumn, feature: &Feature) -> Operation {
+fn read_hash(column: &FeatureColumn, feature: &Feature) -> Result<Operation, SourceForestError> {
     let mut known_hashes = feature.values.clone();
     known_hashes.sort_unstable();
     let spellings = MISSING_SPELLINGS.into_iter().flat_map(|text| {
@@ -291,5 +293,18 @@ fn read_hash(column: &FeatureColumn, feature: &Feature) -> Operation {
         .filter(|text| is_missing_spelling(column, text))
         .map(|text| hash_category(&text))
         .find(|hash| known_hashes.binary_search(hash).is_ok());
-    Operation::ReadHash { known_hashes, missing_hash }
+    // The file has only the categories that splits test, so a few may all be rare. Integers that
+    // stand for texts are not.
+    let is_known = |text: &str| find_known_hash(text, &known_hashes).is_some();
+    let is_any_expected = known_hashes.len() > MAX_RARE_CATEGORY_COUNT
+        || find_text_category(column).is_some()
+            && (0..MAX_CATEGORY_COUNT).any(|code| is_known(&code.to_string()));
+    let can_occur = match column.get_categories() {
+        Some(categories) => categories.iter().any(|name| is_known(name)),
+        None => (0..MISSING_CODE).any(|code| is_known(&column.decode_value(code).to_string())),
+    };
+    if is_any_expected && !can_occur {
+        return Err(SourceForestError::ForeignCategories { name: column.name.clone() });
+    }
+    Ok(Operation::ReadHash { known_hashes, missing_hash })
 }

@@ -1,9 +1,8 @@
 //! Binds the features of a tree library's model to the columns of a feature schema.
 
-use zkpot_model::{FeatureColumn, FeatureSchema, OTHER_CATEGORY_CODE};
+use zkpot_model::FeatureSchema;
 
 use super::{ImportError, ImportOptions};
-use crate::forest::input::{Cell, is_missing_spelling};
 use crate::names::match_names;
 
 /// The prefixes that LightGBM, XGBoost and CatBoost put before the index of an unnamed feature.
@@ -74,24 +73,4 @@ fn are_generated(feature_names: &[String]) -> bool {
         || GENERATED_PREFIXES.iter().any(|prefix| {
             feature_names.iter().zip(0..).all(|(name, index)| *name == format!("{prefix}{index}"))
         })
-}
-
-/// Refuses a model's `categories` if no cell of `column` can be one of them.
-pub(super) fn check_categories(
-    column: &FeatureColumn,
-    categories: &[String],
-) -> Result<(), ImportError> {
-    let can_occur = |text: &String| match column.get_categories() {
-        Some(_) => column.encode_category(text) != OTHER_CATEGORY_CODE,
-        None => Cell::Category(text).to_number().is_some(),
-    };
-    match categories.iter().find(|text| !is_missing_spelling(column, text)) {
-        Some(category) if !categories.iter().any(can_occur) => {
-            Err(ImportError::ForeignCategories {
-                name: column.name.clone(),
-                category: category.clone(),
-            })
-        }
-        _ => Ok(()),
-    }
 }

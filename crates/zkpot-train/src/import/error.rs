@@ -11,6 +11,8 @@ use crate::onnx::OnnxError;
 pub enum ImportError {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error("the gzip data is damaged or incomplete: {0}")]
+    Gzip(io::Error),
     #[error("the model exceeds the limit of {max_length} bytes; train a smaller one")]
     TooLarge { max_length: u64 },
     #[error(
@@ -21,7 +23,7 @@ pub enum ImportError {
     #[error("{remedy}")]
     Unsupported { remedy: &'static str },
     #[error("invalid JSON model: {0}; save it again with save_model")]
-    Json(#[from] serde_json::Error),
+    Json(serde_json::Error),
     #[error("the model's {item} is missing or invalid; save it again with save_model")]
     Malformed { item: &'static str },
     #[error("the objective {name:?} is not a binary classifier's; train with {expected}")]
@@ -41,19 +43,26 @@ pub enum ImportError {
     )]
     UnknownColumn { name: String, columns: String },
     #[error(
-        "the model's categories for column {name:?}, such as {category:?}, are none of the \
-         benchmark's; train on the column's original values"
-    )]
-    ForeignCategories { name: String, category: String },
-    #[error(
         "XGBoost before 3.1 does not save the categories of column {name:?}; train with a later \
          release"
     )]
     UnsavedCategories { name: String },
+    #[error(
+        "XGBoost cut off the last categories of column {name:?}, as it does if some are not ASCII; \
+         append an unused category before training, with cat.add_categories(\"_\" * 1000)"
+    )]
+    TruncatedCategories { name: String },
     #[error(transparent)]
     Forest(#[from] SourceForestError),
     #[error(transparent)]
     Onnx(#[from] OnnxError),
+}
+
+/// Not a source, because the message already has it.
+impl From<serde_json::Error> for ImportError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Json(error)
+    }
 }
 
 /// The unsupported formats and constructs, each with its remedy.

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use zkpot_model::{FeatureSchema, Node};
 
-use super::columns::{ColumnBinding, check_categories};
+use super::columns::ColumnBinding;
 use super::decision::{Decision, get_class_sign};
 use super::error::unsupported;
 use super::json::{Label, replace_non_finite_numbers};
@@ -245,10 +245,7 @@ fn create_input(
     reading: Reading,
 ) -> Result<ForestInput, ImportError> {
     let mut operations = match categories {
-        Some(categories) => {
-            check_categories(builder.get_column(column_index), categories)?;
-            builder.encode_categories(column_index, categories)
-        }
+        Some(categories) => builder.encode_categories(column_index, categories)?,
         None => vec![Operation::ReadNumber],
     };
     match reading {

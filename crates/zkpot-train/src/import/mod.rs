@@ -7,6 +7,7 @@ mod error;
 mod json;
 mod lightgbm;
 mod xgboost;
+mod xgboost_categories;
 
 use std::fs::File;
 use std::io::Read;
@@ -68,16 +69,21 @@ fn read_limited(reader: impl Read) -> Result<Vec<u8>, ImportError> {
     Ok(bytes)
 }
 
+fn decompress_bytes(bytes: &[u8]) -> Result<Vec<u8>, ImportError> {
+    read_limited(MultiGzDecoder::new(bytes)).map_err(|error| match error {
+        ImportError::Io(cause) => ImportError::Gzip(cause),
+        other => other,
+    })
+}
+
 fn import_content(
     bytes: &[u8],
     directory: Option<&Path>,
     schema: &FeatureSchema,
     options: &ImportOptions,
 ) -> Result<SourceModel, ImportError> {
-    let decompressed = bytes
-        .starts_with(GZIP_MAGIC)
-        .then(|| read_limited(MultiGzDecoder::new(bytes)))
-        .transpose()?;
+    let decompressed =
+        bytes.starts_with(GZIP_MAGIC).then(|| decompress_bytes(bytes)).transpose()?;
     let bytes = decompressed.as_deref().unwrap_or(bytes);
     let forest = match bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start() {
         text @ [b't', b'r', b'e', b'e', b'\r' | b'\n', ..] => {

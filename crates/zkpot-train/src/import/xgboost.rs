@@ -6,9 +6,10 @@ use std::str::FromStr;
 use serde::Deserialize;
 use zkpot_model::{FeatureColumn, FeatureSchema, Node};
 
-use super::columns::{ColumnBinding, check_categories};
+use super::columns::ColumnBinding;
 use super::decision::{Decision, get_class_sign};
 use super::error::unsupported;
+use super::xgboost_categories::FeatureCategories;
 use super::{ImportError, ImportOptions};
 use crate::forest::input::{ForestInput, Operation};
 use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree};
@@ -78,13 +79,6 @@ struct EnsembleParameters {
 #[derive(Default, Deserialize)]
 struct Categories {
     enc: Vec<FeatureCategories>,
-}
-
-#[derive(Deserialize)]
-struct FeatureCategories {
-    /// If present, `values` are the bytes of texts that start at these indexes.
-    offsets: Option<Vec<usize>>,
-    values: Vec<serde_json::Number>,
 }
 
 #[derive(Deserialize)]
@@ -203,18 +197,6 @@ fn read_objective(learner: &Learner) -> Result<(Decision, usize), ImportError> {
     Ok((Decision { offset, boundary, is_logit, ..Decision::default() }, class_count))
 }
 
-impl FeatureCategories {
-    fn list_names(&self) -> Option<Vec<String>> {
-        let Some(offsets) = &self.offsets else {
-            return Some(self.values.iter().map(ToString::to_string).collect());
-        };
-        let bytes: Vec<u8> =
-            self.values.iter().map(|byte| Some(byte.as_i64()? as u8)).collect::<Option<_>>()?;
-        let names = offsets.array_windows().map(|&[start, end]| bytes.get(start..end));
-        names.map(|name| Some(String::from_utf8_lossy(name?).into())).collect()
-    }
-}
-
 struct TreeReader<'a> {
     builder: ForestBuilder<'a>,
     columns: ColumnBinding<'a>,
@@ -311,11 +293,13 @@ fn create_input(
     categories: Option<&FeatureCategories>,
     is_set_tested: bool,
 ) -> Result<ForestInput, ImportError> {
-    let names = categories.map_or(Some(Vec::new()), FeatureCategories::list_names);
-    let names = names.ok_or(ImportError::Malformed { item: "list of categories" })?;
+    let column = builder.get_column(column_index);
+    let names = categories.map_or(Ok(Vec::new()), |categories| categories.list_names(column))?;
     if !names.is_empty() {
-        check_categories(builder.get_column(column_index), &names)?;
-        return Ok(ForestInput::new(column_index, builder.encode_categories(column_index, &names)));
+        return Ok(ForestInput::new(
+            column_index,
+            builder.encode_categories(column_index, &names)?,
+        ));
     }
     let mut operations = vec![Operation::ReadNumber, Operation::Convert(InputType::Float32)];
     operations.extend(is_set_tested.then_some(Operation::Convert(InputType::Integer)));
