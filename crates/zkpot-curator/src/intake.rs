@@ -37,6 +37,8 @@ pub struct Intake {
     pub schemas: Vec<FeatureSchema>,
     /// The options of the reader.
     pub table_options: TableOptions,
+    /// A file with fewer rows is refused, because chance would decide its ranks.
+    pub min_row_count: usize,
 }
 
 impl Intake {
@@ -136,6 +138,10 @@ impl Intake {
             Ok(rows) => rows,
             Err(message) => return Ok(Err(message)),
         };
+        let (row_count, min_row_count) = (rows.get_row_count(), self.min_row_count);
+        if row_count < min_row_count {
+            return Ok(Err(format!("it has {row_count} rows, but --min-rows is {min_row_count}")));
+        }
         let mut repeated_flags = store.find_repeated_rows(&rows)?;
         // A row has other features under another schema, but banks know its label all the same.
         for other_schema in self.schemas.iter().filter(|other| *other != schema) {
@@ -242,8 +248,12 @@ mod tests {
                 FeatureSchema::new(vec![column], "fraud".into()).unwrap()
             }));
             let input_directory = directory.path().to_owned();
-            let intake =
-                Intake { input_directory, schemas, table_options: TableOptions::default() };
+            let intake = Intake {
+                input_directory,
+                schemas,
+                table_options: TableOptions::default(),
+                min_row_count: 100,
+            };
             intake.create_subdirectories().unwrap();
             Self {
                 intake,
@@ -308,6 +318,13 @@ mod tests {
             fixture.intake.process_next_file(&fixture.store, digest).unwrap().unwrap()
         });
         assert!(matches!(events, [Event::Accepted { .. }, Event::Refused { .. }]));
+    }
+
+    #[test]
+    fn refuses_a_file_with_too_few_rows() {
+        let fixture = Fixture::new();
+        fixture.write_rows("a", 0..99);
+        assert!(fixture.process_file(0).unwrap().to_string().contains("it has 99 rows"));
     }
 
     #[test]

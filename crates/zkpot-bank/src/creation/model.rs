@@ -103,7 +103,8 @@ impl ModelInputs {
                 rows.check_fidelity(&model_file, &evaluation).map_err(CreationError::Fidelity)?;
             }
         }
-        let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated());
+        let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated())
+            .with_metric(self.metric);
         let validation = self.validation.zip(validation);
         let validation = validation
             .map(|((_, data), evaluation)| ValidationReport::new(data, &evaluation, self.metric));

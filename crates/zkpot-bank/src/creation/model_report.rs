@@ -19,6 +19,11 @@ pub struct ModelReport {
     pub integer: Score,
     pub precision: Option<f64>,
     pub recall: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metric: Option<Metric>,
+    /// The integer model's score by `metric`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ranking_score: Option<f64>,
     pub float: Score,
     pub changed_row_count: usize,
     pub flagged_row_count: usize,
@@ -40,6 +45,8 @@ impl ModelReport {
             integer: Score::new(evaluation.integer_score),
             precision: evaluation.integer_score.compute_precision(),
             recall: evaluation.integer_score.compute_recall(),
+            metric: None,
+            ranking_score: None,
             float: Score::new(evaluation.source_score),
             changed_row_count: evaluation.changed_row_indexes.len(),
             flagged_row_count: evaluation.flagged_row_count,
@@ -48,6 +55,12 @@ impl ModelReport {
             training_data: None,
             output: None,
         }
+    }
+
+    /// Adds the score by `metric`.
+    pub fn with_metric(self, metric: Option<Metric>) -> Self {
+        let ranking_score = metric.map(|metric| metric.compute_display_value(&self.integer.counts));
+        Self { metric, ranking_score, ..self }
     }
 }
 
@@ -69,7 +82,7 @@ impl fmt::Display for ModelReport {
             writeln!(formatter, "{name:<20}{integer:>18}{float:>12}")?;
         }
         let counts = &self.integer.counts;
-        if let Some(metric) = self.validation.as_ref().and_then(|validation| validation.metric)
+        if let Some(metric) = self.metric
             && !matches!(metric, Metric::Accuracy | Metric::BalancedAccuracy)
         {
             let [integer, float] =

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// schema change, and for each other benchmark that banks know.
     #[arg(long, value_name = "BENCHMARK", required = true)]
     schema_from: Vec<PathBuf>,
+    /// Refuse a file with fewer rows.
+    #[arg(long = "min-rows", value_name = "COUNT", default_value_t = 100)]
+    min_row_count: usize,
     /// Exit once this round has closed [default: never].
     #[arg(long, value_name = "ROUND", value_parser = value_parser!(Round).range(1..))]
     last_round: Option<Round>,
@@ -38,6 +41,7 @@ impl Arguments {
         let intake = Intake {
             input_directory: self.directory,
             schemas: benchmarks.iter().map(|benchmark| benchmark.get_schema().clone()).collect(),
+            min_row_count: self.min_row_count,
             table_options: self.table_arguments.to_options(MAX_ROW_COUNT),
         };
         let curator = Curator::open(self.config.open_session()?, intake)?;

@@ -125,3 +125,18 @@ fn config_selects_the_metric_of_the_open_round() {
     );
     workspace.assert_threshold_is_optimal("cost:1:40", "public", &report.unwrap());
 }
+
+#[test]
+fn evaluate_shows_the_score_by_a_metric() {
+    let workspace = Workspace::with_generated_rows();
+    workspace.run_command("model train bank.csv --benchmark public --output model").unwrap();
+    let report = workspace
+        .run_command("model evaluate model --benchmark public --metric cost:1:40")
+        .unwrap();
+    let error =
+        workspace.run_command("model train bank.csv --benchmark public --metric f1 --output other");
+    assert!(error.unwrap_err().contains("--validation"));
+    let get_count = |name: &str| report[name].as_f64().unwrap();
+    let expected = get_count("false_positives") + 40.0 * get_count("false_negatives");
+    assert_eq!((report["ranking_score"].as_f64(), expected > 0.0), (Some(expected), true));
+}

@@ -4,14 +4,14 @@ use std::path::PathBuf;
 
 use clap::Args;
 use zkpot_bank::creation::{ModelInputs, ModelReport, Origin, ScoringRows, WeightBits};
-use zkpot_ledger::Metric;
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
 use zkpot_train::{SourceModel, Threshold};
 
-use crate::arguments::{ConfigArgument, EncryptArgument, TableArguments};
-use crate::runtime::block_on;
+use super::metric::MetricArguments;
+use crate::arguments::{EncryptArgument, TableArguments};
 
 #[derive(Args)]
+#[command(mut_group(MetricArguments::GROUP, |group| group.requires("validation").conflicts_with("threshold")))]
 pub struct CreateArguments {
     /// A benchmark with the consortium's feature schema.
     #[arg(long, value_name = "FILE")]
@@ -27,13 +27,8 @@ pub struct CreateArguments {
     /// The bank's own labelled rows, on which the integer model is compared with the float model.
     #[arg(long, value_name = "FILE")]
     validation: Option<PathBuf>,
-    /// Choose the threshold that scores best on the validation rows by this metric: accuracy,
-    /// balanced_accuracy, f1, mcc or cost:FALSE_ALARM_PRICE:MISS_PRICE.
-    #[arg(long, requires = "validation", conflicts_with = "threshold")]
-    metric: Option<Metric>,
-    /// Choose the threshold likewise, by the metric of the open round. The file is the bank's bank.toml.
-    #[arg(long, value_name = "FILE", requires = "validation", conflicts_with_all = ["threshold", "metric"])]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    metric_arguments: MetricArguments,
     /// The width of a network's weights: 8 or 16, which doubles the cost of proofs [default: 8,
     /// unless that changes too many predictions].
     #[arg(long, value_name = "BITS")]
@@ -55,17 +50,8 @@ impl CreateArguments {
             inputs.read_validation_rows(path, self.label_column.as_deref(), &options)?;
         }
         inputs.weight_bits = self.weight_bits;
-        inputs.metric = self.fetch_metric()?;
+        inputs.metric = self.metric_arguments.fetch_metric()?;
         Ok(inputs)
-    }
-
-    fn fetch_metric(&self) -> anyhow::Result<Option<Metric>> {
-        let Some(path) = self.config.clone() else { return Ok(self.metric) };
-        block_on(async {
-            let session = ConfigArgument { config: path }.connect_session().await?;
-            let client = session.get_client();
-            Ok(Some(client.get_configuration(client.get_open_round()).reward_rule.metric))
-        })
     }
 
     pub fn get_label_name<'a>(&'a self, schema: &'a FeatureSchema) -> &'a str {

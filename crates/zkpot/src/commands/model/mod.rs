@@ -1,6 +1,7 @@
 //! `zkpot model`: creates and scores a bank's model.
 
 mod create;
+mod metric;
 mod register;
 
 use std::num::NonZeroU32;
@@ -21,6 +22,7 @@ use zkpot_train::{
 };
 
 use self::create::CreateArguments;
+use self::metric::MetricArguments;
 use crate::arguments::read_model_file;
 
 /// With 128 features, this many rows take 4 GiB.
@@ -153,10 +155,13 @@ pub struct EvaluateArguments {
     /// Write the integer model's prediction for each row to this CSV file, with mode 0600.
     #[arg(long, value_name = "FILE")]
     predictions: Option<PathBuf>,
+    #[command(flatten)]
+    metric_arguments: MetricArguments,
 }
 
 impl EvaluateArguments {
     fn evaluate_model(self) -> anyhow::Result<ModelReport> {
+        let metric = self.metric_arguments.fetch_metric()?;
         let model_file = read_model_file(&self.model)?;
         let rows = ScoringRows::read_benchmark(&self.benchmark)?;
         let evaluation = rows.evaluate_model(&model_file)?;
@@ -168,6 +173,6 @@ impl EvaluateArguments {
             prepare_output_path(path)?;
             write_atomically(path, text.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
         }
-        Ok(ModelReport::new(&model_file, &evaluation, rows.is_estimated()))
+        Ok(ModelReport::new(&model_file, &evaluation, rows.is_estimated()).with_metric(metric))
     }
 }

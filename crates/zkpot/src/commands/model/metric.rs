@@ -1,0 +1,34 @@
+//! The options that name a metric.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use zkpot_ledger::Metric;
+
+use crate::arguments::ConfigArgument;
+use crate::runtime::block_on;
+
+#[derive(Args)]
+#[group(id = MetricArguments::GROUP, multiple = false)]
+pub struct MetricArguments {
+    /// Score by accuracy, balanced_accuracy, f1, mcc or cost:FALSE_ALARM_PRICE:MISS_PRICE. A new
+    /// model gets the threshold that scores best on the validation rows.
+    #[arg(long)]
+    metric: Option<Metric>,
+    /// The same by the metric of the open round. The file is the bank's bank.toml.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl MetricArguments {
+    pub const GROUP: &str = "metric_source";
+
+    pub fn fetch_metric(&self) -> anyhow::Result<Option<Metric>> {
+        let Some(path) = self.config.clone() else { return Ok(self.metric) };
+        block_on(async {
+            let session = ConfigArgument { config: path }.connect_session().await?;
+            let client = session.get_client();
+            Ok(Some(client.get_configuration(client.get_open_round()).reward_rule.metric))
+        })
+    }
+}
