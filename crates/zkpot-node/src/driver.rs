@@ -29,6 +29,9 @@ use crate::{MessageDecorator, NodeError, PeerAddress};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+/// While inputs are queued, effects accumulate for this long. A batch of verdicts then takes one
+/// commit instead of two.
+const EFFECT_INTERVAL: Duration = Duration::from_millis(2);
 /// Catch-up can store many rounds before it reports one. Older balances are then skipped.
 const MAX_UNREPORTED_BALANCE_COUNT: usize = 32;
 /// How long after its deadline round 1 may be finalized, without `allow_late_start`.
@@ -60,6 +63,8 @@ pub(crate) struct Driver {
     /// The submissions in the current write that may earn a reward.
     candidates: Vec<Candidate>,
     last_publication: Instant,
+    /// When the oldest effect that has not been performed can have arisen.
+    batch_start_time: Instant,
     /// Whether the watermark has advanced since the replica last got it.
     has_new_watermark: bool,
 }
@@ -76,6 +81,7 @@ impl Driver {
             responders: BTreeMap::new(),
             candidates: Vec::new(),
             last_publication: Instant::now(),
+            batch_start_time: Instant::now(),
             has_new_watermark: false,
         }
     }
@@ -86,9 +92,11 @@ impl Driver {
             if self.is_ledger_lost() {
                 return supervisor.report_failure(NodeError::LostLedger);
             }
-            self.perform_effects();
-            if self.last_publication.elapsed() >= STATUS_INTERVAL {
-                self.publish_state();
+            if self.batch_start_time.elapsed() >= EFFECT_INTERVAL {
+                self.perform_effects();
+                if self.last_publication.elapsed() >= STATUS_INTERVAL {
+                    self.publish_state();
+                }
             }
             if let Err(error) = self.check_rules_supported() {
                 return supervisor.report_failure(error.into());
@@ -116,13 +124,17 @@ impl Driver {
         while let Some(effect) = self.replica.poll_effect() {
             self.perform_effect(effect);
         }
+        self.batch_start_time = Instant::now();
     }
 
     /// Returns the next envelope, or `None` if the wait ends without one.
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
+        self.perform_effects();
         self.publish_state();
         let now = self.inbox.get_clock().get_timestamp().monotonic;
-        envelopes.wait_for_urgent(self.get_wake_time().saturating_sub(now))
+        let envelope = envelopes.wait_for_urgent(self.get_wake_time().saturating_sub(now));
+        self.batch_start_time = Instant::now();
+        envelope
     }
 
     fn is_awaiting_intake(&self) -> bool {

@@ -212,6 +212,7 @@ impl Node {
             inbox: inbox.clone(),
             requests: self.requests.clone(),
             response_decorator: environment.response_decorator,
+            checker: replica.get_checker(),
             workers: workers.clone(),
             view: Arc::clone(&view),
             genesis: Arc::clone(&genesis),

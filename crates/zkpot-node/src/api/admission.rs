@@ -22,6 +22,7 @@ use super::server::Client;
 use super::{Api, ApiState, MEMORY_BUDGET};
 use crate::lease::Lease;
 use crate::requests::{Arrival, ClientRequest};
+use crate::workers::check_requests;
 
 /// The arrival of a request's body, and its share of the memory budget.
 struct Reception {
@@ -201,7 +202,12 @@ async fn query_replica(api: &Api, client: &Client, reception: Reception, event: 
     drop(lease);
     let (_permits, (responder, response)) = ([queue_slot, queue_bytes], oneshot::channel());
     let request = ClientRequest { arrival, responder, quota, is_demoted, _permits };
-    api.workers.check_request(event, request);
+    // A certificate costs a third as much in a batch. An attempt would only wait for a worker twice.
+    if is_demoted || matches!(event, Event::Direct { request: DirectRequest::Admission(_), .. }) {
+        api.workers.queue_request(event, request);
+    } else {
+        check_requests(&api.checker, vec![(event, request)], &api.inbox);
+    }
     let response = response.await.unwrap_or(Response::Unknown);
     let histogram = match response {
         Response::Saved(_) => &api.metrics.receipt_seconds,

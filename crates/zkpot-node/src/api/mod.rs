@@ -27,6 +27,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zkpot_api::{ApiError, ErrorCode, paths};
+use zkpot_consensus::Checker;
 use zkpot_ledger::{Configuration, PublicKey};
 use zkpot_tls::Identity;
 
@@ -65,6 +66,7 @@ pub(crate) struct ApiSettings {
     pub inbox: Inbox,
     pub requests: RequestBacklog,
     pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
+    pub checker: Checker,
     pub workers: WorkerPool,
     pub view: Arc<View>,
     pub genesis: Arc<Configuration>,

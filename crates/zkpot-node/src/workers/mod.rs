@@ -1,4 +1,4 @@
-//! A fixed set of threads that check clients' signatures and verify proofs, from one queue.
+//! A fixed set of threads that verify proofs and clients' certificates, from one queue.
 //!
 //! They have a lower priority than the threads that receive requests, so a backlog forms here,
 //! after the arrival stamp, where it makes nothing late. It also makes the batches larger and each
@@ -90,8 +90,8 @@ impl WorkerPool {
         self.0.job_available.notify_all();
     }
 
-    /// Checks the signatures in `event`, and then passes it to the replica's thread.
-    pub fn check_request(&self, event: Event, request: ClientRequest) {
+    /// Queues `event` for [`check_requests`].
+    pub fn queue_request(&self, event: Event, request: ClientRequest) {
         let (client_id, is_demoted) = (Arc::as_ptr(&request.quota).addr(), request.is_demoted);
         self.edit_queue(|queue| queue.push_request(client_id, is_demoted, (event, request)));
     }
@@ -165,7 +165,9 @@ impl WorkerPool {
                 self.0.job_available.notify_one();
             }
             MutexGuard::unlocked(&mut guard, || match batch {
-                Batch::Requests(requests) => context.check_requests(requests),
+                Batch::Requests(requests) => {
+                    check_requests(&context.checker, requests, &context.inbox)
+                }
                 Batch::Proofs(proofs) => context.verify_proofs(&proofs),
                 Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
             });
@@ -174,16 +176,19 @@ impl WorkerPool {
     }
 }
 
-impl WorkerContext {
-    fn check_requests(&self, requests: Vec<(Event, ClientRequest)>) {
-        let (events, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-        let checked_requests = self.checker.check_batch(events).into_iter().zip(requests);
-        self.inbox.send_requests(checked_requests.inspect(|(event, request)| {
-            if event.is_invalid() {
-                request.quota.record_invalid_signature();
-            }
-        }));
-    }
+/// Checks the signatures of `requests` on this thread, and passes them to the replica's.
+pub(crate) fn check_requests(
+    checker: &Checker,
+    requests: Vec<(Event, ClientRequest)>,
+    inbox: &Inbox,
+) {
+    let (events, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+    let checked_requests = checker.check_batch(events).into_iter().zip(requests);
+    inbox.send_requests(checked_requests.inspect(|(event, request)| {
+        if event.is_invalid() {
+            request.quota.record_invalid_signature();
+        }
+    }));
 }
 
 #[cfg(test)]
