@@ -28,7 +28,7 @@ struct LinearTerm {
 }
 
 /// Draws `sigma` and `beta`, runs the rounds and proves the range polynomial.
-pub(super) fn run_digit_sumcheck(
+pub(crate) fn run_digit_sumcheck(
     instance: &ForestInstance,
     table: &dyn DigitTable,
     challenges: &Challenges,

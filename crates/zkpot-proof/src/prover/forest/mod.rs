@@ -2,7 +2,7 @@
 
 mod bitmaps;
 mod code_rounds;
-mod digit_rounds;
+pub(crate) mod digit_rounds;
 mod group_rounds;
 mod level_rounds;
 mod memory;

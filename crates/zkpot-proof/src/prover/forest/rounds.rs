@@ -44,7 +44,7 @@ pub(super) fn run_product_rounds(
 }
 
 /// Adds `summand(inputs + t * slopes)` to `sums[t]` for each `t`, and leaves `inputs` unspecified.
-pub(super) fn add_line_values(
+pub(crate) fn add_line_values(
     sums: &mut [Field],
     summand: Summand,
     inputs: &mut [Field],
@@ -57,7 +57,7 @@ pub(super) fn add_line_values(
 }
 
 /// Returns the polynomial that has `values` at 0, 1, 2 and so on, by Newton's divided differences.
-pub(super) fn interpolate_values(mut values: Vec<Field>) -> Vec<Field> {
+pub(crate) fn interpolate_values(mut values: Vec<Field>) -> Vec<Field> {
     let mut inverses: Vec<_> = (1..values.len() as u64).map(Field::from).collect();
     batch_inversion(&mut inverses);
     for (order, inverse) in (1..).zip(inverses) {

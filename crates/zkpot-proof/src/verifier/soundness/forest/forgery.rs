@@ -135,7 +135,7 @@ impl Forgery {
     }
 
     /// Returns entry `index` of each of `arrays`, which have `2^bits` entries for each tree.
-    fn read_arrays(
+    pub fn read_arrays(
         &self,
         arrays: impl IntoIterator<Item = usize>,
         bits: usize,
@@ -149,7 +149,8 @@ impl Forgery {
         arrays.into_iter().map(read_digit).collect()
     }
 
-    fn evaluate_function(&self, row: &[i16]) -> Field {
+    /// Returns the margin that the model's digits define for `row`.
+    pub fn evaluate_function(&self, row: &[i16]) -> Field {
         let ForestLayout { tree_bits, leaf_bits, slot_bits, leaf_arrays, slot_arrays, .. } =
             &self.layout;
         let mut margin = ZERO;
@@ -181,23 +182,31 @@ impl Forgery {
         margin
     }
 
-    fn evaluate_decision(&self, slot: usize, row: &[i16]) -> Field {
+    pub fn evaluate_decision(&self, slot: usize, row: &[i16]) -> Field {
         let (arrays, bits) = (&self.layout.slot_arrays, self.layout.slot_bits);
-        let [masks, block, feature] = [&arrays.masks, &arrays.blocks, &arrays.features]
+        let feature = self.read_arrays(arrays.features.clone(), bits, slot);
+        let accept_code = self.build_predicate(slot);
+        let accept_cell = |(index, &cell): (usize, &i16)| {
+            evaluate_eq_at_index(&feature, index) * accept_code(to_code(cell).into())
+        };
+        row.iter().enumerate().map(accept_cell).sum()
+    }
+
+    /// Returns `accept` of `slot`, as a function of the code.
+    pub fn build_predicate(&self, slot: usize) -> impl Fn(usize) -> Field + Sync + Send {
+        let (arrays, bits) = (&self.layout.slot_arrays, self.layout.slot_bits);
+        let [masks, block] = [&arrays.masks, &arrays.blocks]
             .map(|arrays| self.read_arrays(arrays.clone(), bits, slot));
         let flags = self.read_arrays([arrays.lower, arrays.missing], bits, slot);
-        let accept_cell = |(index, &cell): (usize, &i16)| {
-            let code = usize::from(to_code(cell));
+        move |code| {
             let zero_bits = (0..block.len()).filter(|k| (code / 32) >> k & 1 == 0);
             let is_less: Field = zero_bits
                 .map(|k| block[k] * evaluate_eq_at_index(&block[k + 1..], (code / 32) >> (k + 1)))
                 .sum();
-            evaluate_eq_at_index(&feature, index)
-                * (masks[code % 32] * evaluate_eq_at_index(&block, code / 32)
-                    + flags[0] * is_less
-                    + flags[1] * Field::from(code == usize::from(MISSING_CODE)))
-        };
-        row.iter().enumerate().map(accept_cell).sum()
+            masks[code % 32] * evaluate_eq_at_index(&block, code / 32)
+                + flags[0] * is_less
+                + flags[1] * Field::from(code == usize::from(MISSING_CODE))
+        }
     }
 }
 

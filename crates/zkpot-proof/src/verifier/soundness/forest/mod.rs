@@ -3,7 +3,9 @@
 
 mod binding;
 mod cheating_prover;
+mod direct_prover;
 mod false_sumchecks;
 mod false_tables;
 mod forgery;
+mod shapes;
 mod zero_knowledge;
