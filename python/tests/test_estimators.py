@@ -1,6 +1,8 @@
 """Each library's classifiers, from fitting to a receipt."""
 
 import lightgbm
+import numpy as np
+import pandas as pd
 import pytest
 import xgboost
 from catboost import CatBoostClassifier
@@ -8,12 +10,13 @@ from conftest import generate_rows, split_labels
 from sklearn.base import clone
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
+from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.model_selection import GridSearchCV
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import MinMaxScaler, StandardScaler
-from zkpot import InputError, Model
+from sklearn.preprocessing import MinMaxScaler, OneHotEncoder, StandardScaler
+from zkpot import Benchmark, InputError, Model
 
 FEATURES, LABELS = split_labels(generate_rows(1000, seed=1))
 # Another order than the benchmark's, and without one of its columns.
@@ -98,3 +101,42 @@ def test_settings_that_an_export_would_lose_are_refused(benchmark):
     ]:
         with pytest.raises(InputError, match=expected):
             Model.from_estimator(classifier.fit(FEATURES, LABELS), benchmark)
+
+
+def generate_mixed_rows(row_count, seed):
+    """Returns rows with missing values, and with categories of text and of integers."""
+    rows, rng = generate_rows(row_count, seed), np.random.default_rng(seed)
+    country = pd.Categorical(rng.choice(["CH", "DE", "FR"], row_count))
+    channel = pd.Categorical(rng.choice([10, 20, 30], row_count))
+    fraud = rows["fraud"].mask((country == "DE") & (channel == 20), 1)
+    hour = rows["hour"].mask(rng.random(row_count) < 0.1)
+    return rows.assign(country=country, channel=channel, fraud=fraud, hour=hour)
+
+
+def encode_columns(classifier):
+    numbers = make_pipeline(SimpleImputer(), StandardScaler())
+    encoder = make_column_transformer(
+        (OneHotEncoder(handle_unknown="ignore"), ["country", "channel"]), (numbers, COLUMNS)
+    )
+    return make_pipeline(encoder, classifier)
+
+
+@pytest.mark.parametrize(
+    "classifier",
+    [
+        BOOSTERS["lightgbm"],
+        clone(BOOSTERS["xgboost"]).set_params(enable_categorical=True),
+        clone(BOOSTERS["catboost"]).set_params(
+            cat_features=("country", "channel"), one_hot_max_size=3
+        ),
+        encode_columns(LogisticRegression()),
+        encode_columns(BOOSTERS["lightgbm"]),
+    ],
+)
+def test_categories_and_missing_values(classifier):
+    rows = generate_mixed_rows(2000, seed=0)
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    assert sorted(benchmark.categories) == ["channel", "country"]
+    classifier = clone(classifier).fit(*split_labels(generate_mixed_rows(1000, seed=1)))
+    model = Model.from_estimator(classifier, benchmark, validation=generate_mixed_rows(500, seed=2))
+    check_predictions(model, benchmark, classifier.predict(split_labels(rows)[0]) == 1)

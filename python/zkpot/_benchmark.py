@@ -14,6 +14,7 @@ from zkpot._rows import (
     Rows,
     RowSource,
     format_label,
+    list_category_columns,
     list_names,
     to_file,
 )
@@ -40,16 +41,30 @@ class Benchmark:
         holdout: bool = False,
         positive_label: Label | None = None,
         ignore_columns: Sequence[str] = (),
+        categorical_columns: Sequence[str] = (),
         fill_missing: bool = False,
         decimal_mark: DecimalMark | None = None,
     ) -> Benchmark:
-        """Quantizes a DataFrame, or a CSV or Parquet file, as `zkpot benchmark create` does."""
+        """Quantizes a DataFrame, or a CSV or Parquet file, as `zkpot benchmark create` does.
+
+        In a new schema, the features of pandas' type `category` are categorical too.
+        """
+        ignored_names, categorical_names = (
+            list_names(ignore_columns),
+            list_names(categorical_columns),
+        )
+        if schema_from is None:
+            other_names = [label_column, *ignored_names, *categorical_names]
+            categorical_names += [
+                name for name in list_category_columns(rows) if name not in other_names
+            ]
         template = schema_from._native if schema_from else None
         file = Rows(
             source=to_file(rows),
             label_column=label_column,
             positive_label=format_label(positive_label),
-            ignore_columns=list_names(ignore_columns),
+            ignore_columns=ignored_names,
+            categorical_columns=categorical_names,
             fill_missing=fill_missing,
             decimal_mark=decimal_mark,
         )
@@ -79,6 +94,11 @@ class Benchmark:
     def feature_names(self) -> list[str]:
         """The columns, in the order that a model without column names must take."""
         return self._native.feature_names
+
+    @property
+    def categories(self) -> dict[str, list[str]]:
+        """The categories of each categorical column, as text."""
+        return self._native.categories
 
     def __repr__(self) -> str:
         shape = f"{self.row_count} rows, {len(self.feature_names)} features"

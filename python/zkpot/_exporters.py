@@ -9,6 +9,7 @@ import sys
 import warnings
 from typing import Any, NamedTuple
 
+from zkpot._benchmark import Benchmark
 from zkpot._native import MemoryFile
 from zkpot.errors import InputError
 
@@ -29,10 +30,10 @@ def is_instance(value: object, module_name: str, class_name: str) -> bool:
 
 
 def export_estimator(
-    estimator: Any, feature_names: list[str], input_columns: list[str], positive_label: str | None
+    estimator: Any, benchmark: Benchmark, input_columns: list[str], positive_label: str | None
 ) -> ExportedModel:
-    """Serializes `estimator`. Without column names, it takes `input_columns` or `feature_names`."""
-    classes, column_count = None, len(input_columns or feature_names)
+    """Serializes `estimator`. Without column names, it takes `input_columns` or all features."""
+    classes, column_count = None, len(input_columns or benchmark.feature_names)
     try:
         # A hyperparameter search predicts with its best estimator.
         estimator = getattr(estimator, "best_estimator_", estimator)
@@ -53,7 +54,7 @@ def export_estimator(
 
             fitted_names = list(getattr(estimator, "feature_names_in_", []))
             input_columns = input_columns or fitted_names
-            content = export_sklearn(estimator, fitted_names, column_count)
+            content = export_sklearn(estimator, fitted_names, column_count, benchmark.categories)
         else:
             raise TypeError(
                 "expected a model of scikit-learn, LightGBM, XGBoost, CatBoost or PyTorch"

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 from zkpot import _native
 from zkpot._benchmark import Benchmark
@@ -46,6 +46,7 @@ class Model:
         input_columns: Sequence[str] = (),
         positive_label: Label | None = None,
         threshold: float | None = None,
+        weight_bits: Literal[8, 16] | None = None,
         validation: RowSource | None = None,
         metric: str | None = None,
         label_column: str | None = None,
@@ -63,7 +64,7 @@ class Model:
             raise InputError("metric requires validation, and excludes threshold")
         exported = export_estimator(
             estimator,
-            benchmark.feature_names,
+            benchmark,
             list_names(input_columns),
             format_label(positive_label),
         )
@@ -74,10 +75,13 @@ class Model:
                 label_column=label_column,
                 positive_label=format_label(positive_label),
                 ignore_columns=[],
+                categorical_columns=[],
                 fill_missing=fill_missing,
                 decimal_mark=decimal_mark,
             )
-        native, report = _native.Model.create(exported, benchmark._native, threshold, rows, metric)
+        native, report = _native.Model.create(
+            exported, benchmark._native, threshold, rows, metric, weight_bits
+        )
         return cls(native, json.loads(report))
 
     @classmethod

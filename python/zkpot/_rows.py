@@ -32,6 +32,7 @@ class Rows(NamedTuple):
     label_column: str | None
     positive_label: str | None
     ignore_columns: list[str]
+    categorical_columns: list[str]
     fill_missing: bool
     decimal_mark: DecimalMark | None
 
@@ -44,6 +45,14 @@ def list_names(names: Sequence[str]) -> list[str]:
 def format_label(label: Label | None) -> str | None:
     """Returns `label` as the text of a cell."""
     return None if label is None else str(label)
+
+
+def list_category_columns(source: RowSource) -> list[str]:
+    """Returns the names of the columns that have pandas' type `category`."""
+    types = getattr(source, "dtypes", [])
+    if not hasattr(types, "items"):
+        return []
+    return [str(name) for name, dtype in types.items() if dtype.name == "category"]
 
 
 def to_file(source: RowSource) -> FilePath | MemoryFile:

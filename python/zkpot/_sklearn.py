@@ -1,10 +1,11 @@
 """Converts a scikit-learn classifier or pipeline to ONNX. Importing this module takes a second."""
 
+import re
 from typing import Any
 
 from onnx.helper import get_attribute_value
 from skl2onnx import convert_sklearn, update_registered_converter
-from skl2onnx.common.data_types import FloatTensorType, Int64TensorType
+from skl2onnx.common.data_types import FloatTensorType, Int64TensorType, StringTensorType
 from skl2onnx.common.shape_calculator import calculate_linear_classifier_output_shapes
 from sklearn.compose import ColumnTransformer
 from sklearn.utils.validation import check_is_fitted
@@ -14,20 +15,30 @@ UNCONVERTED_LIGHTGBM_PARAMETERS = ["linear_tree", "linear_trees", "zero_as_missi
 OPSETS = {"": 18, "ai.onnx.ml": 3}
 
 
-def export_sklearn(estimator: Any, fitted_names: list[str], column_count: int) -> bytes:
+def export_sklearn(
+    estimator: Any, fitted_names: list[str], column_count: int, categories: dict[str, list[str]]
+) -> bytes:
     """Returns the graph, which has one input per column if a step selects columns by name."""
     check_is_fitted(estimator)
     parts = [estimator, *estimator.get_params(deep=True).values()]
     for part in parts:
         register_booster(part)
     if fitted_names and any(isinstance(part, ColumnTransformer) for part in parts):
-        inputs = [(name, FloatTensorType([None, 1])) for name in fitted_names]
+        inputs = [(name, choose_input_type(categories.get(name, []))) for name in fitted_names]
     else:
         width = getattr(estimator, "n_features_in_", column_count)
         inputs = [("features", FloatTensorType([None, width]))]
     graph = convert_sklearn(estimator, initial_types=inputs, target_opset=OPSETS)
     content: bytes = graph.SerializeToString()
     return content
+
+
+def choose_input_type(categories: list[str]) -> Any:
+    """Returns the type of a column's input. A numeric column has no `categories`."""
+    if not categories:
+        return FloatTensorType([None, 1])
+    is_integer = all(re.fullmatch(r"-?\d+|true|false", category) for category in categories)
+    return (Int64TensorType if is_integer else StringTensorType)([None, 1])
 
 
 def register_booster(step: Any) -> None:

@@ -1,5 +1,6 @@
 //! The native part of `zkpot.Benchmark`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -57,6 +58,14 @@ impl Benchmark {
     #[getter]
     fn get_digest(&self) -> String {
         hex::encode(self.0.benchmark.get_digest())
+    }
+
+    #[getter]
+    fn get_categories(&self) -> BTreeMap<&str, &[String]> {
+        let columns = self.0.benchmark.get_schema().get_columns().iter();
+        columns
+            .filter_map(|column| Some((column.name.as_str(), column.get_categories()?)))
+            .collect()
     }
 
     #[getter]

@@ -55,6 +55,7 @@ impl Model {
         threshold: Option<f64>,
         validation: Option<RowArguments>,
         metric: Option<&str>,
+        weight_bits: Option<i64>,
     ) -> PyResult<(Self, String)> {
         let ExportedModel { content, input_columns, positive_label, classes } = exported;
         let threshold =
@@ -63,6 +64,9 @@ impl Model {
         let validation = validation.map(Rows::new).transpose()?;
         let mut inputs = ModelInputs::new(Arc::clone(&benchmark.0));
         inputs.metric = metric.map(|text| parse_parameter("metric", text)).transpose()?;
+        inputs.weight_bits = weight_bits
+            .map(|bits| parse_parameter("weight_bits", &bits.to_string()))
+            .transpose()?;
         run_blocking(py, move || {
             let model =
                 import_model(&content, inputs.get_schema(), &options).map_err(Error::from_input)?;

@@ -22,6 +22,7 @@ pub struct RowArguments {
     label_column: Option<String>,
     positive_label: Option<String>,
     ignore_columns: Vec<String>,
+    categorical_columns: Vec<String>,
     fill_missing: bool,
     decimal_mark: Option<String>,
 }
@@ -47,6 +48,7 @@ impl Rows {
             label_name: arguments.label_column,
             options: TableOptions {
                 ignored_names: arguments.ignore_columns,
+                categorical_columns: arguments.categorical_columns,
                 positive_label: arguments.positive_label,
                 decimal_mark,
                 fills_missing_values: arguments.fill_missing,
