@@ -1,8 +1,5 @@
 """Proves a private model's score to a Zero-Knowledge Proof of Training ledger."""
 
-from zkpot._bank import Bank, Receipt
-from zkpot._benchmark import Benchmark
-from zkpot._model import Model
 from zkpot._native import VERSION as __version__
 from zkpot.errors import (
     BrokenPromiseError,
@@ -19,6 +16,25 @@ from zkpot.errors import (
     WaitTimeoutError,
     ZkpotError,
 )
+
+# The `zkpot` command imports this module, so `typing` and the classes load only on demand.
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from zkpot._bank import Bank, Receipt
+    from zkpot._benchmark import Benchmark
+    from zkpot._model import Model
+else:
+
+    def __getattr__(name: str) -> object:
+        if name not in __all__:
+            raise AttributeError(f"module 'zkpot' has no attribute {name!r}")
+        from zkpot import _bank
+
+        return getattr(_bank, name)
+
+    def __dir__() -> list[str]:
+        return __all__
+
 
 __all__ = [
     "Bank",

@@ -1,6 +1,6 @@
 """One exception for each outcome other than success."""
 
-from pathlib import Path
+from os import PathLike
 
 
 class ZkpotError(Exception):
@@ -42,7 +42,7 @@ class RefusedError(ZkpotError):
 class OutcomeUnknownError(ZkpotError):
     """The transaction may yet be saved. `Bank.resend(submission_file)` settles its outcome."""
 
-    def __init__(self, message: str, round: int, submission_file: Path) -> None:
+    def __init__(self, message: str, round: int, submission_file: PathLike[str]) -> None:
         super().__init__(message, round, submission_file)
         self.round = round
         self.submission_file = submission_file
