@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# Builds the wheel, installs it in a clean environment, checks its types, and runs its tests and the
-# example against devnets. `python-package.sh torch` also tests PyTorch, a download of gigabytes.
+# Builds the wheel, installs it in clean environments, checks its types, and runs its tests and the
+# example against devnets. The steps overlap, because most of them wait for downloads or rounds.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
+repository=$PWD
 directory=$(mktemp -d)
-trap 'rm -rf "$directory"' EXIT
+trap 'wait; rm -rf "$directory"' EXIT
+export OMP_NUM_THREADS=1 PIP_ROOT_USER_ACTION=ignore
 python3 -m venv "$directory/environment"
 source "$directory/environment/bin/activate"
 pip install --quiet --no-compile maturin
@@ -14,16 +16,31 @@ pip install --quiet --no-compile maturin
 maturin build --quiet --release --features zkpot-ledger/test-support --out "$directory" &
 build_process_id=$!
 pip install --quiet --no-compile --constraint .ci/requirements.txt \
-  catboost lightgbm mypy pandas-stubs polars pytest pytest-xdist xgboost-cpu "$@"
+  catboost lightgbm mypy pandas-stubs polars pytest pytest-xdist xgboost-cpu
 wait "$build_process_id"
-pip install --quiet --no-compile "$directory"/*.whl
 
-# The two run at the same time, because the tests mostly wait for rounds.
-(
+# PyPI's PyTorch needs gigabytes of CUDA libraries. This also tests the oldest supported Python.
+test_torch() {
+  command -v micromamba >/dev/null || return 77
+  local prefix=$directory/conda
+  micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge \
+    python=3.10 pip pytorch-cpu 'libblas=*=*openblas'
+  "$prefix/bin/pip" install --quiet --no-compile "$directory"/*.whl pytest
+  "$prefix/bin/pytest" --quiet --basetemp "$directory/torch-tests" python/tests/test_torch.py
+}
+test_torch &
+torch_process_id=$!
+
+pip install --quiet --no-compile "$directory"/*.whl
+# In another directory, `zkpot` is the installed package.
+check_types() {
   cd "$directory"
-  python -m mypy.stubtest zkpot._native --mypy-config-file "$OLDPWD/pyproject.toml"
-  mypy --config-file "$OLDPWD/pyproject.toml" "$OLDPWD"/python/zkpot "$OLDPWD"/examples/*.py
-) &
-type_check_process_id=$!
-OMP_NUM_THREADS=1 pytest --quiet --numprocesses 3 --basetemp "$directory/tests" python/tests
-wait "$type_check_process_id"
+  python -m mypy.stubtest zkpot._native --mypy-config-file "$repository/pyproject.toml"
+  mypy --config-file "$repository/pyproject.toml" "$repository"/{python/zkpot,examples/*.py}
+}
+check_types &
+types_process_id=$!
+
+pytest --quiet --numprocesses 3 --basetemp "$directory/tests" python/tests --ignore python/tests/test_torch.py
+wait "$types_process_id"
+wait "$torch_process_id"

@@ -5,8 +5,7 @@ import json
 import signal
 import subprocess
 import sysconfig
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -24,13 +23,6 @@ LONG_ROUND_SECONDS = 3600
 def run_command(*arguments: object) -> Any:
     """Returns the JSON output of a successful command."""
     return json.loads(subprocess.check_output([COMMAND, "--json", *map(str, arguments)]))
-
-
-def wait_until(condition: Callable[[], object], timeout_seconds: float = 60) -> None:
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        assert time.monotonic() < deadline, f"no success within {timeout_seconds} s"
-        time.sleep(0.005)
 
 
 def generate_rows(row_count: int, seed: int) -> pd.DataFrame:

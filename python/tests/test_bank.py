@@ -1,13 +1,15 @@
 """Submissions, second runs and reads on a running consortium."""
 
 import re
+import shutil
+import signal
 import subprocess
 import sys
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from conftest import create_model, generate_rows, run_command, run_devnet, run_process
+from conftest import COMMAND, create_model, generate_rows, run_command, run_devnet, run_process
 from zkpot import Bank, Model, WaitTimeoutError
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "model_to_receipt.py"
@@ -91,3 +93,24 @@ def test_rolling_holdout_needs_no_separate_registration(benchmark, tmp_path, cap
             assert len(list(config.parent.glob("state/registrations/*/*.receipt"))) == 1
             for receipt in first, second:
                 assert bank.explain_receipt(receipt, wait=True)["rank"] == 1
+
+
+def test_interrupted_export_needs_no_cleanup(benchmark, tmp_path):
+    with run_devnet(tmp_path, benchmark, 1) as devnet:
+        config, export = devnet.allocate_config(), tmp_path / "export"
+        bank = Bank(config)
+        bank.explain_receipt(bank.submit(create_model(benchmark)), wait=True)
+        arguments = ["ledger", "export", "--config", config, "--output", export]
+        for interruption in signal.SIGINT, signal.SIGKILL:
+            # A fast export can end before the signal.
+            while True:
+                shutil.rmtree(export, ignore_errors=True)
+                with subprocess.Popen([COMMAND, *arguments]) as process:
+                    while process.poll() is None and not list(export.glob("benchmark-*")):
+                        pass
+                    process.send_signal(interruption)
+                if not (export / "manifest.zkm").exists():
+                    break
+            assert process.returncode == -interruption
+            run_command(*arguments)
+            run_command("audit", "--config", config, "--export", export)

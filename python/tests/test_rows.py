@@ -64,5 +64,6 @@ def test_saving_again_keeps_the_file_and_never_replaces_another(benchmark, tmp_p
             with pytest.raises(InputError, match="already exists"):
                 other.save(path)
         assert path.read_bytes() == content
-    expected = run_command("model", "evaluate", path, "--benchmark", tmp_path / "new/benchmark")
-    assert Model.load(path).evaluate(benchmark) == expected
+    options = "--benchmark", tmp_path / "new/benchmark", "--metric", "f1"
+    expected = run_command("model", "evaluate", path, *options)
+    assert Model.load(path).evaluate(benchmark, metric="f1") == expected

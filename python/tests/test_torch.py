@@ -1,10 +1,8 @@
-"""A PyTorch network. PyTorch is too large for every environment, so it is optional."""
+"""A PyTorch network."""
 
-import pytest
+import torch
 from conftest import generate_rows, split_labels
 from zkpot import Model
-
-torch = pytest.importorskip("torch")
 
 
 def test_network_gets_a_receipt_and_stays_in_training_mode(devnet, benchmark, benchmark_rows):

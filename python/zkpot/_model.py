@@ -98,13 +98,14 @@ class Model:
             path, passphrase, is_seed_replaceable=self.report is not None
         )
 
-    def evaluate(self, benchmark: Benchmark) -> dict[str, Any]:
+    def evaluate(self, benchmark: Benchmark, *, metric: str | None = None) -> dict[str, Any]:
         """Returns the JSON of `zkpot model evaluate`, with the score that a proof would state."""
-        report: dict[str, Any] = json.loads(self._native.evaluate(benchmark._native)[0])
+        report: dict[str, Any] = json.loads(self._native.evaluate(benchmark._native, metric)[0])
         return report
 
     def predict(self, benchmark: Benchmark) -> NDArray[np.bool_]:
         """Returns whether the integer model predicts the positive class, for each row."""
         import numpy as np
 
-        return np.frombuffer(self._native.evaluate(benchmark._native)[1], dtype=np.bool_).copy()
+        _, predictions = self._native.evaluate(benchmark._native, None)
+        return np.frombuffer(predictions, dtype=np.bool_).copy()

@@ -122,11 +122,18 @@ impl Model {
     }
 
     /// Returns the report, and the integer model's predictions as one byte for each row.
-    fn evaluate(&self, py: Python, benchmark: &Benchmark) -> PyResult<(String, Vec<u8>)> {
+    fn evaluate(
+        &self,
+        py: Python,
+        benchmark: &Benchmark,
+        metric: Option<&str>,
+    ) -> PyResult<(String, Vec<u8>)> {
+        let metric = metric.map(|text| parse_parameter("metric", text)).transpose()?;
         let (model_file, rows) = (Arc::clone(&self.file), Arc::clone(&benchmark.0));
         run_blocking(py, move || {
             let evaluation = rows.evaluate_model(&model_file).map_err(CreationError::from)?;
-            let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated());
+            let report =
+                ModelReport::new(&model_file, &evaluation, rows.is_estimated()).with_metric(metric);
             Ok((to_json(&report), evaluation.predictions.into_iter().map(u8::from).collect()))
         })
     }
