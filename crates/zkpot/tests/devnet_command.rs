@@ -3,8 +3,10 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
+use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
@@ -50,6 +52,22 @@ fn starts_stops_and_resumes_but_refuses_other_settings() {
     let (mut process, line) = start_devnet(directory.path(), "--json --banks 3");
     assert!(line.contains("--banks was 2"), "{line}");
     assert!(!process.wait().unwrap().success());
+}
+
+#[test]
+fn resumes_days_after_a_stop_in_its_first_round() {
+    let directory = tempfile::tempdir().unwrap();
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = Arc::new(population.generate_benchmark(0, 64, Benchmark::PUBLIC_SALT).unwrap());
+    let day = Duration::from_secs(86_400);
+    let mut consortium = Consortium::generate(KeySource::Seed(1), 1, 2, day, benchmark);
+    consortium.settings.timing.start_time_ms -= 2 * day.as_millis() as u64 + 60_000;
+    let (layout, launcher) = (Layout::new(directory.path().join("net")), Launcher::new("unused"));
+    drop(Devnet::create(layout, &consortium, ApiScheme::Http, launcher).unwrap());
+
+    let (process, line) = start_devnet(directory.path(), "--banks 2");
+    assert!(line.starts_with("ready: 1 validators, 2 banks"), "{line}");
+    stop_devnet(process);
 }
 
 #[test]

@@ -86,7 +86,9 @@ impl Arguments {
 
     fn open_devnet(&self) -> anyhow::Result<Devnet> {
         let layout = Layout::new(&self.directory);
-        let launcher = Launcher::new(get_program_path()?);
+        let mut launcher = Launcher::new(get_program_path()?);
+        // A devnet that was stopped in round 1 has no record when it resumes.
+        launcher.arguments.insert(1, "--allow-late-start".into());
         if !layout.get_genesis_path().exists() {
             return Ok(Devnet::create(
                 layout,
