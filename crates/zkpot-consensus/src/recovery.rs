@@ -85,9 +85,15 @@ pub(crate) struct Recovery {
     answers: BTreeMap<PublicKey, ReceivedAnswer>,
     retry: Backoff,
     last_relay: Option<PublicKey>,
+    /// Recovery does not end before this round is final.
+    max_reported_round: Round,
 }
 
 impl Recovery {
+    pub fn new(max_reported_round: Round) -> Self {
+        Self { max_reported_round, ..Self::default() }
+    }
+
     /// Asks `peer`, whose link has just become usable, unless it has answered.
     pub fn handle_link_reset(&self, peer: PublicKey, context: &mut Context) {
         if !self.answers.contains_key(&peer) {
@@ -138,7 +144,9 @@ impl Recovery {
             self.answers.iter().filter(|(_, received)| received.is_complete(rounds)).collect();
         let has_answered = |key: &PublicKey| complete_answers.contains_key(key);
         let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
-        if rounds.iter().all(|round| round.scope.is_quorum(is_counted)) {
+        // Rule R4: a quorum that has lost a reported record must not decide its round again.
+        let has_reported_rounds = rounds.get_next().scope.get_round() > self.max_reported_round;
+        if has_reported_rounds && rounds.iter().all(|round| round.scope.is_quorum(is_counted)) {
             for ReceivedAnswer { answer, .. } in complete_answers.values() {
                 for (number, summary) in answer.iterate_summaries() {
                     if let Some((round, manifest)) =

@@ -45,12 +45,18 @@ impl Replica {
         state: DurableState,
         now: Timestamp,
     ) -> Self {
-        let DurableState { ledger, reporting_state, journal, stored_transactions } = state;
+        let DurableState {
+            ledger,
+            reporting_state,
+            journal,
+            stored_transactions,
+            max_reported_round,
+        } = state;
         let (final_round, reported_round) = (ledger.get_round(), reporting_state.reported_round);
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
-            recovery: Some(Recovery::default()),
+            recovery: Some(Recovery::new(max_reported_round)),
             catch_up: CatchUp::default(),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             reporter: Reporter::new(reporting_state, final_round, &journal),

@@ -85,6 +85,8 @@ pub struct DurableState {
     pub journal: Vec<(Round, JournalEntry)>,
     /// The keys of the stored transactions of those rounds.
     pub stored_transactions: Vec<(Round, TransactionId)>,
+    /// The highest round that was ever reported. It exceeds the ledger's after damage to a record.
+    pub max_reported_round: Round,
 }
 
 impl DurableState {
@@ -95,6 +97,7 @@ impl DurableState {
             reporting_state: ReportingState::default(),
             journal: Vec::new(),
             stored_transactions: Vec::new(),
+            max_reported_round: 0,
         }
     }
 }
@@ -251,6 +254,7 @@ impl MemoryStorage {
                 .range(first_open_key..)
                 .map(|(key, _)| *key)
                 .collect(),
+            max_reported_round: self.reporting_state.reported_round,
         }
     }
 }

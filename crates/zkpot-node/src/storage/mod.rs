@@ -63,6 +63,14 @@ impl Store {
         let Snapshot { ledger, mut reporting_state, open_transactions, .. } =
             self.head.lock().snapshot.clone();
         // After damage to a record, the ledger ends before it.
+        let max_reported_round = reporting_state.reported_round;
+        if max_reported_round > ledger.get_round() {
+            let round = ledger.get_round() + 1;
+            tracing::error!(
+                round,
+                "a reported record is damaged; recovery needs a peer that has it"
+            );
+        }
         reporting_state.reported_round = reporting_state.reported_round.min(ledger.get_round());
         reporting_state.backfilled_round = reporting_state.backfilled_round.min(ledger.get_round());
         let journal = (self.read_journal()?.into_iter())
@@ -74,7 +82,13 @@ impl Store {
                 stored_transactions.push((round, id));
             }
         }
-        Ok(DurableState { ledger, reporting_state, journal, stored_transactions })
+        Ok(DurableState {
+            ledger,
+            reporting_state,
+            journal,
+            stored_transactions,
+            max_reported_round,
+        })
     }
 
     pub fn get_genesis(&self) -> &Arc<Configuration> {

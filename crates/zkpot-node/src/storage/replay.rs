@@ -115,7 +115,9 @@ impl Store {
             let (snapshot, Item { key, location, value }) = (&mut head.snapshot, *item);
             match key {
                 Key::Journal(round) => snapshot.journal.push((round, location)),
-                Key::ReportingState => snapshot.reporting_state = decode_value(value, location)?,
+                Key::ReportingState => {
+                    snapshot.set_reporting_state(decode_value(value, location)?);
+                }
                 Key::Transaction(round, id) if round > snapshot.ledger.get_round() => {
                     snapshot.open_transactions.insert((round, id), location);
                 }
@@ -165,15 +167,19 @@ impl Head {
 }
 
 impl Snapshot {
+    /// After a gap the replica reports from the gap on again, but recovery needs the highest round.
+    fn set_reporting_state(&mut self, state: ReportingState) {
+        let reported_round = state.reported_round.max(self.reporting_state.reported_round);
+        self.reporting_state = ReportingState { reported_round, ..state };
+    }
+
     fn apply_checkpoint(&mut self, checkpoint: Checkpoint) {
         let round = checkpoint.ledger.get_round();
         // The run that wrote it may have skipped a record that is readable now.
         if round >= self.ledger.get_round() {
-            Checkpoint {
-                ledger: self.ledger,
-                reporting_state: self.reporting_state,
-                activation_rounds: self.activation_rounds,
-            } = checkpoint;
+            (self.ledger, self.activation_rounds) =
+                (checkpoint.ledger, checkpoint.activation_rounds);
+            self.set_reporting_state(checkpoint.reporting_state);
         }
         self.open_transactions.retain(|(other_round, _), _| *other_round > round);
         self.journal.clear();

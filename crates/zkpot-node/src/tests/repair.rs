@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use zkpot_api::ErrorCode;
@@ -311,4 +311,26 @@ fn finalizes_the_round_after_losing_an_admission_that_its_manifest_lists() {
     flip_bit_in(&path, &transaction.get_header().get_submission().unwrap().commitment.0);
     (0..3).for_each(|index| cluster.start_node(index));
     assert_eq!(cluster.finalize_round(5).record.entries.len(), 1);
+}
+
+#[test]
+fn a_quorum_that_has_lost_a_reported_record_waits_for_a_validator_that_has_it() {
+    let mut cluster = TestCluster::start(4);
+    let history = History::create(&cluster);
+    (0..4).for_each(|index| cluster.stop_node(index));
+    for index in 0..3 {
+        let log_path = cluster.get_path(&format!("data-{index}/log/000000.log"));
+        flip_bit_in(&log_path, &history.records[0].record.header.entries_root.0);
+        fs::remove_file(cluster.get_path(&format!("data-{index}/index.redb"))).unwrap();
+    }
+    (0..3).for_each(|index| cluster.start_node(index));
+    // A quorum that had recovered would finalize round 1 again once rule W2's 5 s have passed.
+    let (endpoint, end_time) = (cluster.connect_to(0), Instant::now() + Duration::from_secs(7));
+    while Instant::now() < end_time {
+        let request = endpoint.fetch_record(RoundSelector::Number(1), Duration::ZERO);
+        assert_eq!(cluster.expect_code(request), ErrorCode::Recovering);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    cluster.start_nodes(0..4);
+    wait_until(|| history.is_served(&cluster));
 }

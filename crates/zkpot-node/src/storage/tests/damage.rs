@@ -84,6 +84,20 @@ fn keeps_the_journal_of_the_open_rounds_after_a_missing_record() {
 }
 
 #[test]
+fn remembers_the_highest_reported_round_after_a_missing_record() {
+    let scenario = Scenario::new(6);
+    let disk = build_disk(&scenario, 0);
+    let record_offset = list_frame_offsets(&scenario)[5];
+    disk.edit_file(LOG, |bytes| bytes[record_offset] ^= 1);
+    for _ in 0..2 {
+        let writer = scenario.open_writer(&disk).unwrap();
+        let state = writer.get_store().load_state().unwrap();
+        assert_eq!((state.ledger.get_round(), state.max_reported_round), (1, 6));
+        writer.commit_writes(vec![Write::ReportingState(state.reporting_state)], || {}).unwrap();
+    }
+}
+
+#[test]
 fn keeps_repairs_and_the_journal_through_a_power_loss_and_a_lost_index() {
     let scenario = Scenario::new(3);
     let expected = scenario.compute_expected(scenario.batches.len());

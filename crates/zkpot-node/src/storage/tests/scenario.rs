@@ -28,6 +28,10 @@ impl Content {
     #[track_caller]
     pub fn assert_subset_of(&self, expected: &Self) {
         assert_eq!((&self.ledger, &self.records), (&expected.ledger, &expected.records));
+        assert_eq!(self.reporting_state, expected.reporting_state);
+        assert!(
+            self.stored_transactions.iter().all(|id| expected.stored_transactions.contains(id))
+        );
         assert!(self.journal.iter().all(|entry| expected.journal.contains(entry)));
         let mut pairs = self.transactions.iter().zip(&expected.transactions);
         assert!(pairs.all(|(actual, expected)| actual.is_none() || actual == expected));
@@ -135,7 +139,7 @@ impl Scenario {
 }
 
 fn build_content(
-    DurableState { ledger, reporting_state, journal, stored_transactions }: DurableState,
+    DurableState { ledger, reporting_state, journal, stored_transactions, .. }: DurableState,
     records: Vec<Option<FinalRecord>>,
     transactions: Vec<Option<Transaction>>,
 ) -> Content {
