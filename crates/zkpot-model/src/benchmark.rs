@@ -21,6 +21,11 @@ pub enum BenchmarkError {
     FractionCount { expected: usize, actual: usize },
     #[error("the feature value {value} at row index {row_index} is outside its column's range")]
     FeatureRange { row_index: usize, value: i16 },
+    #[error(
+        "the benchmark would have {actual} bytes, over the limit of {}; use fewer rows or columns",
+        Benchmark::MAX_LENGTH
+    )]
+    FileLength { actual: u64 },
 }
 
 /// Quantized rows with their labels (`true` is the positive class).
@@ -70,6 +75,7 @@ impl Benchmark {
         if fractions.len() != expected {
             return Err(BenchmarkError::FractionCount { expected, actual: fractions.len() });
         }
+        check_file_length(&schema, labels.len())?;
         for (row_index, row) in features.chunks_exact(schema.get_feature_count()).enumerate() {
             let mut cells = row.iter().zip(schema.get_columns());
             if let Some((&value, _)) = cells.find(|cell| !cell.1.is_valid_code(to_code(*cell.0))) {
@@ -172,6 +178,16 @@ impl Benchmark {
     }
 }
 
+/// Keeps a benchmark from being created that no validator could read.
+fn check_file_length(schema: &FeatureSchema, row_count: usize) -> Result<(), BenchmarkError> {
+    /// The header, the salt, the three lengths and the checksum.
+    const FIXED_LENGTH: usize = 12 + 32 + 12 + 32;
+    let row_length = 2 * (schema.get_feature_count() + schema.get_fraction_count()) + 1;
+    let schema_length = borsh::object_length(schema).expect("a schema has a Borsh encoding");
+    let actual = (FIXED_LENGTH + schema_length + row_count * row_length) as u64;
+    (actual <= Benchmark::MAX_LENGTH).then_some(()).ok_or(BenchmarkError::FileLength { actual })
+}
+
 /// Omits the salt and the rows, which are secret until a holdout benchmark is released.
 impl fmt::Debug for Benchmark {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -205,7 +221,7 @@ impl FileFormat for Benchmark {
     const NAME: &'static str = "benchmark";
     const MAGIC: [u8; 8] = *b"ZKPOTBEN";
     const VERSION: u32 = 2;
-    const MAX_LENGTH: u64 = (MAX_ROW_COUNT * (2 * 128 + 1) + (1 << 16)) as u64;
+    const MAX_LENGTH: u64 = 640 << 20;
 
     fn get_version(&self) -> u32 {
         self.schema.get_format_version()
@@ -278,6 +294,17 @@ mod tests {
         assert_ne!(first.get_digest(), second.get_digest());
         assert_eq!(Benchmark::decode_file(&second.encode_file()).unwrap(), second);
         assert_eq!(second.select_rows(&[0], [0; 32]).unwrap(), second);
+    }
+
+    #[test]
+    fn length_limit_is_that_of_the_file() {
+        let columns = (0..512).map(|index| FeatureColumn::new_numeric(index.to_string(), 0.0, 1.0));
+        let schema = FeatureSchema::new(columns.collect(), "label".into()).unwrap();
+        let first_row = Benchmark::new(schema.clone(), [0; 32], vec![0; 512], vec![true]).unwrap();
+        let row_count = 1 + (Benchmark::MAX_LENGTH as usize - first_row.encode_file().len()) / 1025;
+        let results =
+            [row_count, row_count + 1].map(|count| check_file_length(&schema, count).is_ok());
+        assert_eq!(results, [true, false]);
     }
 
     #[test]

@@ -33,6 +33,7 @@ pub struct FidelityError {
     changed_row_count: usize,
     flagged_row_count: usize,
     is_estimated: bool,
+    is_format_1: bool,
     losses: Vec<ColumnLoss>,
 }
 
@@ -88,6 +89,7 @@ pub fn check_fidelity(
         changed_row_count,
         flagged_row_count,
         is_estimated: original_values.is_none(),
+        is_format_1: benchmark.get_schema().get_format_version() == 1,
         losses,
     })
 }
@@ -252,7 +254,7 @@ fn compute_rounding_errors(mut weights: Array2<f64>, bits: u32) -> Array2<f64> {
 
 impl fmt::Display for FidelityError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { changed_row_count, flagged_row_count, is_estimated, losses } = self;
+        let Self { changed_row_count, flagged_row_count, is_estimated, is_format_1, losses } = self;
         let qualifier = if *is_estimated { "an estimated " } else { "" };
         writeln!(
             formatter,
@@ -260,6 +262,9 @@ impl fmt::Display for FidelityError {
              the {flagged_row_count} rows that either flags; the limit is 1 in {FLAGGED_ROWS_PER_CHANGE}"
         )?;
         losses.iter().try_for_each(|loss| writeln!(formatter, "  {loss}"))?;
+        if *is_format_1 {
+            writeln!(formatter, "A new feature schema would keep missing values and heavy tails.")?;
+        }
         if *is_estimated {
             writeln!(
                 formatter,

@@ -97,7 +97,11 @@ impl<'a> Interpreter<'a> {
     pub fn run_node(&mut self, proto: &'a NodeProto) -> Result<(), OnnxError> {
         let mut failure_index =
             proto.inputs.iter().filter_map(|name| self.find_failure(name)).min();
-        if failure_index.is_none()
+        // A conjunction with a false constant needs no other input.
+        if proto.operator == "And" && failure_index.is_some() && self.define_outputs(proto).is_ok()
+        {
+            return Ok(());
+        } else if failure_index.is_none()
             && let Err(cause) = self.define_outputs(proto)
         {
             let is_fatal = matches!(cause, NodeError::TooLarge { .. });

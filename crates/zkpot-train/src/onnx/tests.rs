@@ -138,7 +138,7 @@ fn unsupported_graphs_name_the_node_and_the_cause() {
 
 const OPERATORS: &str = "Identity Constant Cast CastLike Dropout Add Sub Mul Div Neg Sqrt Pow Equal Not Where \
     BatchNormalization MatMul Gemm Relu Max Min Clip Shape Reshape Flatten Squeeze Unsqueeze Transpose Concat Gather \
-    Slice Sigmoid Softmax Exp Log Abs ReduceSum ReduceLogSumExp ArgMax Greater Round IsNaN IsInf";
+    Slice Sigmoid Softmax Exp Log Abs ReduceSum ReduceLogSumExp ArgMax Greater Round IsNaN IsInf And";
 const ML_OPERATORS: &str = "Imputer Scaler FeatureVectorizer ArrayFeatureExtractor LinearClassifier SVMClassifier \
     Normalizer Binarizer ZipMap OneHotEncoder LabelEncoder";
 const ATTRIBUTE_NAMES: &str = "axis axes perm shape start end starts ends steps keepdims to transA transB value_ints \

@@ -10,6 +10,9 @@ use super::error::abbreviate_text;
 use super::{CellError, TableErrorKind, TableOptions, TableSummary};
 use crate::{Dataset, QuantizedDataset};
 
+/// With more features than this, the row limit shrinks so that the number of cells does not grow.
+const FULL_ROW_LENGTH: usize = 256;
+
 pub(super) struct Rows<T> {
     pub summary: TableSummary,
     feature_names: Vec<String>,
@@ -53,8 +56,10 @@ impl<T: Clone + Default> Rows<T> {
         row_count: usize,
         options: &TableOptions,
     ) -> Result<(), TableErrorKind> {
-        if row_count > options.max_row_count - self.labels.len() {
-            return Err(TableErrorKind::TooManyRows { max: options.max_row_count });
+        let max = options.max_row_count.saturating_mul(FULL_ROW_LENGTH)
+            / self.feature_names.len().max(FULL_ROW_LENGTH);
+        if row_count > max - self.labels.len() {
+            return Err(TableErrorKind::TooManyRows { max });
         }
         Ok(())
     }

@@ -15,13 +15,19 @@ use crate::Workspace;
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../zkpot-train/tests/fixtures");
 
 impl Workspace {
-    /// Has the files of `directory`, and the benchmark `public` of its rows.
-    pub fn with_fixtures(directory: &str) -> Self {
+    /// Has the files of `directory`.
+    pub fn copy_fixtures(directory: &str) -> Self {
         let workspace = Self(tempfile::tempdir().unwrap());
         for entry in fs::read_dir(Path::new(FIXTURES).join(directory)).unwrap().map(Result::unwrap)
         {
             fs::copy(entry.path(), workspace.0.path().join(entry.file_name())).unwrap();
         }
+        workspace
+    }
+
+    /// Has the files of `directory`, and the benchmark `public` of its rows.
+    pub fn with_fixtures(directory: &str) -> Self {
+        let workspace = Self::copy_fixtures(directory);
         workspace
             .run_command("benchmark create rows.csv --label-column fraud --output public")
             .unwrap();

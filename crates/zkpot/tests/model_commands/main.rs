@@ -1,6 +1,7 @@
 //! The `benchmark` and `model` commands, run as processes.
 
 mod import;
+mod tables;
 mod threshold;
 
 use std::collections::BTreeSet;

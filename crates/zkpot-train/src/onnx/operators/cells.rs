@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use zkpot_model::normalize_category;
 
+use super::layout::gather_elements;
 use crate::forest::{MISSING_SPELLINGS, is_missing_spelling};
 use crate::onnx::data_type::DataType;
 use crate::onnx::element::Element;
@@ -69,6 +70,41 @@ pub(super) fn encode_labels(node: &mut Node) -> Result<Tensor, NodeError> {
         )?)?;
         sum.list_elements()[0].add_element(default)
     })
+}
+
+/// Evaluates `Gather`. If the indexes are categories, it is an embedding, whose vector for an unseen or
+/// missing category is zero.
+pub(super) fn gather_or_embed(node: &mut Node) -> Result<Tensor, NodeError> {
+    let (table, indexes, axis) =
+        (node.load_input(0)?, node.load_input(1)?, node.get_integer("axis", 0));
+    let variables = &mut node.interpreter.variables;
+    let is_embedding = indexes.elements.iter().any(|index| is_integer_category(variables, index));
+    let (&[row_count, width], 0, true) = (table.get_shape(), axis, is_embedding) else {
+        return gather_elements(&table, &indexes, axis);
+    };
+    let shape = [indexes.get_shape(), &[width]].concat();
+    count_elements(&shape, row_count)?;
+    let keys = Vec::from_iter((0..row_count).map(|index| Element::Number(index as f64)));
+    let mut elements = Vec::new();
+    for index in &indexes.elements {
+        let flags = Tensor::from_elements(
+            vec![row_count],
+            match_categories(variables, index, &keys)?,
+            table.data_type,
+        )?;
+        elements.extend(flags.multiply_matrix(&table)?.list_elements());
+    }
+    Tensor::from_elements(shape, elements, table.data_type)
+}
+
+/// Returns whether `element` is the value of a column whose categories are integers.
+pub(super) fn is_integer_category(variables: &Variables, element: &Element) -> bool {
+    let form = element.as_affine_form().filter(|form| form.bias == 0.0);
+    let Some((column_index, 1.0)) = form.and_then(|form| variables.find_value(form)) else {
+        return false;
+    };
+    let categories = variables.get_column(column_index).get_categories();
+    categories.is_some_and(|names| names.iter().all(|name| name.parse::<i64>().is_ok()))
 }
 
 /// Returns the first of the attributes `names` that is not empty, with its index.
@@ -149,6 +185,16 @@ pub(super) fn test_infinite(node: &mut Node) -> Result<Tensor, NodeError> {
             .then_some(false.into())
             .ok_or(unsupported::NONLINEAR)
     })
+}
+
+/// Evaluates `And` of a false constant. `torch.nan_to_num` combines `IsInf` with a comparison of
+/// every feature, which has no symbolic value.
+pub(super) fn conjoin_inputs(node: &mut Node) -> Result<Tensor, NodeError> {
+    let is_false = |input: &Tensor| input.elements.iter().all(|element| *element == false.into());
+    (0..2)
+        .filter_map(|index| node.load_input(index).ok())
+        .find(is_false)
+        .ok_or(unsupported::NONLINEAR)
 }
 
 /// Returns whether `element` is 1 for some categories or for a missing value of one cell, and else 0.

@@ -1,6 +1,6 @@
 //! Operators that act on each element after broadcasting.
 
-use super::cells::{is_cell_flag, replace_cells};
+use super::cells::{is_cell_flag, is_integer_category, replace_cells};
 use crate::onnx::data_type::DataType;
 use crate::onnx::element::{Comparison, Element};
 use crate::onnx::error::{NodeError, unsupported};
@@ -34,8 +34,12 @@ pub(super) fn cast_input(node: &mut Node) -> Result<Tensor, NodeError> {
         || NodeError::DataType { name: node.proto.inputs[0].clone(), data_type: code };
     let target_type = DataType::from_repr(code).ok_or_else(unsupported_type)?;
     let is_from_float = tensor.data_type.is_float();
-    let is_flag = |element: &Element| is_cell_flag(&node.interpreter.variables, element);
-    if target_type != DataType::String && tensor.elements.iter().all(is_flag) {
+    let variables = &node.interpreter.variables;
+    let is_exact = |element: &Element| {
+        is_cell_flag(variables, element)
+            || target_type == DataType::Int64 && is_integer_category(variables, element)
+    };
+    if target_type != DataType::String && tensor.elements.iter().all(is_exact) {
         return Ok(tensor.with_type(target_type));
     }
     let tensor = match target_type {

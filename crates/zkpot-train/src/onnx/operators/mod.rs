@@ -83,6 +83,7 @@ fn evaluate_standard_operator(node: &mut Node, operator: &str) -> Result<Tensor,
             &node.load_input(0)?,
             &Tensor::from_scalar(0.0, DataType::Boolean),
         ),
+        "And" => cells::conjoin_inputs(node),
         "IsNaN" => cells::test_missing(node),
         "IsInf" => cells::test_infinite(node),
         "Where" => elementwise::select_branches(node),
@@ -96,11 +97,7 @@ fn evaluate_standard_operator(node: &mut Node, operator: &str) -> Result<Tensor,
         "Concat" => {
             layout::concatenate_tensors(&node.load_all_inputs()?, node.get_integer("axis", 1))
         }
-        "Gather" => layout::gather_elements(
-            &node.load_input(0)?,
-            &node.load_input(1)?,
-            node.get_integer("axis", 0),
-        ),
+        "Gather" => cells::gather_or_embed(node),
         "Slice" => layout::slice_tensor(node),
 
         "Softmax" => {
