@@ -1,13 +1,17 @@
 //! The labelled rows on which models are scored.
 
 use std::slice::ChunksExact;
+use std::sync::OnceLock;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 use zkpot_files::{FileErrorKind, FileFormat};
 
-use crate::{FeatureSchema, MAX_ROW_COUNT, to_code, to_decoding_error};
+use crate::{
+    FeatureSchema, InputOptions, MAX_FORMAT_1_FEATURE_COUNT, MAX_ROW_COUNT, NetworkInputs, to_code,
+    to_decoding_error,
+};
 
 /// An invalid [`Benchmark`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,7 +33,7 @@ pub enum BenchmarkError {
 }
 
 /// Quantized rows with their labels (`true` is the positive class).
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Benchmark {
     schema: FeatureSchema,
     salt: [u8; 32],
@@ -38,7 +42,16 @@ pub struct Benchmark {
     fractions: Vec<i16>,
     positive_count: usize,
     digest: [u8; 32],
+    plain_inputs: OnceLock<Option<Vec<i16>>>,
 }
+
+impl PartialEq for Benchmark {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for Benchmark {}
 
 impl Benchmark {
     /// The salt of a public benchmark. A holdout benchmark has a random salt, so that its digest
@@ -83,8 +96,16 @@ impl Benchmark {
             }
         }
         let positive_count = labels.iter().filter(|&&label| label).count();
-        let mut benchmark =
-            Self { schema, salt, features, labels, fractions, positive_count, digest: [0; 32] };
+        let mut benchmark = Self {
+            schema,
+            salt,
+            features,
+            labels,
+            fractions,
+            positive_count,
+            digest: [0; 32],
+            plain_inputs: OnceLock::new(),
+        };
         benchmark.digest = benchmark.compute_digest();
         Ok(benchmark)
     }
@@ -165,6 +186,22 @@ impl Benchmark {
     /// Returns the fractions of the columns that have them, in row-major order.
     pub fn get_fractions(&self) -> &[i16] {
         &self.fractions
+    }
+
+    /// Returns the inputs of a network without options in row-major order, unless there are more
+    /// than format 1 allows. They are computed once, so that such a network costs the same in both formats.
+    pub fn get_plain_inputs(&self) -> Option<&[i16]> {
+        if self.schema.get_format_version() == 1 {
+            return Some(&self.features);
+        }
+        let compute_inputs = || {
+            let inputs = NetworkInputs::new(&self.schema, InputOptions::default());
+            let blocks = self.features.chunks(self.get_feature_count() << 12);
+            let values = blocks.flat_map(|block| inputs.compute_rows(block, &[]));
+            (inputs.get_inputs().len() <= MAX_FORMAT_1_FEATURE_COUNT)
+                .then(|| values.map(|value| value as i16).collect())
+        };
+        self.plain_inputs.get_or_init(compute_inputs).as_deref()
     }
 
     /// Returns the label of each row.

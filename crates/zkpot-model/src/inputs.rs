@@ -17,6 +17,8 @@ pub const INPUT_UNIT: i32 = 256;
 pub const WIDE_INPUT_SCALE: i32 = 1 << 10;
 /// The magnitude bits of a wide network's inputs, which reach eight times further.
 pub const WIDE_INPUT_BITS: u32 = 26;
+/// The number of rows whose cells and inputs stay in the L1 cache while the inputs take turns.
+const TILE_ROW_COUNT: usize = 128;
 const MAX_WIDE_MAGNITUDE: i32 = (MAX_FEATURE_MAGNITUDE as i32) << 13;
 
 /// Which inputs a network has besides the values and the categories, and at what precision.
@@ -122,8 +124,9 @@ impl NetworkInputs {
     }
 
     /// Returns the inputs at `indexes`.
-    pub fn select_inputs(&self, indexes: Range<usize>) -> Self {
-        Self { schema: self.schema.clone(), inputs: self.inputs[indexes].into(), ..*self }
+    pub fn select_inputs(&self, indexes: impl IntoIterator<Item = usize>) -> Self {
+        let inputs = indexes.into_iter().map(|index| self.inputs[index]).collect();
+        Self { schema: self.schema.clone(), inputs, ..*self }
     }
 
     /// Returns the inputs in their order.
@@ -151,10 +154,34 @@ impl NetworkInputs {
     }
 
     /// Returns the inputs of whole rows of `features`, in row-major order. Narrow inputs do not read
-    /// `fractions`. Each input reads a table, so about a thousand rows at a time are fastest.
+    /// `fractions`.
     pub fn compute_rows(&self, features: &[i16], fractions: &[i16]) -> Vec<i32> {
+        let (feature_count, fraction_count) =
+            (self.schema.get_feature_count(), self.schema.get_fraction_count());
+        let mut values = vec![0; features.len() / feature_count * self.inputs.len()];
+        let tiles = values.chunks_mut(TILE_ROW_COUNT * self.inputs.len().max(1));
+        for (index, (values, features)) in
+            tiles.zip(features.chunks(TILE_ROW_COUNT * feature_count)).enumerate()
+        {
+            self.compute_tile(
+                values,
+                features,
+                fractions.get(index * TILE_ROW_COUNT * fraction_count..).unwrap_or_default(),
+                fraction_count,
+            );
+        }
+        values
+    }
+
+    /// Computes one input after another. `fractions` may continue after the rows.
+    fn compute_tile(
+        &self,
+        values: &mut [i32],
+        features: &[i16],
+        fractions: &[i16],
+        fraction_count: usize,
+    ) {
         let (columns, input_count) = (self.schema.get_columns(), self.inputs.len());
-        let mut values = vec![0; features.len() / columns.len() * input_count];
         let scale = if self.is_wide { WIDE_INPUT_SCALE } else { 1 };
         for (index, &Input { column_index, kind }) in self.inputs.iter().enumerate() {
             let column = &columns[column_index];
@@ -168,11 +195,10 @@ impl NetworkInputs {
                     continue;
                 }
                 InputKind::Value if self.is_wide && column.has_fractions() => {
-                    let count_fractions =
-                        |end| columns[..end].iter().filter(|c| c.has_fractions()).count();
-                    let rows = fractions.chunks_exact(count_fractions(columns.len()));
-                    let fraction_index = count_fractions(column_index);
-                    assert_eq!(rows.len(), cells.len(), "rows of fractions");
+                    let fraction_index =
+                        columns[..column_index].iter().filter(|c| c.has_fractions()).count();
+                    let rows = fractions.chunks_exact(fraction_count);
+                    assert!(rows.len() >= cells.len(), "rows of fractions");
                     for ((value, code), row) in cells.zip(rows) {
                         *value = CellFunction::WideValue.compute_input(
                             column,
@@ -194,7 +220,6 @@ impl NetworkInputs {
                 });
             cells.for_each(|(value, code)| *value = table[usize::from(code)].wrapping_mul(scale));
         }
-        values
     }
 }
 
@@ -258,7 +283,7 @@ pub fn compute_logarithm(value: f64) -> i32 {
     for _ in 0..INPUT_UNIT.ilog2() {
         mantissa *= mantissa;
         let bit = i32::from(mantissa >= 2.0);
-        (logarithm, mantissa) = (2 * logarithm + bit, mantissa / f64::from(1 + bit));
+        (logarithm, mantissa) = (2 * logarithm + bit, mantissa * [1.0, 0.5][bit as usize]);
     }
     if value < 0.0 { -logarithm } else { logarithm }
 }

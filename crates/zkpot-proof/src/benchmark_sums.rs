@@ -18,6 +18,9 @@ use crate::multilinear::build_eq_table;
 /// A wide input is summed as two limbs with the magnitude of a narrow one.
 pub(crate) const INPUT_LIMB_BITS: u32 = FEATURE_BITS - 1;
 const _: () = assert!(WIDE_INPUT_BITS == 2 * INPUT_LIMB_BITS);
+/// The inputs that are computed and summed together. Their cells fill one cache line of each row, and
+/// their tables stay in the cache.
+const STRIP_INPUT_COUNT: usize = 32;
 /// The labels are read as a matrix with this many column bits.
 const LABEL_COLUMN_BITS: usize = 7;
 const BLOCK_BITS: usize = 11;
@@ -63,10 +66,20 @@ impl BenchmarkSums for Benchmark {
     fn sum_features(&self, options: InputOptions, point: &[Field]) -> Vec<Field> {
         let inputs = NetworkInputs::new(self.get_schema(), options);
         let (row_count, block_length) = (self.get_row_count(), 1 << BLOCK_BITS);
-        let blocks = (0..row_count).step_by(block_length).map(|start| {
-            compute_input_limbs(self, &inputs, start..row_count.min(start + block_length))
-        });
-        sum_columns(blocks, inputs.get_inputs().len(), point)
+        let input_count = inputs.get_inputs().len();
+        if let Some(values) = options.is_default().then(|| self.get_plain_inputs()).flatten() {
+            let blocks = values.chunks(block_length * input_count).map(|block| vec![block.into()]);
+            return sum_columns(blocks, input_count, point);
+        }
+        let sum_strip = |first_input: usize| {
+            let strip =
+                inputs.select_inputs(first_input..input_count.min(first_input + STRIP_INPUT_COUNT));
+            let blocks = (0..row_count).step_by(block_length).map(|start| {
+                compute_input_limbs(self, &strip, start..row_count.min(start + block_length))
+            });
+            sum_columns(blocks, strip.get_inputs().len(), point)
+        };
+        (0..input_count).step_by(STRIP_INPUT_COUNT).flat_map(sum_strip).collect()
     }
 
     fn sum_labels(&self, point: &[Field]) -> Field {
@@ -79,7 +92,8 @@ impl BenchmarkSums for Benchmark {
 }
 
 /// Returns the `inputs` of the rows at `row_indexes`, as one row-major matrix for each limb: one if
-/// they are narrow, and the low and the high limb if they are wide.
+/// they are narrow, and the low and the high limb if they are wide. In format 1, `inputs` must be
+/// all of them.
 pub(crate) fn compute_input_limbs<'a>(
     benchmark: &'a Benchmark,
     inputs: &NetworkInputs,

@@ -5,6 +5,7 @@
 //! either, and [`check_fidelity`] compares the result with its source. [`SyntheticPopulation`]
 //! generates a benchmark and a private data set per bank from a seed.
 
+mod batches;
 mod dataset;
 mod fidelity;
 mod float_model;

@@ -8,17 +8,15 @@ use ndarray::{Array, Array1, Array2, Axis, Dimension, Zip};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zkpot_model::{
-    Architecture, ArchitectureError, ForestShapeError, InputKind, InputOptions, MISSING_CODE,
-    NetworkInputs, to_feature,
-};
+use rayon::prelude::*;
+use zkpot_model::{Architecture, ArchitectureError, ForestShapeError};
 
-use crate::schema_fitting::STEPS_PER_DEVIATION;
+use crate::batches::{Batch, BatchReader, choose_input_options};
 use crate::{FloatLayer, FloatModel, FloatModelError, QuantizedDataset, SourceForestError};
 
 pub(crate) const BATCH_SIZE: usize = 256;
-/// About the standard deviation of a heavy-tailed column's logarithm, in doublings.
-const LOGARITHM_DEVIATION: f64 = 3.0;
+/// The number of batches that other threads read while one thread applies the previous ones.
+const PREFETCHED_BATCH_COUNT: usize = 32;
 const WEIGHT_DECAY: f32 = 0.05;
 const DEFAULT_EPOCH_COUNT: usize = 20;
 /// A small data set needs more than the default epochs to converge, and a large one needs fewer.
@@ -102,7 +100,7 @@ pub struct TrainingOptions {
     pub seed: u64,
 }
 
-/// Trains a model on one thread. The same inputs give the same model on the same processor type.
+/// Trains a model. The same inputs give the same model on the same processor type.
 pub fn train_model(
     dataset: &QuantizedDataset,
     options: &TrainingOptions,
@@ -119,102 +117,39 @@ pub fn train_model(
     };
 
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-    let mut network = Network::new(&architecture, (prior_odds * positive_weight).ln(), &mut rng);
-    let mut reader = BatchReader::new(dataset, input_options, positive_weight);
+    let reader = BatchReader::new(dataset, input_options, positive_weight);
+    let trained_architecture = Architecture::new(reader.get_input_count(), &options.hidden_widths)?;
+    let mut network =
+        Network::new(&trained_architecture, (prior_odds * positive_weight).ln(), &mut rng);
     let mut row_order: Vec<usize> = (0..row_count).collect();
-    for step in 0..step_count {
+    let mut step_indexes = (0..step_count).map(|step| {
         let batch_index = step % batch_count;
         if batch_index == 0 {
             row_order.shuffle(&mut rng);
         }
         let [start, end] =
             [batch_index, batch_index + 1].map(|index| index * row_count / batch_count);
-        network.apply_batch(
-            reader.read_batch(&row_order[start..end]),
-            AdamStep::new(step, step_count),
-        );
-    }
-    Ok(network.into_model(&reader.list_used_scales(), input_options)?)
-}
-
-/// Adds missing flags if a number is missing, and logarithms if a column is heavy-tailed.
-fn choose_input_options(dataset: &QuantizedDataset) -> InputOptions {
-    let columns = dataset.schema.get_columns();
-    let has_missing_number = |row: ndarray::ArrayView1<i16>| {
-        let mut cells = row.iter().zip(columns);
-        cells.any(|(&feature, column)| {
-            feature == to_feature(MISSING_CODE) && column.get_categories().is_none()
-        })
-    };
-    InputOptions {
-        has_missing_flags: dataset.features.rows().into_iter().any(has_missing_number),
-        has_logarithms: dataset.schema.get_fraction_count() > 0,
-        is_wide: false,
-    }
-}
-
-struct Batch {
-    /// The inputs in standard deviations.
-    inputs: Array2<f32>,
-    /// The label and loss weight of each row.
-    targets: Vec<(f32, f32)>,
-}
-
-struct BatchReader<'a> {
-    dataset: &'a QuantizedDataset,
-    inputs: NetworkInputs,
-    /// Converts each input to standard deviations; 0 for the logarithm of a column without a heavy tail.
-    scales: Vec<f64>,
-    /// For each input, the bitwise or of its values so far.
-    input_bits: Vec<i32>,
-    positive_weight: f32,
-}
-
-impl<'a> BatchReader<'a> {
-    fn new(dataset: &'a QuantizedDataset, options: InputOptions, positive_weight: f32) -> Self {
-        let inputs = NetworkInputs::new(&dataset.schema, options);
-        let scales = Vec::from_iter(inputs.get_inputs().iter().map(|input| {
-            let is_heavy_tailed = dataset.schema.get_columns()[input.column_index].has_fractions();
-            match input.kind {
-                InputKind::Logarithm => {
-                    f64::from(is_heavy_tailed) / LOGARITHM_DEVIATION / STEPS_PER_DEVIATION
-                }
-                InputKind::Value | InputKind::Indicator(_) => STEPS_PER_DEVIATION.recip(),
-            }
-        }));
-        Self { dataset, inputs, input_bits: vec![0; scales.len()], scales, positive_weight }
-    }
-
-    fn read_batch(&mut self, row_indexes: &[usize]) -> Batch {
-        let features = self.dataset.features.select(Axis(0), row_indexes);
-        let features = features.as_standard_layout();
-        let values =
-            self.inputs.compute_rows(features.as_slice().expect("the layout is standard"), &[]);
-        let mut inputs = Vec::with_capacity(values.len());
-        for row in values.chunks_exact(self.scales.len()) {
-            self.input_bits.iter_mut().zip(row).for_each(|(bits, value)| *bits |= value);
-            inputs.extend(
-                row.iter().zip(&self.scales).map(|(&value, &scale)| value as f32 * scale as f32),
-            );
-        }
-        let inputs = Array2::from_shape_vec((row_indexes.len(), self.scales.len()), inputs);
-        let get_target = |&index: &usize| {
-            if self.dataset.labels[index] { (1.0, self.positive_weight) } else { (0.0, 1.0) }
-        };
-        Batch {
-            inputs: inputs.expect("rows are complete"),
-            targets: row_indexes.iter().map(get_target).collect(),
-        }
-    }
-
-    /// Returns the scales, with 0 for an input that was 0 in every row, whose weights are still random.
-    fn list_used_scales(&self) -> Vec<f64> {
-        self.scales
-            .iter()
-            .zip(&self.input_bits)
-            .map(|(scale, &bits)| scale * f64::from(bits != 0))
+        (step, row_order[start..end].to_vec())
+    });
+    let mut read_batches = || -> Vec<(usize, Batch)> {
+        let steps = Vec::from_iter(step_indexes.by_ref().take(PREFETCHED_BATCH_COUNT));
+        steps
+            .into_par_iter()
+            .map(|(step, row_indexes)| (step, reader.read_batch(&row_indexes)))
             .collect()
+    };
+    let mut batches = read_batches();
+    while !batches.is_empty() {
+        let apply_batches = || {
+            batches.into_iter().for_each(|(step, batch)| {
+                network.apply_batch(batch, AdamStep::new(step, step_count))
+            });
+        };
+        batches = rayon::join(apply_batches, &mut read_batches).1;
     }
+    let mut layers = network.into_layers();
+    layers[0].weights = reader.convert_weights(&layers[0].weights, architecture.get_input_count());
+    Ok(FloatModel::with_options(layers, input_options)?)
 }
 
 struct Network {
@@ -290,19 +225,12 @@ impl Network {
         }
     }
 
-    /// Converts the inputs to the schema's units, which `input_scales` had converted from.
-    fn into_model(
-        self,
-        input_scales: &[f64],
-        options: InputOptions,
-    ) -> Result<FloatModel, FloatModelError> {
+    fn into_layers(self) -> Vec<FloatLayer> {
         let convert_layer = |TrainedLayer { parameters, .. }| FloatLayer {
             weights: parameters.weights.mapv(f64::from),
             biases: parameters.biases.mapv(f64::from),
         };
-        let mut layers: Vec<FloatLayer> = self.layers.into_iter().map(convert_layer).collect();
-        layers[0].weights *= &ndarray::aview1(input_scales).insert_axis(Axis(1));
-        FloatModel::with_options(layers, options)
+        self.layers.into_iter().map(convert_layer).collect()
     }
 }
 

@@ -16,7 +16,7 @@ use zkpot_simd::{
 use super::{
     Factor, FeatureKey, GroupBackend, HintKey, HintSeeds, OuterProduct, Renewable, Weight,
 };
-use crate::benchmark_sums::{BenchmarkSums, compute_input_limbs};
+use crate::benchmark_sums::BenchmarkSums;
 use crate::field::Field;
 use crate::forest::code_sums::{CodeSums, pack_code_bits};
 use crate::format::ProofFormat;
@@ -130,10 +130,12 @@ impl PackedBenchmark {
     /// Returns the inputs of a network without options.
     fn get_features(&self) -> &IntegerColumns {
         self.features.get_or_init(|| {
-            let inputs = NetworkInputs::new(self.benchmark.get_schema(), InputOptions::default());
-            let limbs =
-                compute_input_limbs(&self.benchmark, &inputs, 0..self.benchmark.get_row_count());
-            IntegerColumns::new(Backend::select(), &limbs[0], inputs.get_inputs().len())
+            let inputs = self.benchmark.get_plain_inputs().expect("other proofs carry their sums");
+            IntegerColumns::new(
+                Backend::select(),
+                inputs,
+                inputs.len() / self.benchmark.get_row_count(),
+            )
         })
     }
 
