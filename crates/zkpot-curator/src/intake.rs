@@ -328,6 +328,47 @@ mod tests {
     }
 
     #[test]
+    fn holdout_keeps_missing_values_new_categories_and_the_fractions_of_its_new_rows() {
+        let mut fixture = Fixture::new();
+        let write_table = |name: &str, indexes: Range<i32>, extra_line: &str| {
+            let lines =
+                indexes.map(|index| format!("{},debit,{}\n", 1.1f64.powi(index), index % 2));
+            let path = fixture.directory.path().join(name);
+            fs::write(
+                &path,
+                format!("amount,card,fraud\n{}{extra_line}", String::from_iter(lines)),
+            )
+            .unwrap();
+            fs::File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            path
+        };
+        let options =
+            TableOptions { categorical_columns: vec!["card".into()], ..TableOptions::default() };
+        let (dataset, _) =
+            zkpot_train::table::read_dataset(&write_table("a", 0..200, ""), "fraud", &options)
+                .unwrap();
+        write_table("b", 195..250, ",credit,1\n");
+        let new_rows = write_table(".new", 200..250, ",credit,1\n");
+        fixture.intake.schemas = vec![dataset.fit_schema().unwrap()];
+        fixture.process_file(0).zip(fixture.process_file(0)).unwrap();
+
+        let holdout =
+            fixture.store.load_benchmark(&fixture.store.list_holdouts().unwrap()[1]).unwrap();
+        let expected = fixture.intake.read_rows(&new_rows, &fixture.intake.schemas[0]).unwrap();
+        assert_eq!(
+            (holdout.get_features(), holdout.get_fractions()),
+            (expected.get_features(), expected.get_fractions())
+        );
+        assert_eq!(holdout.get_fractions().len(), 51);
+        let last_row = holdout.iter_rows().last().unwrap();
+        assert_eq!(
+            last_row,
+            [zkpot_model::MISSING_CODE, zkpot_model::OTHER_CATEGORY_CODE]
+                .map(zkpot_model::to_feature)
+        );
+    }
+
+    #[test]
     fn ignores_a_file_that_may_still_be_being_written() {
         let fixture = Fixture::new();
         [".a.csv", "a.csv.part"].into_iter().for_each(|name| fixture.write_rows(name, 0..100));

@@ -27,6 +27,9 @@ pub struct Dataset {
     pub features: Array2<f64>,
     /// The categories of each column, starting with those of its schema; `None` for numbers.
     pub categories: Vec<Option<Vec<String>>>,
+    /// Whether a missing number is encoded as its column's centre. It stays NaN in `features`, so that
+    /// an import is compared with its own imputer.
+    pub fills_missing_values: bool,
     /// `true` is the positive class.
     pub labels: Vec<bool>,
 }
@@ -56,12 +59,6 @@ impl Dataset {
             }
         });
         FeatureSchema::new(columns.collect(), self.label_name.clone())
-    }
-
-    /// Replaces each missing number with the centre of its column in `schema`.
-    pub fn fill_missing_values(&mut self, schema: &FeatureSchema) {
-        let columns = ndarray::aview1(schema.get_columns());
-        self.features.zip_mut_with(&columns, |value, column| *value = fill_value(column, *value));
     }
 
     /// Returns a benchmark of the rows, whose columns must be in the order of `schema`.
@@ -103,7 +100,7 @@ impl Dataset {
             let (mut fractions, mut fraction_index) = (vec![0; block.nrows() * fraction_count], 0);
             for (index, column) in columns.iter().enumerate() {
                 for (row, &value) in block.column(index).iter().enumerate() {
-                    let (code, fraction) = column.encode_cell(value);
+                    let (code, fraction) = encode_cell(column, value, self.fills_missing_values);
                     features[row * columns.len() + index] = to_feature(code);
                     if column.has_fractions() {
                         fractions[row * fraction_count + fraction_index] = fraction;
@@ -155,11 +152,14 @@ impl QuantizedDataset {
     }
 }
 
-/// Returns the centre of `column` in place of a missing number. A column of format 1 encodes both
-/// alike, and keeps NaN so that an import is compared with its own imputer.
-pub(crate) fn fill_value(column: &FeatureColumn, value: f64) -> f64 {
-    let is_numeric = matches!(column.encoding, zkpot_model::ColumnEncoding::Numeric { .. });
-    if is_numeric && value.is_nan() { column.centre } else { value }
+/// Equals [`FeatureColumn::encode_cell`], but may encode a missing number as the column's centre.
+pub(crate) fn encode_cell(
+    column: &FeatureColumn,
+    value: f64,
+    fills_missing_values: bool,
+) -> (u16, i16) {
+    let is_filled = fills_missing_values && value.is_nan() && column.get_categories().is_none();
+    column.encode_cell(if is_filled { column.centre } else { value })
 }
 
 /// Returns the features of `benchmark` as a matrix.

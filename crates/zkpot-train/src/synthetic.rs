@@ -186,7 +186,14 @@ impl TransactionDistribution {
         let signal_names = (1..self.loadings.len()).map(|index| format!("signal_{index}"));
         let feature_names = ["amount".to_owned()].into_iter().chain(signal_names).collect();
         let categories = vec![None; self.loadings.len()];
-        Dataset { feature_names, label_name: "is_fraud".into(), features, categories, labels }
+        Dataset {
+            feature_names,
+            label_name: "is_fraud".into(),
+            features,
+            categories,
+            fills_missing_values: false,
+            labels,
+        }
     }
 }
 

@@ -291,6 +291,7 @@ fn categories_are_sorted_and_later_files_may_have_others() {
         read_quantized_dataset(file.path(), &schema, "label", &TableOptions::default()).unwrap();
     let expected = array![[OTHER_CATEGORY_CODE, 0], [1, OTHER_CATEGORY_CODE]];
     assert_eq!((rows.features.mapv(to_code), summary.other_category_cell_count), (expected, 2));
+    assert_eq!(summary.other_categories["city"], "Lima");
 }
 
 #[test]

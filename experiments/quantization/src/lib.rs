@@ -79,7 +79,7 @@ fn quantize_layer(
         steps: steps * divisor,
     };
     let layer = IntegerLayer {
-        weights: weights.t().iter().map(|&weight| weight as i8).collect(),
+        weights: weights.t().iter().map(|&weight| weight as i16).collect(),
         biases: biases.iter().map(|&bias| bias as i64).collect(),
     };
     (layer, outputs)

@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use zkpot_files::FileFormat;
 use zkpot_model::Benchmark;
-use zkpot_train::{ImportOptions, SourceModel, import_model_file, view_features};
+use zkpot_train::{ImportOptions, SourceModel, import_model_file};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut paths = std::env::args_os().skip(1).map(PathBuf::from);
     let benchmark = Benchmark::read_file(&paths.next().ok_or("expected a benchmark path")?)?;
-    let features = view_features(&benchmark);
+    let inputs = benchmark.get_plain_inputs().ok_or("expected at most 128 inputs")?;
+    let row_count = benchmark.get_row_count();
+    let features = ndarray::ArrayView2::from_shape((row_count, inputs.len() / row_count), inputs)?;
     let centre = ndarray::Array2::zeros((1, features.ncols()));
     println!("model | product | no correction | bias at centre | bias on rows | and compensation");
     for path in paths {
@@ -25,8 +27,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             calibrated_quantizer::quantize_model(&model, features, true),
         ]
         .map(|integer_model| {
-            let rows = benchmark.iter_rows().zip(&logits);
-            rows.filter(|&(row, &logit)| integer_model.predict_label(row) != (logit >= 0.0))
+            let integer_logits = integer_model.compute_logits(&benchmark, 0..row_count);
+            let rows = integer_logits.expect("the model has the schema").into_iter().zip(&logits);
+            rows.filter(|&(integer_logit, &logit)| (integer_logit >= 0) != (logit >= 0.0))
                 .count()
                 .to_string()
         });

@@ -35,12 +35,8 @@ pub fn create_benchmark(
         let (dataset, summary) = read_schema_dataset(path, schema, source.label_name, options)?;
         (schema.clone(), dataset, summary)
     } else {
-        let (mut dataset, summary) = read_dataset(path, source.label_name, options)?;
-        let schema = dataset.fit_schema()?;
-        if options.fills_missing_values {
-            dataset.fill_missing_values(&schema);
-        }
-        (schema, dataset, summary)
+        let (dataset, summary) = read_dataset(path, source.label_name, options)?;
+        (dataset.fit_schema()?, dataset, summary)
     };
     let salt = if is_holdout { generate_secret() } else { Benchmark::PUBLIC_SALT };
     let (benchmark, original_values) = dataset.into_benchmark(schema, salt)?;

@@ -94,6 +94,13 @@ impl fmt::Display for TableReport {
                 writeln!(formatter, "{name}: {count}")?;
             }
         }
+        if !summary.other_categories.is_empty() {
+            writeln!(
+                formatter,
+                "Most frequent unnamed category by column: {:?}",
+                summary.other_categories
+            )?;
+        }
         Ok(())
     }
 }

@@ -64,6 +64,11 @@ pub enum NodeError {
          number, or have the benchmark created with --categorical-column {name:?}"
     )]
     NumericColumn { name: String },
+    #[error(
+        "its categories, such as {actual:?}, are none of those of column {name:?}, such as {expected:?}; \
+         train on the benchmark's spelling"
+    )]
+    Categories { name: String, expected: String, actual: String },
     #[error("the only logarithm of column {name:?} that can be proven is log1p; use log(1 + x)")]
     Logarithm { name: String },
     #[error("the logarithm of column {name:?} needs a benchmark whose feature schema has format 2")]

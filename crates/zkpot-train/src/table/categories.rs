@@ -41,10 +41,14 @@ impl CategoryIndex {
         Ok(index as f64)
     }
 
-    /// Returns the number of cells whose category the schema does not, or will not, name.
-    pub fn count_other_cells(&self) -> usize {
-        let named_count = self.named_count.unwrap_or(MAX_CATEGORY_COUNT);
-        self.list_entries().iter().skip(named_count).map(|(_, (_, cell_count))| cell_count).sum()
+    /// Returns the number of cells whose category the schema does not, or will not, name, and the most
+    /// frequent such category.
+    pub fn summarize_others(&self) -> Option<(usize, &str)> {
+        let entries = self.list_entries();
+        let others = entries.iter().skip(self.named_count.unwrap_or(MAX_CATEGORY_COUNT));
+        let (category, _) =
+            others.clone().min_by_key(|(_, (_, cell_count))| Reverse(cell_count))?;
+        Some((others.map(|(_, (_, cell_count))| cell_count).sum(), category))
     }
 
     /// Returns the categories in their final order, and the final index for each index so far.

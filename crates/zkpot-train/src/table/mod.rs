@@ -8,6 +8,7 @@ mod error;
 mod parquet;
 mod rows;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -19,7 +20,7 @@ pub(crate) use self::cell::{is_same_label, parse_binary_label};
 use self::columns::ColumnSelection;
 pub use self::error::{CellError, RowLocation, TableError, TableErrorKind};
 use self::rows::Rows;
-use crate::dataset::fill_value;
+use crate::dataset::encode_cell;
 use crate::{Dataset, QuantizedDataset};
 
 /// How to interpret the cells of a file.
@@ -34,7 +35,7 @@ pub struct TableOptions {
     /// Overrides the inferred decimal mark.
     pub decimal_mark: Option<DecimalMark>,
     /// Whether a missing number becomes its column's centre. Otherwise it stays missing, or is an
-    /// error under a schema of format 1. [`read_dataset`] leaves it to [`Dataset::fill_missing_values`].
+    /// error under a schema of format 1.
     pub fills_missing_values: bool,
     /// The most rows of up to 256 features that are accepted. Longer rows share as many cells.
     pub max_row_count: usize,
@@ -66,6 +67,8 @@ pub struct TableSummary {
     pub missing_cell_count: usize,
     /// The cells whose category the schema does not name.
     pub other_category_cell_count: usize,
+    /// The most frequent such category of each column that has one.
+    pub other_categories: BTreeMap<String, String>,
 }
 
 /// Reads every column that is not the label or ignored as a feature.
@@ -74,7 +77,8 @@ pub fn read_dataset(
     label_name: &str,
     options: &TableOptions,
 ) -> Result<(Dataset, TableSummary), TableError> {
-    read_table(path, None, label_name, options, |_, value| value).map(Rows::into_dataset)
+    read_table(path, None, label_name, options, |_, value| value)
+        .map(|rows| rows.into_dataset(options))
 }
 
 /// Reads the features of `schema`, which the file may have in any order.
@@ -84,7 +88,8 @@ pub fn read_schema_dataset(
     label_name: &str,
     options: &TableOptions,
 ) -> Result<(Dataset, TableSummary), TableError> {
-    read_table(path, Some(schema), label_name, options, |_, value| value).map(Rows::into_dataset)
+    read_table(path, Some(schema), label_name, options, |_, value| value)
+        .map(|rows| rows.into_dataset(options))
 }
 
 /// Reads as [`read_schema_dataset`] does, and quantizes each row at once to save memory.
@@ -94,8 +99,9 @@ pub fn read_quantized_dataset(
     label_name: &str,
     options: &TableOptions,
 ) -> Result<(QuantizedDataset, TableSummary), TableError> {
-    let convert_feature =
-        |index: usize, value| to_feature(schema.get_columns()[index].encode_value(value));
+    let convert_feature = |index: usize, value| {
+        to_feature(encode_cell(&schema.get_columns()[index], value, options.fills_missing_values).0)
+    };
     read_table(path, Some(schema), label_name, options, convert_feature)
         .map(|rows| rows.into_quantized_dataset(schema))
 }
@@ -109,14 +115,6 @@ fn read_table<T: Clone + Default + Send>(
     convert_feature: impl Fn(usize, f64) -> T + Sync,
 ) -> Result<Rows<T>, TableError> {
     let selection = ColumnSelection { label_name, schema, options };
-    let filled_columns =
-        schema.filter(|_| options.fills_missing_values).map(FeatureSchema::get_columns);
-    let convert_feature = |index: usize, value| {
-        convert_feature(
-            index,
-            filled_columns.map_or(value, |columns| fill_value(&columns[index], value)),
-        )
-    };
     let read_rows = || {
         let mut file = BufReader::with_capacity(1 << 16, File::open(path)?);
         let rows = if path.is_dir() || file.fill_buf()?.starts_with(parquet::FILE_PREFIX) {

@@ -129,8 +129,14 @@ impl<T: Clone + Default> Rows<T> {
 
     /// Also completes the summary.
     fn take_features(&mut self) -> Array2<T> {
-        self.summary.other_category_cell_count =
-            self.categories.iter().flatten().map(CategoryIndex::count_other_cells).sum();
+        for (name, categories) in self.feature_names.iter().zip(&self.categories) {
+            if let Some((cell_count, category)) =
+                categories.as_ref().and_then(CategoryIndex::summarize_others)
+            {
+                self.summary.other_category_cell_count += cell_count;
+                self.summary.other_categories.insert(name.clone(), abbreviate_text(category, 60));
+            }
+        }
         let dimensions = (self.labels.len(), self.feature_names.len());
         Array2::from_shape_vec(dimensions, std::mem::take(&mut self.features))
             .expect("every row is complete")
@@ -138,7 +144,7 @@ impl<T: Clone + Default> Rows<T> {
 }
 
 impl Rows<f64> {
-    pub fn into_dataset(mut self) -> (Dataset, TableSummary) {
+    pub fn into_dataset(mut self, options: &TableOptions) -> (Dataset, TableSummary) {
         let mut features = self.take_features();
         let categories =
             self.categories.iter().zip(features.columns_mut()).map(|(index, mut values)| {
@@ -149,7 +155,18 @@ impl Rows<f64> {
             });
         let categories = categories.collect();
         let Self { feature_names, label_name, labels, summary, .. } = self;
-        (Dataset { feature_names, label_name, features, categories, labels }, summary)
+        let fills_missing_values = options.fills_missing_values;
+        (
+            Dataset {
+                feature_names,
+                label_name,
+                features,
+                categories,
+                fills_missing_values,
+                labels,
+            },
+            summary,
+        )
     }
 }
 

@@ -80,8 +80,8 @@ def compare_case(zkpot: Path, seed: int) -> Result:
         Path(directory, "graph").write_bytes(case.model.SerializeToString())
         np.savetxt(Path(directory, "rows"), table, "%g", ",", header="a,b,c,d,label", comments="")
         run_command = partial(subprocess.run, cwd=directory, capture_output=True, text=True)
-        arguments = "benchmark create rows --label-column label --fill-missing --output benchmark"
-        run_command([zkpot, *arguments.split()], check=True)
+        arguments = "benchmark create rows --label-column label --output benchmark"
+        run_command([zkpot, *arguments.split(), *["--fill-missing"] * (seed % 2)], check=True)
         arguments = "model import graph --benchmark benchmark --output model --json"
         process = run_command([zkpot, *arguments.split(), *options])
     if process.returncode == 1:

@@ -156,6 +156,41 @@ fn model_that_reads_a_column_otherwise_than_the_schema_is_refused_with_that_colu
 }
 
 #[test]
+fn categories_in_another_letter_case_are_named() {
+    let workspace = Workspace::with_tables();
+    let text = fs::read_to_string(workspace.get_path("rows.csv")).unwrap();
+    fs::write(workspace.get_path("upper.csv"), text.to_uppercase()).unwrap();
+    let report =
+        workspace.run_command("benchmark create upper.csv --schema-from public --output upper");
+    assert!(
+        ["CREDIT", "DEBIT", "PREPAID"]
+            .contains(&report.unwrap()["other_categories"]["CARD"].as_str().unwrap())
+    );
+    let categories = "--categorical-column card --categorical-column channel";
+    workspace
+        .run_command(&format!(
+            "benchmark create upper.csv --label-column fraud {categories} --output other"
+        ))
+        .unwrap();
+    workspace
+        .assert_import_is_refused("one_hot.onnx --benchmark other", &["\"credit\"", "\"CREDIT\""]);
+}
+
+#[test]
+fn imputer_is_compared_with_the_values_that_fill_missing_replaced() {
+    let workspace = Workspace::with_tables();
+    workspace
+        .run_command(
+            "benchmark create later.csv --schema-from public --fill-missing --output filled",
+        )
+        .unwrap();
+    workspace.assert_import_is_refused(
+        "one_hot.onnx --benchmark filled",
+        &["\"age\": the benchmark replaces missing values"],
+    );
+}
+
+#[test]
 fn schema_of_format_1_admits_only_narrow_networks() {
     let workspace = Workspace::with_format_1_fixtures("balances");
     workspace

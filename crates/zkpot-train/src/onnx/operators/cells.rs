@@ -24,9 +24,36 @@ pub(super) fn encode_one_hot(node: &mut Node) -> Result<Tensor, NodeError> {
     count_elements(&shape, 2)?;
     let mut elements = Vec::new();
     for element in &input.elements {
-        elements.extend(match_categories(&mut node.interpreter.variables, element, &keys)?);
+        let variables = &mut node.interpreter.variables;
+        let flags = match_categories(variables, element, &keys)?;
+        check_shared_category(variables, &flags)?;
+        elements.extend(flags);
     }
     Tensor::from_elements(shape, elements, DataType::Float32)
+}
+
+/// Refuses an encoder whose `flags` test only categories that the benchmark spells otherwise.
+fn check_shared_category(variables: &Variables, flags: &[Element]) -> Result<(), NodeError> {
+    let mut first_mismatch = None;
+    for (column_index, functions) in
+        flags.iter().filter_map(|flag| variables.list_flags(flag.as_affine_form()?))
+    {
+        let column = variables.get_column(column_index);
+        let categories = column.get_categories().unwrap_or_default();
+        for function in functions {
+            let CellFunction::IsCategory(actual) = function else { continue };
+            let Some(expected) = categories.first().filter(|_| !categories.contains(&actual))
+            else {
+                return Ok(());
+            };
+            first_mismatch.get_or_insert_with(|| NodeError::Categories {
+                name: column.name.clone(),
+                expected: expected.clone(),
+                actual,
+            });
+        }
+    }
+    first_mismatch.map_or(Ok(()), Err)
 }
 
 /// Evaluates `LabelEncoder`, as which ordinal and target encoders and imputers of text are exported.
