@@ -347,8 +347,8 @@ mod tests {
         let (dataset, _) =
             zkpot_train::table::read_dataset(&write_table("a", 0..200, ""), "fraud", &options)
                 .unwrap();
-        write_table("b", 195..250, ",credit,1\n");
-        let new_rows = write_table(".new", 200..250, ",credit,1\n");
+        write_table("b", 195..300, ",credit,1\n");
+        let new_rows = write_table(".new", 200..300, ",credit,1\n");
         fixture.intake.schemas = vec![dataset.fit_schema().unwrap()];
         fixture.process_file(0).zip(fixture.process_file(0)).unwrap();
 
@@ -359,7 +359,7 @@ mod tests {
             (holdout.get_features(), holdout.get_fractions()),
             (expected.get_features(), expected.get_fractions())
         );
-        assert_eq!(holdout.get_fractions().len(), 51);
+        assert_eq!(holdout.get_fractions().len(), 101);
         let last_row = holdout.iter_rows().last().unwrap();
         assert_eq!(
             last_row,
