@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::shape::{ForestShape, ForestShapeError};
 pub use self::slots::{Predicate, Slot};
 pub use self::tree::{Node, Tree, TreeError};
-use crate::{MISSING_CODE, OTHER_CATEGORY_CODE, to_decoding_error};
+use crate::{MISSING_CODE, OTHER_CATEGORY_CODE, to_code, to_decoding_error};
 
 /// The magnitude of every margin of a [`Forest`] is below `2^MARGIN_BITS`.
 pub const MARGIN_BITS: u32 = 28;
@@ -56,8 +56,10 @@ impl Split {
     #[inline]
     pub fn is_left(&self, code: u16) -> bool {
         match &self.test {
+            SplitTest::AtMost(operand) => {
+                (code <= *operand) | (self.is_missing_left & (code == MISSING_CODE))
+            }
             _ if code == MISSING_CODE => self.is_missing_left,
-            SplitTest::AtMost(operand) => code <= *operand,
             SplitTest::InSet(codes) => codes.binary_search(&code).is_ok(),
             SplitTest::InRanges(operands) => {
                 (operands.len() - operands.partition_point(|&operand| operand < code)) % 2 == 1
@@ -92,7 +94,7 @@ pub struct Forest {
 
 impl Forest {
     /// The number of rows that stay in the cache together with one tree.
-    pub const BLOCK_ROW_COUNT: usize = 256;
+    pub const BLOCK_ROW_COUNT: usize = 2048;
 
     /// Validates the splits, the range of the margins and the dimensions.
     pub fn new(feature_count: usize, trees: Vec<Tree>, bias: i32) -> Result<Self, ForestError> {
@@ -125,25 +127,20 @@ impl Forest {
         self.bias
     }
 
-    /// Returns the margin of one row of quantized features.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the length of `features` is not the feature count.
-    pub fn compute_margin(&self, features: &[i16]) -> i64 {
-        assert_eq!(features.len(), self.shape.get_feature_count(), "feature count");
-        self.compute_margins(features)[0]
-    }
-
     /// Returns the margin of each row of `features`, which is in row-major order. It is fastest on
     /// [`BLOCK_ROW_COUNT`](Self::BLOCK_ROW_COUNT) rows.
     pub fn compute_margins(&self, features: &[i16]) -> Vec<i64> {
         let rows = features.chunks_exact(self.shape.get_feature_count());
         let mut margins = vec![i64::from(self.bias); rows.len()];
+        let columns = Vec::from_iter(
+            (0..self.shape.get_feature_count())
+                .map(|index| Vec::from_iter(rows.clone().map(|row| to_code(row[index])))),
+        );
         for tree in &self.trees {
-            for (margin, row) in margins.iter_mut().zip(rows.clone()) {
-                *margin += i64::from(tree.find_leaf_value(row));
-            }
+            tree.add_leaf_values(&mut margins, |split| {
+                let codes = &columns[usize::from(split.feature_index)][..];
+                move |row| split.is_left(codes[row])
+            });
         }
         margins
     }

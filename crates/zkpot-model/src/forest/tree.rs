@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::AddAssign;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -134,6 +135,38 @@ impl<S, Value: Copy> Tree<S, Value> {
                 Node::Leaf(value) => return *value,
                 Node::Branch { split, left, right } => {
                     index = if is_left(split) { *left } else { *right };
+                }
+            }
+        }
+    }
+
+    /// Adds the tree's value for each row to that row's element of `sums`. `create_test` returns
+    /// whether a split sends the row with a given index left.
+    ///
+    /// It partitions the rows at each split. Unlike [`Self::follow_path`], that has no branch that
+    /// depends on a row, and so is several times faster on some thousand rows.
+    pub fn add_leaf_values<'a, Sum: AddAssign + From<Value>, Test: Fn(usize) -> bool>(
+        &'a self,
+        sums: &mut [Sum],
+        create_test: impl Fn(&'a S) -> Test,
+    ) {
+        let mut row_indexes = Vec::from_iter(0..sums.len() as u32);
+        let mut pending = vec![(0, &mut row_indexes[..])];
+        while let Some((node_index, rows)) = pending.pop() {
+            match &self.nodes[node_index as usize] {
+                _ if rows.is_empty() => {}
+                &Node::Leaf(value) => {
+                    rows.iter().for_each(|&row| sums[row as usize] += value.into())
+                }
+                Node::Branch { split, left, right } => {
+                    let (is_left, mut left_count) = (create_test(split), 0);
+                    for position in 0..rows.len() {
+                        let goes_left = is_left(rows[position] as usize);
+                        rows.swap(position, left_count);
+                        left_count += usize::from(goes_left);
+                    }
+                    let (left_rows, right_rows) = rows.split_at_mut(left_count);
+                    pending.extend([(*left, left_rows), (*right, right_rows)]);
                 }
             }
         }

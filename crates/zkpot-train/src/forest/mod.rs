@@ -12,7 +12,7 @@ mod split_quantizer;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ndarray::{Array2, Zip};
+use ndarray::Array2;
 use rayon::prelude::*;
 use zkpot_model::{Benchmark, Forest, Tree, to_code};
 
@@ -24,6 +24,9 @@ pub(crate) use self::input::{MISSING_SPELLINGS, is_missing_spelling};
 pub use self::quantizer::SourceForestError;
 use crate::OriginalValues;
 use crate::original_values::OriginalRows;
+
+/// The most input values that a thread holds. One-hot encoders can give thousands per row.
+const MAX_BLOCK_VALUE_COUNT: usize = 1 << 20;
 
 /// A tree with its library's thresholds and leaf values.
 pub(crate) type SourceTree = Tree<SourceSplit, f64>;
@@ -57,8 +60,10 @@ impl SourceSplit {
     #[inline]
     fn is_left(&self, value: f64) -> bool {
         match &self.test {
+            SourceTest::AtMost(threshold) => {
+                (value <= *threshold) | (self.is_missing_left & value.is_nan())
+            }
             _ if value.is_nan() => self.is_missing_left,
-            SourceTest::AtMost(threshold) => value <= *threshold,
             SourceTest::InSet(members) => {
                 members.get(members.partition_point(|&member| member < value)) == Some(&value)
             }
@@ -102,16 +107,17 @@ impl SourceForest {
     ) -> Vec<bool> {
         let rows = OriginalRows::new(benchmark, original_values, None);
         let converter = InputConverter::new(self, &rows);
-        let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(Forest::BLOCK_ROW_COUNT);
+        let block_row_count =
+            Forest::BLOCK_ROW_COUNT.min(MAX_BLOCK_VALUE_COUNT.div_ceil(self.inputs.len().max(1)));
+        let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(block_row_count);
         let sums = blocks.flat_map_iter(|row_indexes| {
             let inputs = converter.convert_rows(&rows.select_rows(&row_indexes));
-            let input_rows =
-                Vec::from_iter(inputs.rows().into_iter().flat_map(|row| row.to_slice()));
             let mut sums = vec![0.0; row_indexes.len()];
             for tree in &self.trees {
-                for (sum, row) in sums.iter_mut().zip(&input_rows) {
-                    *sum += tree.follow_path(|split| split.is_left(row[split.input_index]));
-                }
+                tree.add_leaf_values(&mut sums, |split| {
+                    let values = &inputs[split.input_index][..];
+                    move |row| split.is_left(values[row])
+                });
             }
             sums
         });
@@ -142,7 +148,7 @@ impl SourceForest {
             for tree in &self.trees {
                 let mut column_index = None;
                 let value = tree.follow_path(|split| {
-                    let is_left = split.is_left(original_inputs[(index, split.input_index)]);
+                    let is_left = split.is_left(original_inputs[split.input_index][index]);
                     if is_left != is_quantized_left(split) {
                         column_index.get_or_insert(self.inputs[split.input_index].column_index);
                     }
@@ -183,20 +189,18 @@ impl<'a> InputConverter<'a> {
         Self { forest, category_values: category_values.collect() }
     }
 
-    fn convert_rows(&self, values: &Array2<f64>) -> Array2<f64> {
+    /// Returns each input's value for each row of `values`.
+    fn convert_rows(&self, values: &Array2<f64>) -> Vec<Vec<f64>> {
         let SourceForest { inputs, category_ids, .. } = self.forest;
-        let (mut results, mut stack) = (Array2::zeros((values.nrows(), inputs.len())), Vec::new());
-        for (index, (input, category_values)) in
-            inputs.iter().zip(&self.category_values).enumerate()
-        {
-            let cells = Zip::from(results.column_mut(index)).and(values.column(input.column_index));
-            cells.for_each(|result, &value| {
-                *result = match category_values {
+        let mut stack = Vec::new();
+        let columns = inputs.iter().zip(&self.category_values).map(|(input, category_values)| {
+            Vec::from_iter(values.column(input.column_index).iter().map(|&value| {
+                match category_values {
                     Some(table) if !value.is_nan() => table[(value as usize).min(table.len() - 1)],
                     _ => input.compute_value(Cell::Number(value), category_ids, &mut stack),
                 }
-            });
-        }
-        results
+            }))
+        });
+        columns.collect()
     }
 }

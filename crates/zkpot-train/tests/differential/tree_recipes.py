@@ -26,6 +26,8 @@ from sklearn.tree import DecisionTreeClassifier
 from tree_tables import LABEL, Table
 
 THRESHOLD = 0.3
+# The importer rounds a share of votes to this many steps.
+VOTE_STEP_COUNT = 20_000
 
 
 @dataclass
@@ -194,7 +196,9 @@ def export_pipeline(
     graph = skl2onnx.to_onnx(model, training[:1])
     inputs = {name: benchmark[[name]].to_numpy() for name in benchmark}
     # onnxruntime leaves a tie of votes to rounding, and scikit-learn gives it to the first class.
-    probabilities = np.array([row[1] for row in run_graph(graph, inputs)[1]]).round(5)
+    probabilities = np.array([row[1] for row in run_graph(graph, inputs)[1]])
+    if not isinstance(model[-1], ensemble.GradientBoostingClassifier):
+        probabilities = np.round(probabilities * VOTE_STEP_COUNT) / VOTE_STEP_COUNT
     return Export(graph.SerializeToString(), probabilities > 0.5, probabilities)
 
 
