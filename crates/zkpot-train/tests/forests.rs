@@ -200,6 +200,17 @@ fn invalid_and_unprovable_models_are_refused_with_the_cause() {
 }
 
 #[test]
+fn onnx_tree_with_a_cycle_is_refused() {
+    let mut bytes = read_fixture("lightgbm.onnx");
+    let name = b"nodes_falsenodeids";
+    // The attribute's first integer follows its name and a tag. It becomes the root's own id.
+    let index = bytes.windows(name.len()).position(|window| window == name).unwrap() + name.len();
+    bytes[index + 1] = 0;
+    let result = import_bytes(&bytes, ROWS.0.get_schema(), &get_options("lightgbm.onnx"));
+    assert!(result.unwrap_err().contains("cycle"));
+}
+
+#[test]
 fn other_files_are_refused_with_the_way_to_save_the_model() {
     let nested_tree =
         format!(r#"{{"features_info": {{}}, "trees": [{}"#, r#"{"left": "#.repeat(100_000));

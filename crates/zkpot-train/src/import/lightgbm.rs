@@ -1,6 +1,6 @@
 //! The text that LightGBM's `save_model` writes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::str::FromStr;
 
 use zkpot_model::{FeatureSchema, Node};
@@ -133,8 +133,9 @@ fn assign_pandas_categories(
         return Ok(HashMap::new());
     }
     let parameter = find_line("[categorical_feature: ").unwrap_or_default().trim_end_matches(']');
-    let declared_indexes =
-        Vec::from_iter(parameter.split(',').filter_map(|index| index.trim().parse::<usize>().ok()));
+    let declared_indexes = BTreeSet::from_iter(
+        parameter.split(',').filter_map(|index| index.trim().parse::<usize>().ok()),
+    );
     let descriptions: Vec<String> = header.parse_list("feature_infos")?;
     if descriptions.len() != header.parse_count("max_feature_idx")? + 1 {
         return Err(ImportError::Malformed { item: "feature_infos" });

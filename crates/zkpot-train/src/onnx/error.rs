@@ -116,6 +116,10 @@ pub(super) mod unsupported {
     pub const STACKED_TREES: NodeError = describe_unsupported(
         "a tree ensemble that feeds or follows another model cannot be proven; export it alone",
     );
+    pub const SEVERAL_ENSEMBLES: NodeError = describe_unsupported(
+        "several tree classifiers, as in bagging, voting or AdaBoost, cannot be proven together; \
+         export one random forest or boosted model (calibrate with ensemble=False)",
+    );
     pub const TREE_AGGREGATION: NodeError =
         describe_unsupported("only the sum or the average of trees can be proven");
     pub const TREE_BASE_VALUES: NodeError = describe_unsupported(

@@ -1,6 +1,6 @@
 //! Evaluates the nodes of a graph in order, on symbolic tensors.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use zkpot_model::FeatureSchema;
@@ -35,6 +35,7 @@ pub(super) struct Interpreter<'a> {
     failure_indexes: HashMap<&'a str, usize>,
     initializers: HashMap<&'a str, &'a TensorProto>,
     tensors: HashMap<&'a str, Tensor>,
+    feature_tensor_names: HashSet<&'a str>,
     total_term_count: usize,
 }
 
@@ -58,6 +59,7 @@ impl<'a> Interpreter<'a> {
                 .map(|proto| (proto.name.as_str(), proto))
                 .collect(),
             tensors: HashMap::new(),
+            feature_tensor_names: HashSet::new(),
             total_term_count: 0,
         }
     }
@@ -68,8 +70,7 @@ impl<'a> Interpreter<'a> {
 
     /// Returns whether the tensor `name` has an [`Element::Feature`].
     pub fn has_features(&self, name: &str) -> bool {
-        let mut elements = self.tensors.get(name).into_iter().flat_map(|tensor| &tensor.elements);
-        elements.any(|element| element.as_feature().is_some())
+        self.feature_tensor_names.contains(name)
     }
 
     /// Returns the index in `failures` of the first failed node on which `name` depends.
@@ -79,6 +80,9 @@ impl<'a> Interpreter<'a> {
 
     pub fn define_tensor(&mut self, name: &'a str, tensor: Tensor) -> Result<(), NodeError> {
         self.check_tensor(&tensor)?;
+        if tensor.elements.iter().any(|element| element.as_feature().is_some()) {
+            self.feature_tensor_names.insert(name);
+        }
         self.tensors.insert(name, tensor);
         Ok(())
     }

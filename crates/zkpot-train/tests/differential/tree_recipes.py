@@ -414,6 +414,10 @@ REFUSED_RECIPES: dict[str, tuple[Recipe, str]] = {
     "regression": (partial(_xgboost, objective="reg:squarederror"), '"reg:squarederror" is not'),
     "three_classes": (partial(_lightgbm, objective="multiclass", num_class=3), "has 3 classes"),
     "target_statistics": (partial(export_catboost, one_hot_max_size=2), "one_hot_max_size=255"),
+    "bagging": (
+        with_classifier(ensemble.BaggingClassifier, {"n_estimators": 2}),
+        "one random forest",
+    ),
     "mixed_columns": (
         with_classifier(DecisionTreeClassifier, {}, create_scaler=PCA),
         "one column at a time",

@@ -91,11 +91,20 @@ pub(super) fn build_forest(
     let describe_failure = |cause| OnnxError::Tensor { name: graph.outputs[0].name.clone(), cause };
     // A share of votes often equals the threshold, and the graph holds it as float32.
     let threshold = options.threshold.map(Threshold::round_to_float32);
+    let ensemble_count = interpreter.forest.as_ref().map_or(0, |state| state.ensembles.len());
     let condition = find_positive_condition(
         &mut interpreter,
         graph,
         &ImportOptions { threshold, ..options.clone() },
-    )?;
+    )
+    .map_err(|error| match error {
+        OnnxError::Node { name, operator, cause: NodeError::Unsupported { .. } }
+            if ensemble_count > 1 =>
+        {
+            OnnxError::Node { name, operator, cause: unsupported::SEVERAL_ENSEMBLES }
+        }
+        other => other,
+    })?;
     let is_bare_sum = |name: &str, interpreter: &mut Interpreter| {
         interpreter.load_tensor(name).is_ok_and(|tensor| matches!(&tensor.list_elements()[..], [element] if element.as_affine_form().is_some()))
     };
