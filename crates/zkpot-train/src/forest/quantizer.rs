@@ -38,7 +38,14 @@ pub enum SourceForestError {
     )]
     ForeignCategories { name: String },
     #[error("{0}; train fewer or smaller trees, with a limit on their depth (max_depth)")]
-    Shape(#[from] ForestError),
+    Shape(ForestError),
+}
+
+/// Not a source, because the message already has it.
+impl From<ForestError> for SourceForestError {
+    fn from(error: ForestError) -> Self {
+        Self::Shape(error)
+    }
 }
 
 impl SourceForest {
