@@ -13,6 +13,9 @@ use crate::fair_queue::FairQueue;
 /// The most bytes of proofs in a batch, unless it has only one. The time of a verification is
 /// linear in the proof's length, so this bounds how long a batch delays other jobs.
 const MAX_PROOF_BATCH_LENGTH: usize = PREFERRED_BATCH_SIZE * (13 << 10);
+/// A batch with fewer proofs and bytes than this part of the limits is short. Its fixed cost is high,
+/// so short batches on all cores would saturate them at half of the throughput of full ones.
+const SHORT_BATCH_DIVISOR: usize = 4;
 /// A proof takes ten times as long on dalek, where larger batches also gain little.
 const MAX_CONFIRMATION_BATCH_SIZE: usize = PREFERRED_BATCH_SIZE / 4;
 
@@ -38,6 +41,8 @@ pub(super) enum JobClass {
     Request,
     /// A proof for which a receipt waits.
     AwaitedProof,
+    /// The same while they fill only a short batch, of which one runs at a time.
+    ShortBatch,
     /// A proof that is needed for a report or for history.
     AdmittedProof,
     DemotedRequest,
@@ -50,7 +55,7 @@ pub(super) enum JobClass {
 
 impl JobClass {
     /// These precede all others. They take turns, so that requests accumulate into larger batches.
-    const FOREGROUND: [Self; 2] = [Self::Request, Self::AwaitedProof];
+    const FOREGROUND: [Self; 3] = [Self::Request, Self::AwaitedProof, Self::ShortBatch];
     /// These take turns, because some have no bound on their arrivals.
     const BACKGROUND: [Self; 5] =
         [Self::AdmittedProof, Self::DemotedRequest, Self::DemotedProof, Self::Reward, Self::Leader];
@@ -79,6 +84,7 @@ pub(super) struct JobQueue<R> {
     idle_worker_count: usize,
     /// How many more workers may run jobs of a limited class.
     limited_slot_count: usize,
+    is_short_batch_running: bool,
 }
 
 impl<R> JobQueue<R> {
@@ -95,6 +101,7 @@ impl<R> JobQueue<R> {
             worker_count,
             idle_worker_count: worker_count,
             limited_slot_count: (worker_count - 1).max(1),
+            is_short_batch_running: false,
         }
     }
 
@@ -122,7 +129,7 @@ impl<R> JobQueue<R> {
         self.select_class().is_some()
     }
 
-    /// Returns the next batch. It never waits for a batch to fill.
+    /// Returns the next batch. An idle pool never waits for a batch to fill.
     pub fn start_batch(&mut self) -> Option<(JobClass, Batch<R>)> {
         let class = self.select_class()?;
         // The other idle workers get equal shares.
@@ -139,7 +146,10 @@ impl<R> JobQueue<R> {
                 let jobs = std::iter::from_fn(|| self.confirmations.start_reward());
                 Batch::Confirmations(jobs.take(share.min(MAX_CONFIRMATION_BATCH_SIZE)).collect())
             }
-            _ => Batch::Proofs(self.take_proofs(class, share.min(PREFERRED_BATCH_SIZE))),
+            _ => {
+                let min_count = PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR;
+                Batch::Proofs(self.take_proofs(class, share.clamp(min_count, PREFERRED_BATCH_SIZE)))
+            }
         };
         for order in self.class_orders.iter_mut().filter(|order| order.contains(&class)) {
             order.retain(|other| *other != class);
@@ -147,12 +157,14 @@ impl<R> JobQueue<R> {
         }
         self.idle_worker_count -= 1;
         self.limited_slot_count -= usize::from(class.is_limited());
+        self.is_short_batch_running |= class == JobClass::ShortBatch;
         Some((class, batch))
     }
 
     pub fn finish_batch(&mut self, class: JobClass) {
         self.idle_worker_count += 1;
         self.limited_slot_count += usize::from(class.is_limited());
+        self.is_short_batch_running &= class != JobClass::ShortBatch;
     }
 
     fn select_class(&self) -> Option<JobClass> {
@@ -165,7 +177,9 @@ impl<R> JobQueue<R> {
     fn count_jobs(&self, class: JobClass) -> usize {
         match class {
             JobClass::Request => self.requests.len(),
-            JobClass::AwaitedProof => self.awaited_proofs.len(),
+            JobClass::AwaitedProof if self.is_next_batch_short() => 0,
+            JobClass::ShortBatch if self.is_short_batch_running || !self.is_next_batch_short() => 0,
+            JobClass::AwaitedProof | JobClass::ShortBatch => self.awaited_proofs.len(),
             JobClass::AdmittedProof => self.admitted_proofs.len(),
             JobClass::DemotedRequest => self.demoted_requests.len(),
             JobClass::DemotedProof => self.demoted_proofs.len(),
@@ -178,11 +192,17 @@ impl<R> JobQueue<R> {
         }
     }
 
+    fn is_next_batch_short(&self) -> bool {
+        let lengths = self.awaited_proofs.iter().map(|proof| proof.job.proof.len());
+        lengths.len() < PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR
+            && lengths.sum::<usize>() < MAX_PROOF_BATCH_LENGTH / SHORT_BATCH_DIVISOR
+    }
+
     fn take_proofs(&mut self, class: JobClass, max_count: usize) -> Vec<QueuedProof> {
         let (mut batch, mut batch_length) = (Vec::<QueuedProof>::new(), 0);
         while batch.len() < max_count {
             let queue = match class {
-                JobClass::AwaitedProof => &mut self.awaited_proofs,
+                JobClass::AwaitedProof | JobClass::ShortBatch => &mut self.awaited_proofs,
                 JobClass::DemotedProof => &mut self.demoted_proofs,
                 _ => &mut self.admitted_proofs,
             };
@@ -288,10 +308,30 @@ mod tests {
     }
 
     #[test]
-    fn divides_a_short_queue_among_the_idle_workers() {
+    fn divides_a_queue_among_the_idle_workers() {
+        for (count, expected) in [(42, [11, 11, 10, 10]), (26, [8, 8, 8, 2])] {
+            let mut queue = JobQueue::new(4);
+            push_proofs(&mut queue, 0..count, Priority::Receipt, 1);
+            assert_eq!([(); 4].map(|()| start_batch(&mut queue).unwrap().1.len()), expected);
+        }
+    }
+
+    #[test]
+    fn runs_one_short_batch_at_a_time_beside_the_others() {
         let mut queue = JobQueue::new(4);
-        push_proofs(&mut queue, 0..10, Priority::Receipt, 1);
-        assert_eq!([(); 4].map(|()| start_batch(&mut queue).unwrap().1.len()), [3, 3, 2, 2]);
+        push_proofs(&mut queue, [0], Priority::Receipt, 1);
+        assert_eq!(start_batch(&mut queue), Some((JobClass::ShortBatch, vec![0])));
+        push_proofs(&mut queue, 1..8, Priority::Receipt, 1);
+        assert!(!queue.has_batch());
+        push_proofs(&mut queue, [8], Priority::Receipt, 1);
+        assert_eq!(start_batch(&mut queue), Some((JobClass::AwaitedProof, (1..9).collect())));
+        push_proofs(&mut queue, [9], Priority::Receipt, MAX_PROOF_BATCH_LENGTH);
+        assert_eq!(start_batch(&mut queue), Some((JobClass::AwaitedProof, vec![9])));
+        push_proofs(&mut queue, [10], Priority::Receipt, 1);
+        queue.finish_batch(JobClass::AwaitedProof);
+        assert!(!queue.has_batch());
+        queue.finish_batch(JobClass::ShortBatch);
+        assert_eq!(start_batch(&mut queue), Some((JobClass::ShortBatch, vec![10])));
     }
 
     #[test]
@@ -310,7 +350,7 @@ mod tests {
         let mut queue = JobQueue::new(4);
         queue.confirmations = add_candidates(4, &[40, 30, 20, 10]).0;
         push_proofs(&mut queue, [1], Priority::Receipt, 1);
-        for expected in [JobClass::AwaitedProof, JobClass::Leader, JobClass::Leader] {
+        for expected in [JobClass::ShortBatch, JobClass::Leader, JobClass::Leader] {
             assert_eq!(start_batch(&mut queue).unwrap().0, expected);
             assert!(!queue.has_batch());
             queue.finish_batch(expected);
@@ -324,6 +364,6 @@ mod tests {
         assert_eq!(start_batch(&mut queue), Some((JobClass::DemotedProof, vec![1])));
         assert!(!queue.has_batch());
         push_proofs(&mut queue, [5], Priority::Receipt, 1);
-        assert_eq!(start_batch(&mut queue), Some((JobClass::AwaitedProof, vec![5])));
+        assert_eq!(start_batch(&mut queue), Some((JobClass::ShortBatch, vec![5])));
     }
 }
