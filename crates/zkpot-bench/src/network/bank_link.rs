@@ -67,9 +67,12 @@ struct LinkTimer {
 impl LinkTimer {
     async fn sleep_until(&mut self, due_time: Instant) {
         let due_time = due_time - self.excess;
-        sleep_until(due_time).await;
-        // Anything beyond the rounding is an overload of this process, which must stay visible.
-        self.excess = due_time.elapsed().min(2 * TIMER_EXCESS);
+        // A chunk that is already due shares the delay of the previous one.
+        if due_time > Instant::now() {
+            sleep_until(due_time).await;
+            // Anything beyond the rounding is an overload of this process, which must stay visible.
+            self.excess = due_time.elapsed().min(2 * TIMER_EXCESS);
+        }
     }
 }
 
