@@ -11,6 +11,7 @@ mod quota;
 mod request;
 mod response;
 mod server;
+mod short_reads;
 mod upload;
 
 use std::sync::Arc;

@@ -20,6 +20,7 @@ use zkpot_ledger::PublicKey;
 
 use super::quota::Quota;
 use super::request::STEP_TIMEOUT;
+use super::short_reads::ShortReads;
 use super::{Api, MEMORY_BUDGET};
 use crate::ByteStream;
 use crate::intake::{ClientSocket, Intake};
@@ -118,7 +119,7 @@ pub(super) async fn serve_requests(
         .max_header_size(BUFFER_LENGTH)
         // hyper then holds a response's bytes, and so its lease, until they are written.
         .writev(true)
-        .serve_connection(TokioIo::new(&mut stream), service)
+        .serve_connection(TokioIo::new(ShortReads(&mut stream)), service)
         .without_shutdown()
         .await
         .map(drop)

@@ -18,10 +18,10 @@ use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::view::View;
 
 const THREAD_NAME: &str = "verifier-tables";
-/// A connection with its proof takes 65 KiB, and any burst about 80 MiB more.
+/// A connection with its proof takes about 55 KiB, and any burst about 80 MiB more.
 const PREFAULT_LENGTH_PER_BANK: usize = 224 << 10;
 /// Enough for 6,000 banks at once.
-const MAX_PREFAULT_LENGTH: usize = 512 << 20;
+const MAX_PREFAULT_LENGTH: usize = 448 << 20;
 
 /// The handle of the thread, which ends when it is dropped.
 pub(crate) struct TableService(Sender<BenchmarkDigest>);
