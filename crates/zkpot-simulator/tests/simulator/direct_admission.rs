@@ -120,21 +120,24 @@ fn a_15_to_16_split_gives_a_receipt_before_it_is_detected_and_no_quorum_after() 
 
 #[test]
 fn a_forwarder_that_certifies_and_restarts_does_not_make_the_bank_report_refused() -> TestResult {
-    let mut cluster = start_cluster(Setup::new(4))?;
-    // The forwarder loses its certificate, and gets it back only after the bank's next requests.
-    let trigger = CrashTrigger::AfterSend(MessageKind::Admission.into());
-    let crash = Crash { trigger, disk_fault: DiskFault::Wipe, downtime_ms: 0 };
-    cluster.apply_action(Action::Crash(select_host(0), crash))?;
-    cluster.run_until(ROUND_MS - 500)?;
-    let rule = LinkRule::cut_links(HostSet::ALL, select_host(0)).with_kinds(MessageKind::Recovery);
-    cluster.apply_action(Action::DisturbLinks(rule, 15_000))?;
-    // On this route the bank asks for a receipt at once, however the other probes end.
-    let (reachable, route) = (select_host(0), Route::Standby);
-    let process = cluster.start_bank(Submission { reachable, route, ..build_submission(0) })?;
-    let (outcome, _) = cluster.wait_for_outcome(process)?;
-    assert_eq!(get_refusal_code(&outcome), None);
-    assert!(cluster.get_coverage()[Counter::RefusedRecovering] > 0);
-    assert_eq!(cluster.count_entries(1)?, 1);
+    // The bank sees the restart in a poll or in a reset, depending on how its other probes end.
+    for (seed, route) in (0..8).flat_map(|seed| [(seed, Route::Direct), (seed, Route::Standby)]) {
+        let mut cluster = start_cluster(Setup { seed, ..Setup::new(4) })?;
+        // The forwarder loses its certificate, and gets it back only after the bank's next requests.
+        let trigger = CrashTrigger::AfterSend(MessageKind::Admission.into());
+        let crash = Crash { trigger, disk_fault: DiskFault::Wipe, downtime_ms: 0 };
+        cluster.apply_action(Action::Crash(select_host(0), crash))?;
+        cluster.run_until(ROUND_MS - 2_000)?;
+        let rule =
+            LinkRule::cut_links(HostSet::ALL, select_host(0)).with_kinds(MessageKind::Recovery);
+        cluster.apply_action(Action::DisturbLinks(rule, 15_000))?;
+        let submission = Submission { reachable: select_host(0), route, ..build_submission(0) };
+        let process = cluster.start_bank(submission)?;
+        let (outcome, _) = cluster.wait_for_outcome(process)?;
+        assert_eq!(get_refusal_code(&outcome), None);
+        assert!(cluster.get_coverage()[Counter::RefusedRecovering] > 0);
+        assert_eq!(cluster.count_entries(1)?, 1);
+    }
     Ok(())
 }
 
