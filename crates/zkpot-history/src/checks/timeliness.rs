@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use zkpot_api::ErrorCode;
 
+use super::admission::has_too_many_faulty_clocks;
 use super::clocks::{has_punctual_quorum, may_close_early};
 use super::{TransactionFacts, Violations};
-use crate::{Promise, SubmissionEvent};
+use crate::{Promise, SubmissionEvent, TimeRange};
 
 pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violations) {
     if facts.calls.iter().any(|call| is_wrongly_late(facts, call)) {
@@ -24,9 +25,17 @@ pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violat
 
 fn is_wrongly_late(facts: &TransactionFacts, call: &SubmissionEvent) -> bool {
     let (history, round) = (facts.history, call.header.round);
+    // The punctual validators rescue only a transaction that they can vote for.
+    let is_excused = || match call.attempts.first() {
+        Some(attempt) if !facts.is_admissible(attempt) => {
+            let time = TimeRange { start_us: 0, end_us: history.get_deadline_us(round) };
+            has_too_many_faulty_clocks(history, &facts.committee, time)
+        }
+        _ => may_close_early(history, &facts.committee),
+    };
     call.refusal == Some(ErrorCode::Late)
         && call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us))
-        && !may_close_early(history, &facts.committee)
+        && !is_excused()
 }
 
 /// Returns whether on-time calls wrote the transaction to a quorum of validators that kept its round
