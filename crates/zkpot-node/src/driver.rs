@@ -161,7 +161,8 @@ impl Driver {
     }
 
     fn update_request_backlog(&mut self) {
-        let Services { requests, watermark, .. } = &self.services;
+        let Services { requests, watermark, .. } = &mut self.services;
+        watermark.clamp_to_clock();
         self.replica.set_request_backlog(Some(requests.get_oldest_arrival(watermark.get_time())));
         self.has_new_watermark = false;
     }

@@ -199,7 +199,8 @@ impl Acceptor {
             }
             let evicted = holder.evicted.clone();
             let client = Client { public_key: None, holder, quota: Arc::default(), socket };
-            let opening = Box::pin(acceptor.open_connection(client, lease, priority));
+            let opening = Arc::clone(&client.socket)
+                .observe_future(acceptor.open_connection(client, lease, priority));
             if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
                 tracing::debug!(%source, %error, "a client's handshake failed");
             }
@@ -262,11 +263,12 @@ impl Acceptor {
         if priority == Priority::Background {
             demoted.cancel();
         }
-        let mut connection = Box::pin(evicted.run_until_cancelled_owned(async move {
+        let serving = Arc::clone(&client.socket).observe_future(async move {
             if let Err(error) = serve_requests(stream, router, client, lease, &api).await {
                 tracing::debug!(%source, %error, "a client's connection failed");
             }
-        }));
+        });
+        let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
         let background_runtime = self.api.background_runtime.clone();
         self.get_runtime(priority).spawn(async move {
             if demoted.run_until_cancelled(&mut connection).await.is_none() {

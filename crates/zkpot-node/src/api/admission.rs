@@ -185,9 +185,7 @@ async fn read_request<T: RequestBody>(
     // The checker refuses an attempt that names another transaction than the request's.
     let is_named = |notice| request.get_attempt().map(Attempt::compute_notice) == Some(notice);
     let arrival = api.requests.insert_arrival(socket.get_arrival_time(is_named, clock));
-    // In this order, the intake or the backlog accounts for the request at all times.
     socket.set_notice(None, clock);
-    socket.start_serving();
     Ok((request, Reception { arrival, length: bytes.len() as u32, lease }))
 }
 

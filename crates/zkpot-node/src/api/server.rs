@@ -44,16 +44,12 @@ pub(super) struct Client {
 
 impl Client {
     /// Tells the intake about a request whose header has been read. Only a `POST` can be an attempt,
-    /// and so use an earlier notice. Its handler reports when it is stamped.
+    /// and so use an earlier notice.
     fn record_request<B>(&self, request: &hyper::Request<B>, api: &Api) {
-        let is_post = request.method() == Method::POST;
-        if !(is_post && self.socket.has_notice()) {
+        if !(request.method() == Method::POST && self.socket.has_notice()) {
             let notice = request.headers().get(NOTICE_HEADER);
             let notice = notice.and_then(|value| value.to_str().ok()?.parse().ok());
             self.socket.set_notice(notice, api.inbox.get_clock());
-        }
-        if !is_post {
-            self.socket.start_serving();
         }
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! [`Notice`]: zkpot_ledger::Notice
 
+mod activity;
 mod scan;
 mod socket;
 mod stream;

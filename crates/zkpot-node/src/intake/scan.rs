@@ -45,6 +45,11 @@ impl IntakeWatermark {
         self.time
     }
 
+    /// Follows a correction of the wall clock, so that a round that reopens gets another scan.
+    pub fn clamp_to_clock(&mut self) {
+        self.time.wall_ms = self.time.wall_ms.min(self.clock.get_timestamp().wall_ms);
+    }
+
     /// Returns the monotonic time at which [`Self::try_advance`] can continue its scan.
     pub fn get_next_pass_time(&self) -> Duration {
         self.scan.as_ref().map_or(Duration::ZERO, |scan| scan.next_pass_at)
@@ -87,8 +92,8 @@ impl IntakeScan {
                 None => false,
                 Some(PendingInput::Unprocessed) => true,
                 Some(PendingInput::AwaitingClient(silence)) => {
-                    // The first pass counts the silence before the scan. Later ones sample.
-                    *client_delay += if interval == now { silence } else { interval };
+                    // The lower bound charges a client that trickles its bytes.
+                    *client_delay += silence.min(interval).max(PASS_INTERVAL);
                     *client_delay < max_client_delay
                 }
             }

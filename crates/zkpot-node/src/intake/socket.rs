@@ -2,6 +2,7 @@
 
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use zkpot_consensus::Timestamp;
 use zkpot_ledger::Notice;
 
+use super::activity::Activity;
 use super::tcp_info::read_tcp_info;
 use crate::inbox::Clock;
 
@@ -20,25 +22,9 @@ pub(crate) struct ClientSocket {
     /// Cancelled once the client is known to be no member, or past its quota. The connection then
     /// runs in the background until it closes, and delays no round.
     pub demoted: CancellationToken,
-    state: Mutex<State>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct State {
-    activity: Activity,
+    pub(super) activity: Arc<Activity>,
     /// The notice of the next attempt, and when the kernel received it.
-    notice: Option<(Notice, Timestamp)>,
-}
-
-/// What the connection's task is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Activity {
-    /// It has not started, or may hold input that is not a stamped request yet.
-    Processing,
-    /// It has processed what it has read, and waits for this readiness.
-    Blocked(PollFlags),
-    /// It has a whole request, and reads nothing until it has responded.
-    Serving,
+    notice: Mutex<Option<(Notice, Timestamp)>>,
 }
 
 /// Why an attempt with an earlier stamp can still come from a socket.
@@ -52,14 +38,19 @@ pub(super) enum PendingInput {
 
 impl ClientSocket {
     pub(super) fn new(stream: TcpStream) -> Self {
-        let state = Mutex::new(State { activity: Activity::Processing, notice: None });
-        Self { stream, demoted: CancellationToken::new(), state }
+        let (demoted, notice) = Default::default();
+        Self { stream, demoted, activity: Activity::new(), notice }
+    }
+
+    /// Wraps `future`, which reads this socket. Every such future must be wrapped.
+    pub fn observe_future<F: Future>(&self, future: F) -> impl Future<Output = F::Output> + use<F> {
+        Arc::clone(&self.activity).observe_future(Box::pin(future))
     }
 
     /// Notes that the input so far ends with `notice`, which replaces an earlier one.
     pub fn set_notice(&self, notice: Option<Notice>, clock: &Clock) {
         let notice = notice.map(|notice| (notice, self.get_input_time(clock)));
-        self.state.lock().notice = notice;
+        *self.notice.lock() = notice;
     }
 
     /// Returns when the request that has just been read arrived: with its notice, if `is_named`
@@ -69,17 +60,12 @@ impl ClientSocket {
         is_named: impl FnOnce(Notice) -> bool,
         clock: &Clock,
     ) -> Timestamp {
-        let notice = self.state.lock().notice.filter(|(notice, _)| is_named(*notice));
+        let notice = self.notice.lock().filter(|(notice, _)| is_named(*notice));
         notice.map_or_else(|| self.get_input_time(clock), |(_, time)| time)
     }
 
     pub fn has_notice(&self) -> bool {
-        self.state.lock().notice.is_some()
-    }
-
-    /// Notes that the current request is no attempt, or has been stamped.
-    pub fn start_serving(&self) {
-        self.set_activity(Activity::Serving);
+        self.notice.lock().is_some()
     }
 
     /// Returns whether the kernel reports any of `flags`, an error or a hang-up.
@@ -88,23 +74,16 @@ impl ClientSocket {
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
     }
 
-    pub(super) fn set_activity(&self, activity: Activity) {
-        self.state.lock().activity = activity;
-    }
-
     /// Returns why this socket can still yield an attempt with a stamp before the monotonic `time`.
     pub(super) fn find_pending_input(&self, time: Duration, clock: &Clock) -> Option<PendingInput> {
         if self.demoted.is_cancelled() {
             return None;
         }
-        // The lock keeps the task from reading between the two observations.
-        let state = self.state.lock();
-        let has_notice = state.notice.is_some_and(|(_, arrival)| arrival.monotonic < time);
-        let is_unprocessed = match state.activity {
-            Activity::Processing => true,
-            Activity::Blocked(flags) => self.is_ready(flags),
-            Activity::Serving => false,
-        };
+        // The lock keeps the task from starting a poll between the observations.
+        let task = self.activity.state.lock();
+        let has_notice = self.notice.lock().is_some_and(|(_, arrival)| arrival.monotonic < time);
+        let is_unprocessed = task.is_runnable()
+            || !task.awaited_flags.is_empty() && self.is_ready(task.awaited_flags);
         if is_unprocessed {
             let is_early = has_notice || self.get_input_time(clock).monotonic < time;
             return is_early.then_some(PendingInput::Unprocessed);

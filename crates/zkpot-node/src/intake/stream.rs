@@ -1,4 +1,4 @@
-//! Asynchronous I/O on a [`ClientSocket`], which records whether its task is blocked.
+//! Asynchronous I/O on a [`ClientSocket`], which records what its task waits for.
 
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -10,7 +10,7 @@ use rustix::event::PollFlags;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::socket::{Activity, ClientSocket};
+use super::socket::ClientSocket;
 
 pub(crate) struct ClientStream(AsyncFd<Arc<ClientSocket>>);
 
@@ -38,10 +38,9 @@ impl ClientStream {
                 _ => self.0.poll_write_ready(context),
             };
             let Poll::Ready(mut guard) = readiness? else {
-                socket.set_activity(Activity::Blocked(direction));
+                socket.activity.state.lock().awaited_flags |= direction;
                 return Poll::Pending;
             };
-            socket.set_activity(Activity::Processing);
             let Ok(result) = guard.try_io(|_| transfer(&socket.stream)) else { continue };
             // A short transfer has exhausted the socket's buffer, which spares a system call.
             if result.as_ref().is_ok_and(|length| (1..max_length).contains(length)) {

@@ -158,3 +158,19 @@ fn a_notice_covers_only_its_transaction_and_a_silent_client_delays_the_record_br
     let delay_ms = cluster.get_deadline_offset_ms();
     assert!((1_300..6_000).contains(&delay_ms), "final after {delay_ms} ms");
 }
+
+#[test]
+fn a_long_poll_with_a_body_does_not_delay_the_record() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    cluster.runtime.block_on(cluster.sleep_until_offset(-700));
+    let mut stream = cluster.open_stream(0, Some(&cluster.consortium.bank_keys[0]));
+    let head = "GET /v1/records/1?wait_ms=60000 HTTP/1.1\r\ncontent-length: 1\r\n\r\n";
+    stream.write_all(head.as_bytes()).unwrap();
+    cluster.runtime.block_on(cluster.sleep_until_offset(-300));
+    stream.write_all(&[0]).unwrap();
+    cluster.runtime.block_on(cluster.sleep_until_offset(-200));
+    stream.write_all(b"G").unwrap();
+    cluster.fetch_first_record();
+    let delay_ms = cluster.get_deadline_offset_ms();
+    assert!(delay_ms < 2_000, "final after {delay_ms} ms");
+}

@@ -1,0 +1,67 @@
+//! Whether the task of a connection has work left.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use rustix::event::PollFlags;
+
+/// Observes the polls and wake-ups of a task. Input in the buffers of TLS and HTTP that can become a
+/// request always leaves the task running or woken.
+#[derive(Debug)]
+pub(super) struct Activity {
+    pub state: Mutex<TaskState>,
+    waker: AtomicWaker,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TaskState {
+    /// It is also set before the first poll, and between two futures.
+    is_running: bool,
+    is_woken: bool,
+    /// The readiness that the last poll waited for. The runtime may not have reported it yet.
+    pub awaited_flags: PollFlags,
+}
+
+impl TaskState {
+    const RUNNING: Self =
+        Self { is_running: true, is_woken: false, awaited_flags: PollFlags::empty() };
+
+    pub fn is_runnable(&self) -> bool {
+        self.is_running || self.is_woken
+    }
+}
+
+impl Activity {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { state: Mutex::new(TaskState::RUNNING), waker: AtomicWaker::new() })
+    }
+
+    pub async fn observe_future<F: Future>(self: Arc<Self>, mut future: Pin<Box<F>>) -> F::Output {
+        let waker = Waker::from(Arc::clone(&self));
+        std::future::poll_fn(|context| {
+            self.waker.register(context.waker());
+            *self.state.lock() = TaskState::RUNNING;
+            let result = future.as_mut().poll(&mut Context::from_waker(&waker));
+            // A future that ends may have started the next one, which then owns the state.
+            if result.is_pending() {
+                self.state.lock().is_running = false;
+            }
+            result
+        })
+        .await
+    }
+}
+
+impl Wake for Activity {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.state.lock().is_woken = true;
+        self.waker.wake();
+    }
+}

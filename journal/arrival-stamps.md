@@ -1,0 +1,86 @@
+# Arrival stamps, and clocks at the deadline
+
+## Problem
+
+A request was stamped once the API had read it, behind a queue of TLS handshakes. A saturated validator therefore answered `late` to
+on-time banks: 2 of 35,997 in `spike-12000`, 50 of 2,910 in `backlog`, and 53, 17 and 110 of 1,800 in `last-seconds` on one machine.
+On a new connection the bank cannot even send its request until the validator has answered.
+
+`tests/saturation.rs` in the node blocks the API threads from 2 s before the deadline until 3 s after it. Before the change it lost all four
+on-time submissions that use the client, on TLS and on plaintext.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A margin after the deadline | Rejected. No constant covers a queue, and it admits late banks. |
+| Subtract the time that the validator made the connection wait | Rejected by reasoning. A bank could connect early and choose its transaction after the deadline. |
+| The transaction id in the ClientHello | Rejected by reasoning. A member who eavesdrops knows the rest of the header, and can try all scores. |
+| **A notice: the hash of the id, the validator and the nonce** | Kept. It binds, hides, and differs per validator. It travels as an ALPN entry that no server selects, so 0.1 ignores it, and as a header in `GET /health`. |
+| Parse each ClientHello on the accepting thread | Unnecessary. The kernel keeps the time until the handshake starts. |
+| `SO_TIMESTAMP` on every read | Rejected by reasoning. A close overwrites the time of coalesced data. |
+| **`tcpi_last_data_recv`, read once per notice or request** | Kept. It counts in ticks, so 10 ms are added, and a stamp is never early. |
+| A watermark that every connection maintains | Rejected by reasoning: a shared lock and a timer per connection, all round long. |
+| **One scan of the sockets at the deadline** | Kept. A connection only records whether it is blocked. The scan waits for the listen queue, for unread input, and for unused notices. |
+
+A notice is unauthenticated. Its connection holds `Closed` while the validator has work on it, and for 2 s of the client's own delay. The scan
+samples that delay, so a client that trickles bytes gains nothing. A connection that turns out to be no member's holds nothing.
+
+The client no longer times out a handshake that it could not repeat on time. Near the deadline it also abandons a connection that it began
+while proving, whose ClientHello has no notice. The queue of handshakes now holds three connections per bank.
+
+## What the simulator found
+
+With a finite API in the simulator, 25 of the first 4,593 seeds failed. The three that we traced had one cause, in two forms:
+
+- **A validator declined what it had not read yet.** A peer forwarded the transaction more than 2 s after the deadline, while this validator's own copy
+  was still in its queue. The decline now waits until that queue is past the skew.
+- **A large transaction went to only f + 1 validators**, which were too busy to name it to the others in time. Near the deadline it now goes to all.
+  Passing unused notices to the core would spare those uploads, but strangers could fill that set.
+
+A bank that reaches only a minority stays exposed to the second form. Its peers cannot tell a slow gateway from one that invents a late transaction.
+
+## Results
+
+`last-seconds` on 32 AVX2 vCPUs that ran nothing else, alternately, at `adff5cf`. That commit also has other work on CPU time per submission.
+
+| Build | Missing of 1,800 | Receipt p99, ms | Worst time to final, ms |
+| --- | --- | --- | --- |
+| `9688a88` | 0, 0, 0 | 5,209, 5,132, 5,068 | 5,396, 5,163, 5,085 |
+| `adff5cf` | 0, 0, 0 | 2,298, 1,227, 1,436 | 1,183, 381, 637 |
+
+BACKLOG
+
+On eight cores of that busy machine, `last-seconds` still lost 1,256: the load generator started its requests up to 2.9 s late, mostly after the deadline.
+
+## Clocks
+
+f Byzantine validators and f + 1 clocks that were 1 s ahead formed a `Closed` certificate, and the validators with the right time followed it.
+
+| Option | Result |
+| --- | --- |
+| Wait `max_clock_skew` before sealing | Rejected. It adds 2 s to every round. |
+| Never follow a certificate | Rejected by reasoning. One clock that is an hour behind would add `seal_delay` to every round. |
+| **Follow it only from more than the skew away** | Kept. The fast validators already wait `seal_delay` for every `Closed`, so one punctual validator has time to forward its standbys. A clock that is slightly behind now delays the round by its error. |
+| Ignore a `Closed` that arrives too early | Rejected by reasoning. A clock that stays ahead would then delay every round. |
+| **Withdraw it with `Reopened`** | Kept. Correct peers drop the signature and wait again. A Byzantine one can keep it. |
+
+Nothing can help if all correct clocks are ahead. CLOCKS
+
+## Other weaknesses
+
+| Weakness | Change |
+| --- | --- |
+| One Byzantine validator forced the drain timeout, 60 s in a 10-minute round | Now 10 s without progress. It cannot be zero: a correct gateway with a slow verifier looks the same. A penalty across rounds would cost such a gateway's banks their submissions. |
+| A bank that released one withheld certificate per 200 ms limited standbys to 16 a second | Only 16 certificates per 200 ms now do. |
+| f liars and a lagging validator proved a false `unknown_bank` | A validator that lacks the open round's configuration answers `recovering`. |
+| A false signature counted as participation | It no longer does, so a reset connection is retried. |
+| Fetched records were checked on the consensus thread | Their signatures are now checked on the link's. Recovery answers are not: they matter only while the validator serves nobody. |
+| A catch-up of 14 s after a pause of 12 s | PAUSES |
+
+## Tuning values
+
+Of the 13 that [the review](admission-review.md#tuning-values) listed, ten are gone, and two are now multiples of others: a test needs a connection to outlast a
+slow name look-up, and retries must fit the last 0.4 s. `MAX_OVERDRAFT` stays, because with the shared balance a flood would spend eight times as much, and
+new banks' first credits. Three more are gone, and the scan adds one. That leaves about 49; the aim of 20 is missed. The rest bound distinct
+resources, and merging them would only hide them.
