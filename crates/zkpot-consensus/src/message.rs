@@ -172,6 +172,7 @@ pub enum RoundMessage {
     /// Admitted transactions that the recipient should fetch before it seals. It precedes `Closed`.
     Announcement(IdSet),
     /// The transactions of the sender's own attempts at the deadline, which it may forward later.
+    /// An empty set says that it has yet to read on-time requests.
     Pending(IdSet),
     /// Like `Attempt`, for a recipient that probably has the transaction. The key is its sender's.
     ShortAttempt(SignedAttempt, PublicKey),

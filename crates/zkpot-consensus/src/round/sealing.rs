@@ -71,6 +71,10 @@ impl Sealer {
         self.deadline_passed_at.is_some()
     }
 
+    pub fn get_deadline_passed_time(&self) -> Option<Duration> {
+        self.deadline_passed_at
+    }
+
     /// Returns whether [`Self::advance_sealing`] has a step left to take.
     pub fn is_closing(&self) -> bool {
         self.is_deadline_passed() && (self.own_closed.is_none() || !self.is_sealed())

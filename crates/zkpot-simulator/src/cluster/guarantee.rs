@@ -58,9 +58,11 @@ impl Cluster {
         let wait_count = ids.len().saturating_sub(1) / setup.parameters.max_forwarded_standbys;
         let round_trip_ms = 2 * (setup.latency_ms.end() + setup.max_disk_delay_ms);
         let wait_ms = setup.parameters.retry_interval.as_millis() as u64 + round_trip_ms;
-        // Rule S2: the only wait for a bank ends with the attempt of its notice, or the timeout.
+        // Rule S2: the only wait for a bank ends with a notice that preceded the deadline.
+        let last_deadline_ms = deadline_ms + self.get_clock_error_ms();
+        let periods = self.notice_periods_ms.iter().filter(|p| p.start < last_deadline_ms);
         let start_ms =
-            self.get_clock_error_ms().max(self.notice_ended_at_ms.saturating_sub(deadline_ms));
+            periods.map(|period| period.end).fold(last_deadline_ms, u64::max) - deadline_ms;
         let max_ms = start_ms + self.compute_max_sealing_ms() + wait_count as u64 * wait_ms;
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
         self.monitor.coverage.increment(Counter::SealingTimeChecked);

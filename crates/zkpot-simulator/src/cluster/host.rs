@@ -229,14 +229,10 @@ impl Cluster {
             }
             Input::NoticeEnded { caller, is_timeout } => {
                 let Some(process) = &mut self.hosts[index].process else { return Ok(()) };
-                if !process.intake.remove_notice(caller) {
-                    return Ok(());
-                }
+                let Some(arrival) = process.intake.remove_notice(caller) else { return Ok(()) };
                 process.timer_at_ms = now_ms;
-                if is_timeout {
-                    self.notice_ended_at_ms = now_ms;
-                    self.monitor.coverage.increment(Counter::NoticeTimedOut);
-                }
+                self.notice_periods_ms.push(arrival.time_ms..now_ms);
+                self.monitor.coverage.increment_if(Counter::NoticeTimedOut, is_timeout);
                 None
             }
             Input::RequestDue => {

@@ -40,11 +40,11 @@ impl Intake {
         notices.chain(self.unread_requests.values().copied())
     }
 
-    /// Removes the notice of the probe `caller`, and returns whether it was still unused.
-    pub fn remove_notice(&mut self, caller: Caller) -> bool {
+    /// Removes the notice of the probe `caller`, and returns its arrival if it was still unused.
+    pub fn remove_notice(&mut self, caller: Caller) -> Option<Arrival> {
         let index = caller.process_index;
-        let is_unused = self.notices.get(&index).is_some_and(|(probe, _)| *probe == caller);
-        is_unused && self.notices.remove(&index).is_some()
+        self.notices.get(&index).filter(|(probe, _)| *probe == caller)?;
+        self.notices.remove(&index).map(|(_, arrival)| arrival)
     }
 }
 
@@ -56,7 +56,9 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let arrival = self.observe_arrival(host, self.banks[caller.process_index].submission.round);
         if let Some(process) = &mut self.hosts[host].process {
-            process.intake.notices.insert(caller.process_index, (caller, arrival));
+            let replaced = process.intake.notices.insert(caller.process_index, (caller, arrival));
+            self.notice_periods_ms
+                .extend(replaced.map(|(_, start)| start.time_ms..arrival.time_ms));
         }
         self.queue_in_intake(host, Input::Probe(caller))
     }
@@ -93,10 +95,8 @@ impl Cluster {
         let arrival = notice.filter(|_| is_attempt).map_or(own_arrival, |(_, arrival)| arrival);
         process.intake.unread_requests.insert(request_id, arrival.stamp);
         let is_decided_by_notice = arrival.is_before_deadline && !own_arrival.is_before_deadline;
-        if is_decided_by_notice {
-            self.monitor.coverage.increment(Counter::OnTimeByNotice);
-            self.notice_ended_at_ms = own_arrival.time_ms;
-        }
+        self.monitor.coverage.increment_if(Counter::OnTimeByNotice, is_decided_by_notice);
+        self.notice_periods_ms.extend(notice.map(|(_, start)| start.time_ms..own_arrival.time_ms));
         arrival
     }
 

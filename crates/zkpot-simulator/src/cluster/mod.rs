@@ -174,8 +174,8 @@ pub struct Cluster {
     healthy: Option<(HostSet, u64)>,
     /// The latest time for which a message or a write has been scheduled.
     latest_input_ms: u64,
-    /// When a notice last timed out, or made an attempt on time.
-    notice_ended_at_ms: u64,
+    /// For each notice, the time from its arrival until its use, its timeout or its connection's end.
+    notice_periods_ms: Vec<Range<u64>>,
     trace: String,
 }
 
@@ -201,7 +201,7 @@ impl Cluster {
             partition: None,
             healthy: None,
             latest_input_ms: 0,
-            notice_ended_at_ms: 0,
+            notice_periods_ms: Vec::new(),
             trace: String::new(),
             setup,
             genesis,

@@ -174,7 +174,8 @@ impl Cluster {
         // An admission is durable up to two writes after it arrived.
         let pause_ms =
             self.get_time_ms() - self.hosts[host].admitted_at_ms + 2 * self.setup.max_disk_delay_ms;
-        if self.list_healthy_hosts().contains(host) {
+        // The monitor opens a round only once a host has stored the record before the previous one.
+        if self.list_healthy_hosts().contains(host) && self.monitor.get_round(round).is_some() {
             let log = self.monitor.get_round_mut(round);
             log.pause_before_seal_ms = log.pause_before_seal_ms.max(pause_ms);
         }

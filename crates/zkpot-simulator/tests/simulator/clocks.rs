@@ -68,3 +68,14 @@ fn the_closed_of_a_clock_that_was_corrected_counts_no_longer() -> TestResult {
     assert_eq!(cluster.count_entries(1)?, 1);
     Ok(())
 }
+
+#[test]
+fn fast_validators_wait_for_the_handshake_queue_of_the_punctual_one() -> TestResult {
+    let mut cluster = start_with_early_closers(4, select_host(3))?;
+    cluster.apply_action(Action::SetClocks(HostSet::of(1..3), 1_000))?;
+    cluster.apply_action(Action::SlowIntakes(select_host(0), 2_000))?;
+    cluster.run_until(60_000 - 400)?;
+    cluster.start_bank(build_submission(0))?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}

@@ -77,6 +77,7 @@ pub(super) struct Admitter {
     announced_ids: Vec<TransactionId>,
     /// Whether the host still had on-time requests when `Pending` was last sent, if it was.
     pending_sent_with_backlog: Option<bool>,
+    has_reported_backlog: bool,
     was_deadline_near: bool,
     next_check_at: Duration,
 }
@@ -238,6 +239,14 @@ impl Admitter {
             let ids = self.gateway.take_unannounced_ids();
             split_ids(&ids).for_each(|ids| round.send_to_unsuspected(RoundMessage::Pending(ids)));
         }
+        // Rule A12 [M]: unread requests have no ids yet, and the peers must not seal without them.
+        let Context { clock, parameters, .. } = round.context;
+        let is_lasting = has_backlog == Some(true)
+            && (round.sealer.get_deadline_passed_time())
+                .is_some_and(|time| clock.has_reached(time + parameters.retry_interval));
+        if !mem::replace(&mut self.has_reported_backlog, is_lasting) && is_lasting {
+            round.send_to_unsuspected(RoundMessage::Pending(IdSet::default()));
+        }
         self.voter.decline_deferred_attempts(round);
         let is_near = is_deadline_near(round);
         if !mem::replace(&mut self.was_deadline_near, is_near) && is_near {
@@ -290,6 +299,9 @@ impl Admitter {
             for ids in split_ids(&self.gateway.list_ids()) {
                 round.send_message(&[peer], RoundMessage::Pending(ids));
             }
+        }
+        if self.has_reported_backlog {
+            round.send_message(&[peer], RoundMessage::Pending(IdSet::default()));
         }
         self.gateway.resend_attempts(peer, round);
         self.receipts.resend_admissions(peer, round);

@@ -61,6 +61,8 @@ pub(super) struct Voter {
     on_time_counts: BTreeMap<PublicKey, usize>,
     /// For each gateway, the transactions of its attempts that are neither admitted nor invalid.
     unresolved_ids: BTreeMap<PublicKey, BTreeSet<TransactionId>>,
+    /// The gateways that have reported unread requests.
+    backlogged_gateways: BTreeSet<PublicKey>,
     /// For each gateway, the attempts that are late unless the host's backlog has their transactions.
     deferred_attempts: BTreeMap<PublicKey, BTreeMap<TransactionId, AttemptId>>,
     /// The queued proofs that are neither demoted nor admitted.
@@ -71,7 +73,8 @@ pub(super) struct Voter {
 impl Voter {
     /// Returns the gateways that may still be about to send an admission.
     pub fn list_busy_gateways(&self) -> impl Iterator<Item = &PublicKey> {
-        self.unresolved_ids.iter().filter(|(_, ids)| !ids.is_empty()).map(|(gateway, _)| gateway)
+        let unresolved = self.unresolved_ids.iter().filter(|(_, ids)| !ids.is_empty());
+        unresolved.map(|(gateway, _)| gateway).chain(&self.backlogged_gateways)
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -124,6 +127,7 @@ impl Voter {
         ids: &[TransactionId],
         round: &AdmissionContext,
     ) {
+        self.backlogged_gateways.extend(ids.is_empty().then_some(gateway));
         let is_unresolved = |id: &&TransactionId| {
             let verdict = self.transactions.get(id).and_then(|entry| entry.examination.verdict);
             verdict != Some(Verdict::Invalid) && !round.store.is_admitted(id)
