@@ -172,7 +172,7 @@ for case in 'level middle' 'sample product * sample' 'bit cell_weight' 'leaf pro
 done
 run_case forest-result-equation rejects_error_in_each_recorded "$accepted" \
   "$sumcheck" 'self.relation.require_equal(value' '(|_, _| ())(value'
-run_case forest-code-bits rejects_inference_on_another_code "$accepted" \
+run_case forest-code-bits rejects_forest_inference_on_another_code "$accepted" \
   "$forest" 'sumcheck.require_summand(cell_weight' 'drop(cell_weight'
 run_case forest-table-opening rejects_digit_sumcheck_on_another "$accepted" \
   "$sumcheck" 'digit * -ONE' "digit * $zero" \
@@ -206,7 +206,7 @@ run_case forest-gamma rejects_false_factors_whose "$accepted" \
   prover/forest/code_rounds.rs 'let build_tables' 'challenges.gamma = ONE; let build_tables'
 no_beta=("$forms" 'iter_powers(beta)' 'iter_powers(ONE + ZERO * beta)')
 run_case forest-beta-inputs rejects_false_inputs_whose "$accepted" "${no_beta[@]}"
-run_case forest-beta-counts rejects_false_counts_of_a_forest "$accepted" "${no_beta[@]}"
+run_case forest-beta-counts rejects_forest_with_false_counts "$accepted" "${no_beta[@]}"
 run_case forest-beta-sign whose_error_cancels_that_of "$accepted" "${no_beta[@]}"
 
 # Forests: the commitment, and zero knowledge.

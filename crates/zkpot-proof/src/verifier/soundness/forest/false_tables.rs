@@ -125,7 +125,7 @@ fn rejects_model_digits_out_of_range() {
 }
 
 #[test]
-fn rejects_false_counts_of_a_forest() {
+fn rejects_forest_with_false_counts() {
     for (true_positives, false_positives) in [(-1, 1), (1, 0), (0, 1)] {
         let mut forgery = build_detector(100);
         forgery.shift_score(true_positives, false_positives);
@@ -181,7 +181,7 @@ fn rejects_change_to_each_margin_digit() {
 
 /// The prover's benchmark differs from the verifier's in one bit of one code.
 #[test]
-fn rejects_inference_on_another_code() {
+fn rejects_forest_inference_on_another_code() {
     let cases = (0..CODE_BITS).map(|bit| (0x1555, bit)).chain([(MISSING_CODE, 0)]);
     Vec::from_iter(cases).into_par_iter().for_each(|(code, bit)| {
         let mut forgery = build_detector(code);
