@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use zkpot_files::FileFormat;
 use zkpot_model::Benchmark;
-use zkpot_proof::testing::{CONTEXT, generate_forest};
 use zkpot_proof::{ProofVersion, Statement, Verifier, compute_commitment};
 
 fn load_vector(name: &str) -> (Benchmark, Statement, Vec<u8>) {
@@ -23,9 +22,9 @@ fn load_vector(name: &str) -> (Benchmark, Statement, Vec<u8>) {
 /// A registered commitment stays provable only while the order of trees, leaves and slots is the same.
 #[test]
 fn forest_has_its_stored_commitment() {
-    let (benchmark, statement, _) = load_vector("forest");
-    let model = generate_forest(benchmark.get_schema(), "20x6d4m".parse().unwrap(), 2);
-    assert_eq!(compute_commitment(&model, CONTEXT.bank_id), statement.commitment);
+    let (_, statement, _) = load_vector("forest");
+    let model = borsh::from_slice(include_bytes!("vectors/forest/model.bin")).unwrap();
+    assert_eq!(compute_commitment(&model, statement.context.bank_id), statement.commitment);
 }
 
 #[test]

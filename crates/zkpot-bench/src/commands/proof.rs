@@ -130,10 +130,12 @@ impl Arguments {
             proofs.push((statement, proof));
         }
         let peak_rss_mib = Usage::read(std::process::id()).map(|usage| usage.peak_rss_mib);
+        // The remaining proofs are not timed, so they use all cores.
+        let pool = rayon::ThreadPoolBuilder::new().build()?;
         for (bank_id, model) in
             (0..).zip(models.iter().cycle()).take(PREFERRED_BATCH_SIZE).skip(proofs.len())
         {
-            proofs.push(prover.prove(&build_context(bank_id), model)?);
+            proofs.push(pool.install(|| prover.prove(&build_context(bank_id), model))?);
         }
         let batch_verify_ms = time_batches(&verifier, &proofs[..PREFERRED_BATCH_SIZE])?;
         let compute_median = |values: &[f64]| {

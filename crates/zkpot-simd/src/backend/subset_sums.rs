@@ -36,6 +36,13 @@ pub(super) fn sum_with_tables<W: Word>(rows: &[TileRow], sums: &mut [[Lanes; TIL
                         }
                     }
                     for (sums, tile) in sums.iter_mut().zip(*tiles) {
+                        // A pass reads too little of each tile for the processor to prefetch the next.
+                        let address = tile.0[2 * pass].as_ptr().cast::<u8>();
+                        for offset in [0, 64, 128, 192] {
+                            W::prefetch_address(
+                                address.wrapping_add(2 * size_of::<BitTile>() + offset),
+                            );
+                        }
                         let words = tile.0[2 * pass].iter().zip(&tile.0[2 * pass + 1]);
                         for (stored_sum, (&low, &high)) in sums.iter_mut().zip(words) {
                             let (mut sum, word) =
