@@ -11,7 +11,7 @@ study had measured up to two hidden layers, all behind a standard scaler.
 The initial design gave 24 activation bits to every deep model. Each shift is sized for the worst-case sum, and typical sums are far
 smaller, so the loss compounds. An estimate for a 64,32,16 network left about 2 significant bits after the third layer at 24
 bits, and about 10 at 32. Three-layer models therefore keep 32 bits, unlike in that design. The 24-bit case was only
-estimated. At 32 bits, three layers lose no more than one does (the table in `docs/models.md`).
+estimated. At 32 bits, three layers lose no more than one does (measured with `experiments/quantization/measure_loss.py`: at most 1.3% of rows at any depth).
 
 ## Rounding
 
