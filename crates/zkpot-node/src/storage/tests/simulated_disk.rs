@@ -89,11 +89,26 @@ struct SimulatedFile {
 }
 
 impl SimulatedFile {
-    /// Calls `operate` with whether this is the operation that fails.
-    fn run_operation(&self, operate: impl FnOnce(&mut FileState, bool)) -> io::Result<()> {
+    fn is_reserve(&self, bytes: &[u8]) -> bool {
+        self.index == LOG && !bytes.is_empty() && bytes.iter().all(|byte| *byte == 0)
+    }
+
+    fn is_only_reserve_dirty(&self) -> bool {
+        let FileState { cached, dirty_ranges, .. } = &self.disk.0.lock().files[self.index];
+        let get_bytes = |&(start, end)| cached.get(start..end).unwrap_or_default();
+        matches!(&dirty_ranges[..], [range] if self.is_reserve(get_bytes(range)))
+    }
+
+    /// Calls `operate` with whether this is the operation that fails. The log's reserve grows on a
+    /// timer, so its writes and their syncs are not counted.
+    fn run_operation(
+        &self,
+        is_reserve: bool,
+        operate: impl FnOnce(&mut FileState, bool),
+    ) -> io::Result<()> {
         let mut state = self.disk.0.lock();
-        let fault = state.fault.filter(|(index, _)| *index == state.operation_count);
-        state.operation_count += 1;
+        let fault = state.fault.filter(|(index, _)| !is_reserve && *index == state.operation_count);
+        state.operation_count += usize::from(!is_reserve);
         operate(&mut state.files[self.index], fault.is_some());
         fault.map_or(Ok(()), |(_, error_number)| Err(io::Error::from_raw_os_error(error_number)))
     }
@@ -114,7 +129,7 @@ impl DiskFile for SimulatedFile {
 
     /// A failed write stores the first half of its bytes.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.run_operation(|file, is_failing| {
+        self.run_operation(self.is_reserve(bytes), |file, is_failing| {
             let bytes = if is_failing { &bytes[..bytes.len() / 2] } else { bytes };
             let (start, end) = (offset as usize, offset as usize + bytes.len());
             file.cached.resize(file.cached.len().max(end), 0);
@@ -124,7 +139,7 @@ impl DiskFile for SimulatedFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.run_operation(|file, is_failing| {
+        self.run_operation(false, |file, is_failing| {
             if !is_failing {
                 let old_length = file.cached.len();
                 file.cached.resize(length as usize, 0);
@@ -135,7 +150,8 @@ impl DiskFile for SimulatedFile {
 
     /// As on Linux, a failed sync forgets that the bytes are dirty, so no later sync stores them.
     fn sync(&self) -> io::Result<()> {
-        self.run_operation(|FileState { cached, durable, dirty_ranges }, is_failing| {
+        let is_reserve = self.is_only_reserve_dirty();
+        self.run_operation(is_reserve, |FileState { cached, durable, dirty_ranges }, is_failing| {
             let ranges = std::mem::take(dirty_ranges);
             if !is_failing {
                 durable.resize(cached.len(), 0);
