@@ -42,7 +42,7 @@ They are a public function of the codes, so the proof changes only in its widths
 - Splitting a value into 14-bit limbs cannot work with int8 weights: the limbs' weights differ by 2^13. Two balances also cancel, and
   an error of 1/254 on a balance of 10 million exceeds the amounts. So a wide network widens inputs, weights and activations together.
   The balances models then differ on 5 and 0 rows. The five lie within one input step of the boundary or have amounts below 1,700.
-- Every network could have been wide. That takes 26 planes instead of 14 for 30-16-1, so the import chooses: 2 of the 24 networks above
+- Every network could have been wide. That takes 27 planes instead of 15 for 30-16-1, so the import chooses: 2 of the 24 networks above
   and on the full tables became wide. Forced wide, none changed more than one row.
 - Missing flags exist for every numeric column or for none. Flags for today's gaps alone would lose tomorrow's, and a list of columns
   would publish more of the model.
