@@ -249,6 +249,7 @@ fn two_hundred_rounds_have_new_holdouts_while_the_curator_and_ten_validators_are
     assert!(
         (accuracies[2] - unseen_accuracy).abs() < 0.003
             && 1.0 - fitted_accuracy < (1.0 - unseen_accuracy) / 10.0
+            && fitted_accuracy > unseen_accuracy + 0.01
     );
     cluster.run_command(format!("audit {AUDITOR}")).unwrap();
 }
