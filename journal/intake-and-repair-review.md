@@ -39,7 +39,7 @@ The first two attempts at the long poll passed, because the socket looked blocke
 
 A throw-away change made every lost disk in the simulator keep its records and drop 10%, 30% or 70% of its journal entries and open
 transactions. 30,000 seeds with 17,163 such starts had no panic, fork, stall or lost submission. Their only failures were the four above,
-which also failed without the change.
+which also failed without the change. At 952dfe6, 20,000 unchanged seeds from 7,000,000 on passed.
 
 ## Restoration
 
@@ -71,6 +71,8 @@ that is the operators' duty.
 | History: `on_time_is_not_late`, `delivered_is_recorded`, truthful refusals | Stricter for clocks; as before for invalid transactions. |
 | History: rolling holdouts, opening balances | New, with planted violations. An early upload is detected only if that holdout is later released. |
 | Rolling holdouts: the memorizing bank | **Was weaker:** a ratio of error rates replaced a gain of 2 points, which 98.3% cannot reach. A gain of 1 point, three times the tolerance, is required again. The test was not run; its last run gained 1.6. |
+| Storage: the reserve's writes take no injected fault | As strict for commits. No test fails a write of the reserve; by reading, that stops the validator. |
+| Tree imports: the reference rounds a share of votes to 0.00005, not 0.00001 | **Weaker:** it hides one real difference from onnxruntime in 860 models, and any other within 0.000025 of the threshold. Accepted, because integer leaves need such a margin to keep ties, and now stated in the manual. It is stricter for boosting. |
 | Connection flood, CI's seeds, mutants, the model check | Stricter. No mutant was deleted. |
 | Proof rejection, tables, imports, the Python example in CI | As strict. Refusals of trees, missing values and 129 features went with those limits; the tests of format 1 keep theirs. |
 
