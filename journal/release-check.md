@@ -28,7 +28,7 @@ The list was written from the brief, the README and `docs/`, before reading the 
 | The minority of a partition refuses explicitly | `minority_is_refused` | No violation, with partitions in the process and in the network |
 | A refused submission is absent | `refused_is_absent` | No violation |
 | A permanent refusal is true | `truthful_refusals` | One report, [in which the check was wrong](#findings) |
-| The ledger holds no weights or data | `public_data_only` | Up to 8 proofs per validator and run are the bytes sent, without weights or blinding seed. Zero knowledge itself rests on the [soundness tests](../docs/soundness-tests.md#privacy) |
+| The ledger holds no weights or data | `public_data_only` | Up to 8 proofs per validator and run are the bytes sent, without weights or blinding seed. Zero knowledge itself rests on the [soundness tests](../docs/testing.md#soundness-and-privacy) |
 | A holdout round scores only registered models | `holdout_cutoff` | 3 runs; no early release was accepted, and no unregistered model was scored |
 | A change takes effect two rounds later, and retires keys | `valid_proofs`, `prefix_reads` | 3 runs replace up to 20 validators; all 30 submissions under retired keys were refused |
 | A validator with an old or empty disk catches up before it answers | `prefix_reads`, `recovery` | Every validator served every round at the end of every run, and none exited by itself |

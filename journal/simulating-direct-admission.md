@@ -72,3 +72,28 @@ awaited only for `seal_delay`. Both rules were changed, and both excuses are gon
 | stuck standbys keep their slots | `Idle` validators could not recover, so they had always been suspected, also in 0.1 | they now stay unsuspected, and the slots fill before the honest verdict |
 
 The regression test for endless nullification named a seed, which means nothing once the generator changes. It is now a directed scenario with a mutant.
+
+## Campaign
+
+The campaign ran `run` at commit `e24a6e9`, from seed 0, on six 8-core Zen 5 virtual machines, and found no violation and no stall.
+
+| Count | 4 to 7 validators | 31 validators |
+| --- | --- | --- |
+| seeds | 1,020,000 | 1,800 |
+| rounds finalized | 4,674,968 | 7,890 |
+| of them, after view 0 | 1,198,499 | 2,798 |
+| pairs of different records notarized in one round | 89,567 | 430 |
+| submissions that the client saved | 4,749,280 | 9,196 |
+| transactions checked under the guarantee's first condition | 800,988 | 1,349 |
+| and under its second | 215,295 | 414 |
+| certificates withheld | 438,412 | 1,275 |
+| validator crashes | 4,645,194 | 92,205 |
+| disks wiped or rolled back | 568,729 | 11,842 |
+| configuration changes applied | 252,388 | 460 |
+| core-hours | 7.4 | 1.0 |
+
+After a week without a quorum, 31 validators report the 1,008 missed rounds in under 600 s of simulated time, at a 100 ms round trip and with
+writes of up to 5 ms (`.ci/checks/model-check.sh`). That test pauses the surviving validators after the first half hour of the outage; its
+counterpart with 4 validators runs them for the whole week.
+
+All 47 rule removals were detected. The 2,004 fixed seeds miss 15 of them: `c3-justification` needs the model check, and the others a directed scenario.
