@@ -74,3 +74,19 @@ A vector kernel for oblivious trees would gain more, but one proof of the same m
 The demo and the workloads need trees without Python, so `train_forest` is a histogram booster of 400 lines. With 100 trees it finds 69
 of the card benchmark's 86 frauds with 6 false alarms, where LightGBM finds 64 with 12. It limits each Newton step, because the rare
 class makes unlimited steps diverge: LightGBM without its L2 penalty raises 230 false alarms.
+
+## Fidelity and times of the finished commands
+
+`.ci/checks/tree-differential.sh` compares 42 kinds of model with their libraries on generated rows, where no prediction may differ.
+It also trains LightGBM, XGBoost, CatBoost and two scikit-learn pipelines on three public tables with categories, gaps and amounts, which
+`tree_tables.py` credits. None of those predictions differs either. For ONNX the reference is onnxruntime: the export's float32 scalers
+changed up to 3 of a random forest's 56 flagged rows from scikit-learn's.
+
+Wall time on the [card data](../docs/performance.md#models), as the median of 3 runs with `RAYON_NUM_THREADS=2` on a busy AMD EPYC host:
+
+| Command | 50,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| `model import`, LightGBM with 100 trees of 31 leaves | 0.24 s | 2.7 s |
+| CatBoost with 1,000 trees of depth 6 | 1.2 s | 20 s |
+| CatBoost with 2,000 trees of depth 8 | 3.6 s | |
+| `model train --trees 100` on 120,000 rows | 4.2 s | |
