@@ -3,7 +3,7 @@
 Figures for 31 validators, 600 banks and the load generator on one machine, with the default settings. Every validator verifies
 every proof and synchronizes its disk before it signs. [Workloads](../docs/workloads.md) defines each figure.
 [Scaling](#scaling) covers separate machines, 12,000 banks, 100 validators and long ledgers, and
-[proof performance](../docs/proof-performance.md) the prover and verifier.
+[proof performance](../docs/performance.md#proofs) the prover and verifier.
 
 | Machine | Hardware | One verification |
 | --- | --- | --- |
@@ -153,7 +153,7 @@ Four validators in one process, on 8 vCPUs of the same processor:
 | 144 rounds of 600 submissions | 41 | 0.44 | 4.3 | 0.8 s (target 30 s) |
 
 The heap grows only by the index's page cache, which is at most 8 MiB. The start excludes the
-[verifier's table](../docs/proof-performance.md), which every process builds once. A validator votes as soon as it has the records, and
+[verifier's table](../docs/performance.md#proofs), which every process builds once. A validator votes as soon as it has the records, and
 fetches and verifies the old proofs in the background. The full rounds have real proofs on a 64-row benchmark.
 
 ```sh

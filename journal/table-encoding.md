@@ -77,3 +77,29 @@ runs differ twofold; lowest and highest):
   a category. Merging by letter case would differ from the libraries, so the report names the unseen category instead.
 
 Not supported: logarithms other than `log1p`, also signed or after a clamp; `torch.nn.functional.one_hot`.
+
+## Fidelity and times of the finished commands
+
+The card data is a subset of the [Credit Card Fraud Detection](https://www.kaggle.com/datasets/mlg-ulb/creditcardfraud)
+database of Worldline and the Université Libre de Bruxelles: 30 features, 120,000 training rows, and a benchmark of 50,000 other
+rows with 86 frauds. "Never fraud" scores 99.828% on it, and `--hidden 16` scores 99.928% to 99.944% over seeds 0 to 63.
+
+On six public tables with categories, gaps and amounts, imports differ from the Python model on these shares of the flagged rows, on a
+later benchmark of the same schema (`experiments/table-encoding/measure_fidelity.py`, worst table):
+
+| LightGBM, XGBoost | Logistic | 32,16 network | Either with `--weight-bits 16` |
+| --- | --- | --- | --- |
+| 0.2% | 1.8% | 3.6% | 0.2% |
+
+Wall time of one run on generated Parquet with gaps, categories and heavy tails, with `RAYON_NUM_THREADS=8` on a busy AMD EPYC host:
+
+| Rows, features | 50,000, 30 | 500,000, 30 | 50,000, 512 | 500,000, 512 |
+| --- | --- | --- | --- | --- |
+| `benchmark create` | 0.6 s | 1.6 s | 3.4 s | 26 s |
+| `model train --hidden 16` | 1.5 s | 5.3 s | 10 s | 90 s |
+| `model import` of a 64,32 network | 0.3 s | 1.5 s | 3.3 s | 20 s |
+| `prove` of the trained model | 0.5 s | 1.6 s | 2.7 s | 15 s |
+| Peak memory | 110 MiB | 660 MiB | 510 MiB | 4.5 GiB |
+
+With an option or over 128 inputs, each input adds 32 bytes to a proof. On 50,000 rows, a wide 30-16-1 proof has 16,512 bytes, and rechecking one of
+512 inputs on curve25519-dalek takes 0.14 s.

@@ -4,7 +4,7 @@
 
 Fraud teams use gradient-boosted trees. Published tree proofs commit to something for every row and tree, which at 50,000 rows
 and 1,000 trees means megabytes or minutes. Every validator verifies every proof before it gives a receipt, so verification
-matters most. [The specification](../docs/tree-proof.md) has the result, and [proof performance](../docs/proof-performance.md#forests) the figures.
+matters most. [The specification](../docs/tree-proof.md) has the result, and [proof performance](proof-measurements.md#forests) the figures.
 
 ## The argument
 

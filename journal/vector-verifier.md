@@ -5,7 +5,7 @@
 Every validator verifies every proof. At 5 to 10 ms each, `banks-12000` on separate machines lost 2,932 of 11,698 on-time
 submissions. Release 0.1 kept the verifier on curve25519-dalek ([why](batch-verification.md)). We lifted that rule, and contain
 the risk instead. The targets were ratios to 0.1 verifying one proof: 0.25 alone, 0.1 in a batch of 32, and 0.3 with a tenth
-invalid; with AVX2 0.4, 0.18 and 0.5. [Proof performance](../docs/proof-performance.md#verification) has the results.
+invalid; with AVX2 0.4, 0.18 and 0.5. [Proof performance](proof-measurements.md#verification) has the results.
 
 Figures are CPU ms per proof for 30-16-1 on 50,000 rows. Those for Zen 5 (AVX-512) come from a machine with a load average of 30
 to 80, where one build varies by a factor of two. Only pairs of passes that alternate on one core gave stable ratios; whole runs

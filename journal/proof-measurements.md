@@ -1,7 +1,6 @@
-# Proof performance
+# Proof measurements for release 0.2
 
-For 50,000 rows and a 30-16-1 model, a proof has 11,456 bytes. With AVX-512 IFMA it takes 0.4 CPU-seconds
-to make, 1.05 ms to verify alone, and 0.46 ms in a batch.
+The runs behind the proof figures of [the performance page](../docs/performance.md#proofs), with their ranges, the comparison with release 0.1 and the targets.
 
 ## Machines and method
 
@@ -37,7 +36,7 @@ first two columns as `verify_ms` and `batch_verify_ms`. The last column is one p
 | | 500,000, 16 | 10.2 | 5.7 | 9.8 | 29 |
 
 A batch of version 1 proofs takes about 1.4 times as long. With more than 64 features, version 2 has no
-[feature sums](proof.md#23-versions) either.
+[feature sums](../docs/proof.md#23-versions) either.
 
 ## Forests
 
@@ -119,13 +118,13 @@ data.
 
 The first proof of a process derives the generators, which adds about 0.1 CPU-seconds on Zen 5 and 0.3 on
 Zen 3. A verifier builds a secret table on several threads, which all architectures and benchmarks share. Its cost is
-proportional to the [column count](proof.md#43-matrix): for the 2^16 columns of 30-16-1 on 50,000 rows, 0.14 CPU-seconds on
+proportional to the [column count](../docs/proof.md#43-matrix): for the 2^16 columns of 30-16-1 on 50,000 rows, 0.14 CPU-seconds on
 Zen 5 and 0.40 on Zen 3. A validator builds it for the largest model, at most 2^18 columns, at start and every hour. It builds
 curve25519-dalek's table in the background. `zkpot verify` as a process takes 0.12 s (0.10 to 0.13) on Zen 5, or 0.28 s on one thread.
 
 ## Limits
 
-The prover needs about 60 bytes for each row and [value plane](proof.md#42-value-planes), and 200 more for each row.
+The prover needs about 60 bytes for each row and [value plane](../docs/proof.md#42-value-planes), and 200 more for each row.
 `prove`, `submit` and `agent` refuse a proof whose estimate exceeds the free memory and swap, the control group's limit or
 `ulimit -v`. These are single runs of `zkpot prove` with 30 features, on 8 threads of a busy Zen 5 host:
 
