@@ -93,14 +93,20 @@ pub struct Traffic {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum TrafficKind {
+    /// The bank's submission again, byte for byte, to one random validator.
     Duplicate,
+    /// A valid submission of another model, which in a holdout round is unregistered.
     Resubmission,
+    /// A resubmission to one random validator, which may be in a minority partition.
     SingleGateway,
     CrashedBank,
     WithheldCertificate,
+    /// Another bank's commitment, score and proof, signed by the sender.
     CopiedProof,
+    /// The sender's proof for another round, signed for this one.
     ReplayedRound,
     InflatedScore,
+    /// A well-formed proof that fails only the verifier's last check.
     CorruptProof,
     UnknownBank,
     RetiredKey,
@@ -153,6 +159,7 @@ pub enum FaultKind {
     expecting = "expected \"random\", \"proposers\", \"busiest\" or a list of validator indexes"
 )]
 pub enum Selection {
+    /// Like the next two, it selects only validators with no active fault.
     Random,
     Proposers,
     Busiest,
@@ -164,12 +171,19 @@ pub enum Selection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum Behavior {
+    /// It sends heartbeats and nothing else.
     HeartbeatsOnly,
+    /// The same, but only towards half of the validators.
     Withhold,
+    /// Half of the validators get another manifest, a malformed proposal and conflicting ballots.
     Equivocate,
+    /// Refusals instead of votes, no acks, an empty manifest and a malformed proposal.
     Censor,
+    /// A manifest and an inventory of transactions that do not exist.
     FakeIds,
+    /// `Closed` before the deadline.
     CloseEarly,
+    /// Corrupted proofs, acks and records, and heartbeats that claim a later round.
     CorruptData,
 }
 
@@ -177,7 +191,9 @@ pub enum Behavior {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClientBehavior {
+    /// It never answers.
     Stall,
+    /// False votes, acks, certificates, receipts and refusals.
     Lie,
 }
 

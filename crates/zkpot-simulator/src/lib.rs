@@ -7,7 +7,7 @@
 //!   [`Violation`].
 //! - [`Scenario::generate`] draws all of this from a seed, and [`run_campaign`] runs many seeds.
 //!
-//! `docs/simulation.md` lists the faults and the checks.
+//! `docs/testing.md` has the commands and the limits.
 //!
 //! [`Replica`]: zkpot_consensus::Replica
 

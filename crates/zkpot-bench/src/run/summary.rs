@@ -1,4 +1,4 @@
-//! The figures of one run. `docs/workloads.md` defines each field.
+//! The figures of one run. `docs/workloads.md` defines the main fields.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -1,4 +1,4 @@
-//! Random campaigns, directed scenarios and the model check. `docs/simulation.md` describes them.
+//! Random campaigns, directed scenarios and the model check. `docs/testing.md` describes them.
 
 mod admission;
 mod agreement;
