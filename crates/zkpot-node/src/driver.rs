@@ -23,7 +23,7 @@ use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
 use crate::threads::measure_cpu_time;
 use crate::transport::{PeerEndpoint, PeerMessage, Transport};
-use crate::view::View;
+use crate::view::ReplicaView;
 use crate::workers::{Candidate, TableService, WorkerPool};
 use crate::{MessageDecorator, NodeError, PeerAddress};
 
@@ -46,7 +46,7 @@ pub(crate) struct Services {
     pub benchmarks: Arc<BenchmarkStore>,
     pub requests: RequestBacklog,
     pub watermark: IntakeWatermark,
-    pub view: Arc<View>,
+    pub view: Arc<ReplicaView>,
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
     pub bootstrap_peers: Vec<PeerAddress>,

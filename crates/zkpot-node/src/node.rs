@@ -27,7 +27,7 @@ use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFile
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::{Transport, TransportSettings};
-use crate::view::View;
+use crate::view::ReplicaView;
 use crate::workers::{TableService, WorkerContext, WorkerPool};
 use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_signal};
 
@@ -168,7 +168,7 @@ impl Node {
         let now = inbox.get_clock().get_timestamp();
         let (parameters, metrics) = (Parameters::default(), Arc::clone(&self.metrics));
         let replica = Replica::new(identity, parameters.clone(), durable_state, now);
-        let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
+        let view = Arc::new(ReplicaView::new(replica.get_ledger(), replica.get_status()));
         let own_entry = view.get_ledger_view().find_validator(&public_key);
         let access = config.resolve_api_access(own_entry.as_ref().map(|v| v.api_url.as_str()))?;
         let peer_listener = register_listener(
@@ -303,7 +303,7 @@ impl Credentials {
 
 fn log_start(
     config: &ValidatorConfig,
-    view: &View,
+    view: &ReplicaView,
     public_key: zkpot_ledger::PublicKey,
     api_access: crate::ApiAccess,
 ) {

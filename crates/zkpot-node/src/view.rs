@@ -24,13 +24,13 @@ pub(crate) struct LedgerView {
     pub balances: Option<(Round, Arc<Balances>)>,
 }
 
-pub(crate) struct View {
+pub(crate) struct ReplicaView {
     pub ledger: watch::Sender<LedgerView>,
     status: Mutex<Arc<Status>>,
     is_warmed_up: AtomicBool,
 }
 
-impl View {
+impl ReplicaView {
     pub fn new(ledger: &LedgerState, status: Status) -> Self {
         let ledger = Arc::new(ledger.clone());
         // A validator without peers has recovered at once, and must not be ready but refuse reads.

@@ -45,12 +45,12 @@ pub enum ExportError {
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Manifest {
+struct ExportManifest {
     first_round: Round,
     last_round: Round,
 }
 
-impl FileFormat for Manifest {
+impl FileFormat for ExportManifest {
     const NAME: &'static str = "export manifest";
     const MAGIC: [u8; 8] = *b"ZKPOTEXP";
     const MAX_LENGTH: u64 = 1024;
@@ -60,13 +60,13 @@ impl FileFormat for Manifest {
 #[derive(Clone, Debug)]
 pub struct Export {
     directory: PathBuf,
-    manifest: Manifest,
+    manifest: ExportManifest,
 }
 
 impl Export {
     /// Opens the complete export in `directory`.
     pub fn open(directory: &Path) -> Result<Self, FileError> {
-        let manifest = Manifest::read_file(&directory.join(MANIFEST_FILE))?;
+        let manifest = ExportManifest::read_file(&directory.join(MANIFEST_FILE))?;
         Ok(Self { directory: directory.to_owned(), manifest })
     }
 
@@ -138,7 +138,7 @@ pub async fn export_rounds(
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
     let _lock = prepare_directory(directory)?;
-    let manifest = Manifest { first_round: *rounds.start(), last_round: *rounds.end() };
+    let manifest = ExportManifest { first_round: *rounds.start(), last_round: *rounds.end() };
     let export = Export { directory: directory.to_owned(), manifest };
     let source = Source::Network(client.clone());
     let writes = source

@@ -47,7 +47,7 @@ use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
 use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
-use crate::view::View;
+use crate::view::ReplicaView;
 use crate::workers::WorkerPool;
 use crate::{ApiAccess, ResponseDecorator, StorageError};
 
@@ -69,7 +69,7 @@ pub(crate) struct ApiSettings {
     pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
     pub checker: Checker,
     pub workers: WorkerPool,
-    pub view: Arc<View>,
+    pub view: Arc<ReplicaView>,
     pub genesis: Arc<Configuration>,
     pub store: Arc<Store>,
     pub benchmarks: Arc<BenchmarkStore>,

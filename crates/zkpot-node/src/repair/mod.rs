@@ -22,7 +22,7 @@ use crate::storage::{IdentityFile, Repair, RepairWriter, Store, report_damage};
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::Transport;
-use crate::view::View;
+use crate::view::ReplicaView;
 use crate::{NodeError, StorageError};
 
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
@@ -44,7 +44,7 @@ pub(crate) struct RepairSettings {
     pub benchmarks: Arc<BenchmarkStore>,
     pub transport: Transport,
     pub mailbox: Arc<RepairMailbox>,
-    pub view: Arc<View>,
+    pub view: Arc<ReplicaView>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -235,7 +235,7 @@ impl Repairer {
     }
 
     fn write_checkpoint(&mut self) {
-        self.has_checkpoint = self.writer.commit_repair(Repair::Checkpoint).is_some();
+        self.has_checkpoint = self.writer.commit_repair(Repair::ReplayCheckpoint).is_some();
         self.metrics.repairs.inc();
     }
 

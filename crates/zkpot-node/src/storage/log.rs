@@ -45,8 +45,8 @@ pub(super) enum Key {
     Header(Round),
     /// A `ConfigurationTransition`, by activation round.
     Transition(Round),
-    /// A `Checkpoint`. The journal entries that follow it replace all earlier ones.
-    Checkpoint,
+    /// A `ReplayCheckpoint`. The journal entries that follow it replace all earlier ones.
+    ReplayCheckpoint,
 }
 
 /// Where a value is in the log.

@@ -24,7 +24,7 @@ pub(super) type RecordResult = (Arc<FinalRecord>, LedgerState);
 
 /// What a replay otherwise derives from all earlier records.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Checkpoint {
+pub(super) struct ReplayCheckpoint {
     ledger: LedgerState,
     reporting_state: ReportingState,
     activation_rounds: Vec<Round>,
@@ -86,10 +86,10 @@ impl Store {
         Ok(())
     }
 
-    pub(super) fn get_checkpoint(&self) -> Checkpoint {
+    pub(super) fn get_checkpoint(&self) -> ReplayCheckpoint {
         let Snapshot { ledger, reporting_state, activation_rounds, .. } =
             self.head.lock().snapshot.clone();
-        Checkpoint { ledger, reporting_state, activation_rounds }
+        ReplayCheckpoint { ledger, reporting_state, activation_rounds }
     }
 
     pub(super) fn is_index_overdue(&self) -> bool {
@@ -143,7 +143,7 @@ impl Store {
                 Key::Transition(round) => {
                     head.unindexed.locations.insert((round, Kind::Transition), location);
                 }
-                Key::Checkpoint => snapshot.apply_checkpoint(decode_value(value, location)?),
+                Key::ReplayCheckpoint => snapshot.apply_checkpoint(decode_value(value, location)?),
             }
         }
         head.snapshot.log_length = offset + frame.get_length();
@@ -173,7 +173,7 @@ impl Snapshot {
         self.reporting_state = ReportingState { reported_round, ..state };
     }
 
-    fn apply_checkpoint(&mut self, checkpoint: Checkpoint) {
+    fn apply_checkpoint(&mut self, checkpoint: ReplayCheckpoint) {
         let round = checkpoint.ledger.get_round();
         // The run that wrote it may have skipped a record that is readable now.
         if round >= self.ledger.get_round() {

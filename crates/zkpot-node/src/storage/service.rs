@@ -123,7 +123,7 @@ fn run_writer(
     }
     // This is the last moment at which the journal is in memory.
     if !writer.get_store().is_head_intact()? {
-        writer = writer.commit_repair(Repair::Checkpoint)?;
+        writer = writer.commit_repair(Repair::ReplayCheckpoint)?;
         let _ = index_requests.try_send(());
     }
     writer.close()

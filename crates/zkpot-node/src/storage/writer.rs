@@ -22,7 +22,7 @@ const RESERVE_STEP_COUNT: usize = 16;
 /// A new copy of damaged data, which the caller has verified.
 pub(crate) enum Repair {
     /// The ledger state and the journal, from memory. A replay needs nothing before them.
-    Checkpoint,
+    ReplayCheckpoint,
     /// A final record, and the configuration that it schedules.
     Record(Box<FinalRecord>, Option<Arc<Configuration>>),
     /// Transactions that the record of a final round lists.
@@ -96,7 +96,7 @@ impl StoreWriter {
     pub fn commit_repair(mut self, repair: Repair) -> Result<Self, StorageError> {
         let mut frame = Frame::new();
         match repair {
-            Repair::Checkpoint => frame = self.encode_checkpoint(),
+            Repair::ReplayCheckpoint => frame = self.encode_checkpoint(),
             Repair::Record(record, scheduled) => add_record(&mut frame, &record, scheduled),
             Repair::Transactions(round, transactions) => {
                 for (id, transaction) in transactions {
@@ -145,7 +145,7 @@ impl StoreWriter {
 
     fn encode_checkpoint(&self) -> Frame {
         let mut frame = Frame::new();
-        frame.add_item(Key::Checkpoint, &encode_value(&self.store.get_checkpoint()));
+        frame.add_item(Key::ReplayCheckpoint, &encode_value(&self.store.get_checkpoint()));
         self.journal.iter().for_each(|(round, value)| frame.add_item(Key::Journal(*round), value));
         frame
     }

@@ -15,7 +15,7 @@ use crate::allocator::BurstAllocator;
 use crate::benchmarks::BenchmarkStore;
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
-use crate::view::View;
+use crate::view::ReplicaView;
 
 const THREAD_NAME: &str = "verifier-tables";
 /// A connection with its proof takes about 55 KiB, and any burst about 80 MiB more.
@@ -39,7 +39,7 @@ impl TableService {
     pub fn start(
         settings: WorkerSettings,
         benchmarks: Arc<BenchmarkStore>,
-        view: Arc<View>,
+        view: Arc<ReplicaView>,
         renewal_interval: Duration,
         renewal_counter: Counter,
         supervisor: &Supervisor,
@@ -135,7 +135,7 @@ mod tests {
         let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
         let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
         let replica = create_replica(&inbox);
-        let view = Arc::new(View::new(replica.get_ledger(), replica.get_status()));
+        let view = Arc::new(ReplicaView::new(replica.get_ledger(), replica.get_status()));
         let store = BenchmarkStore::open(directory.path().into(), inbox, &supervisor).unwrap();
         let (benchmark, path) = (
             generate_benchmark(64, 4, ValueDistribution::Uniform, 1),

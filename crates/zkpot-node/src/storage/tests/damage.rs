@@ -22,7 +22,7 @@ fn list_frame_offsets(scenario: &Scenario) -> Vec<usize> {
 /// Writes a checkpoint, and then all history again, as the repairer would with a peer's help.
 fn repair_history(scenario: &Scenario, writer: StoreWriter) -> StoreWriter {
     let writes = || scenario.batches.iter().flatten();
-    let mut repairs = vec![Repair::Checkpoint];
+    let mut repairs = vec![Repair::ReplayCheckpoint];
     for write in writes() {
         let Write::Record { record, .. } = write else { continue };
         let transactions = writes().filter_map(|write| match write {
