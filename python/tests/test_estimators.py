@@ -12,7 +12,7 @@ from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
-from sklearn.model_selection import GridSearchCV
+from sklearn.model_selection import GridSearchCV, TunedThresholdClassifierCV
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import MinMaxScaler, OneHotEncoder, StandardScaler
@@ -140,3 +140,52 @@ def test_categories_and_missing_values(classifier):
     classifier = clone(classifier).fit(*split_labels(generate_mixed_rows(1000, seed=1)))
     model = Model.from_estimator(classifier, benchmark, validation=generate_mixed_rows(500, seed=2))
     check_predictions(model, benchmark, classifier.predict(split_labels(rows)[0]) == 1)
+
+
+@pytest.mark.parametrize("sparse_threshold", [0, 1])
+@pytest.mark.parametrize("name", BOOSTERS)
+def test_pipeline_with_sparse_or_dense_features(name, sparse_threshold):
+    rows = generate_mixed_rows(2000, seed=0)
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    classifier = encode_columns(clone(BOOSTERS[name]))
+    classifier.set_params(columntransformer__sparse_threshold=sparse_threshold)
+    classifier.fit(*split_labels(generate_mixed_rows(1000, seed=1)))
+    assert classifier[0].sparse_output_ == bool(sparse_threshold)
+    model = Model.from_estimator(classifier, benchmark)
+    check_predictions(model, benchmark, classifier.predict(split_labels(rows)[0]) == 1)
+
+
+@pytest.mark.parametrize(
+    "classifier",
+    [
+        CLASSIFIERS["histogram boosting"],
+        make_pipeline(BOOSTERS["lightgbm"]),
+        TunedThresholdClassifierCV(BOOSTERS["lightgbm"], cv=2),
+    ],
+)
+def test_integer_categories_that_an_export_would_lose_are_refused(classifier):
+    rows = generate_mixed_rows(1000, seed=0).drop(columns="country")
+    with pytest.raises(InputError, match="loses the categories"):
+        Model.from_estimator(
+            clone(classifier).fit(*split_labels(rows)), Benchmark.from_rows(rows, "fraud")
+        )
+
+
+def test_imputer_of_text_replaces_nan_and_refuses_none():
+    rows = generate_mixed_rows(2000, seed=0)
+    country = rows["country"].astype(object)
+    is_missing = (country == "DE") & (rows.index % 4 == 0)
+    encoder = make_pipeline(SimpleImputer(strategy="constant"), OneHotEncoder())
+    classifier = make_pipeline(
+        make_column_transformer((encoder, ["country"]), ("passthrough", COLUMNS)),
+        clone(BOOSTERS["lightgbm"]),
+    )
+    rows = rows.assign(country=country.mask(is_missing, np.nan), fraud=rows["fraud"] | is_missing)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["country"])
+    features, labels = split_labels(rows)
+    model = Model.from_estimator(classifier.fit(features, labels), benchmark)
+    check_predictions(model, benchmark, classifier.predict(features) == 1)
+
+    classifier.fit(features.assign(country=country.mask(is_missing, None)), labels)
+    with pytest.raises(InputError, match="replace None by NaN"):
+        Model.from_estimator(classifier, benchmark)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from zkpot import _native
 from zkpot._benchmark import Benchmark
 from zkpot._model import Model
-from zkpot._rows import FilePath
+from zkpot._rows import FilePath, check_type
 from zkpot.errors import BrokenPromiseError, InputError, OutcomeUnknownError, RefusedError
 
 if TYPE_CHECKING:
@@ -107,10 +107,12 @@ class Bank:
         If that takes a registration, this sends one, and waits for a holdout with a later cut-off.
         Repeated in one round with the same parameters, it returns the same receipt.
         """
+        check_type("model", model, Model)
         return parse_outcome(self._native.submit(model._native, timeout))
 
     def register(self, model: Model) -> Receipt:
         """Commits to the model that later holdouts will score, without waiting for one."""
+        check_type("model", model, Model)
         return parse_outcome(self._native.register(model._native))
 
     def resend(self, submission_file: FilePath) -> Receipt:

@@ -15,6 +15,7 @@ from zkpot._rows import (
     Label,
     Rows,
     RowSource,
+    check_type,
     format_label,
     list_names,
     to_file,
@@ -60,6 +61,7 @@ class Model:
         `metric` chooses the threshold on the `validation` rows, which the last three parameters
         describe.
         """
+        check_type("benchmark", benchmark, Benchmark)
         if metric is not None and (validation is None or threshold is not None):
             raise InputError("metric requires validation, and excludes threshold")
         exported = export_estimator(
@@ -100,6 +102,7 @@ class Model:
 
     def evaluate(self, benchmark: Benchmark, *, metric: str | None = None) -> dict[str, Any]:
         """Returns the JSON of `zkpot model evaluate`, with the score that a proof would state."""
+        check_type("benchmark", benchmark, Benchmark)
         report: dict[str, Any] = json.loads(self._native.evaluate(benchmark._native, metric)[0])
         return report
 
@@ -107,5 +110,6 @@ class Model:
         """Returns whether the integer model predicts the positive class, for each row."""
         import numpy as np
 
+        check_type("benchmark", benchmark, Benchmark)
         _, predictions = self._native.evaluate(benchmark._native, None)
         return np.frombuffer(predictions, dtype=np.bool_).copy()

@@ -37,6 +37,13 @@ class Rows(NamedTuple):
     decimal_mark: DecimalMark | None
 
 
+def check_type(name: str, value: object, expected_type: type) -> None:
+    """Raises `InputError` unless the argument `name` has the package's class `expected_type`."""
+    if not isinstance(value, expected_type):
+        found, expected = type(value).__name__, expected_type.__name__
+        raise InputError(f"{name} has the type {found}, expected zkpot.{expected}")
+
+
 def list_names(names: Sequence[str]) -> list[str]:
     """Returns `names` as a list. A single string is one name."""
     return [names] if isinstance(names, str) else [str(name) for name in names]

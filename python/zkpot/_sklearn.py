@@ -1,14 +1,23 @@
 """Converts a scikit-learn classifier or pipeline to ONNX. Importing this module takes a second."""
 
+import copy
+import math
 import re
+from functools import partial
 from typing import Any
 
-from onnx.helper import get_attribute_value
+from onnx.helper import get_attribute_value, make_node
 from skl2onnx import convert_sklearn, update_registered_converter
 from skl2onnx.common.data_types import FloatTensorType, Int64TensorType, StringTensorType
 from skl2onnx.common.shape_calculator import calculate_linear_classifier_output_shapes
+from skl2onnx.operator_converters.imputer_op import convert_sklearn_imputer
 from sklearn.compose import ColumnTransformer
+from sklearn.impute import SimpleImputer
+from sklearn.pipeline import FeatureUnion, Pipeline
+from sklearn.preprocessing import KBinsDiscretizer, OneHotEncoder
 from sklearn.utils.validation import check_is_fitted
+
+from zkpot._exporters import is_instance
 
 # The converter ignores these, and so would give other predictions.
 UNCONVERTED_LIGHTGBM_PARAMETERS = ["linear_tree", "linear_trees", "zero_as_missing"]
@@ -20,17 +29,87 @@ def export_sklearn(
 ) -> bytes:
     """Returns the graph, which has one input per column if a step selects columns by name."""
     check_is_fitted(estimator)
-    parts = [estimator, *estimator.get_params(deep=True).values()]
+    parts = list_parts(estimator)
     for part in parts:
+        check_categorical_splits(part)
         register_booster(part)
     if fitted_names and any(isinstance(part, ColumnTransformer) for part in parts):
         inputs = [(name, choose_input_type(categories.get(name, []))) for name in fitted_names]
     else:
         width = getattr(estimator, "n_features_in_", column_count)
         inputs = [("features", FloatTensorType([None, width]))]
-    graph = convert_sklearn(estimator, initial_types=inputs, target_opset=OPSETS)
-    content: bytes = graph.SerializeToString()
+    # scikit-learn imputes NaN but not None, and the graph cannot distinguish the two.
+    has_none = any(None in names for part in parts for names in getattr(part, "categories_", []))
+    model = convert_sklearn(
+        estimator,
+        initial_types=inputs,
+        target_opset=OPSETS,
+        custom_conversion_functions={SimpleImputer: partial(convert_imputer, has_none=has_none)},
+    )
+    classifiers = [part for part in parts if hasattr(part, "predict")]
+    has_xgboost = any(is_instance(part, "xgboost", "XGBModel") for part in classifiers)
+    if has_xgboost and any(has_sparse_output(part) for part in classifiers):
+        make_zeros_missing(model.graph)
+    content: bytes = model.SerializeToString()
     return content
+
+
+def list_parts(value: Any) -> list[Any]:
+    """Returns all estimators in `value`, including the fitted clones that `get_params` omits."""
+    if isinstance(value, list | tuple):
+        return [part for item in value for part in list_parts(item)]
+    is_estimator = hasattr(value, "get_params") or hasattr(value, "predict_proba")
+    if not is_estimator or isinstance(value, type):
+        return []
+    return [value, *list_parts(list(vars(value).values()))]
+
+
+def check_categorical_splits(part: Any) -> None:
+    """Refuses the categorical features that the converters would export as plain numbers."""
+    is_categorical = getattr(part, "is_categorical_", None)
+    has_splits = is_categorical is not None and any(is_categorical)
+    if has_splits or getattr(getattr(part, "booster_", None), "pandas_categorical", None):
+        raise ValueError(
+            f"the ONNX converter loses the categories of {type(part).__name__}; give it numbers "
+            "from a OneHotEncoder step, or pass a LightGBM or XGBoost model without a wrapper"
+        )
+
+
+def has_sparse_output(step: Any) -> bool:
+    """Returns whether `step`, or for a pipeline any of its steps, outputs a sparse matrix."""
+    if isinstance(step, Pipeline):
+        return any(has_sparse_output(child) for _, child in step.steps)
+    if isinstance(step, FeatureUnion):
+        return any(has_sparse_output(child) for _, child in step.transformer_list)
+    if isinstance(step, OneHotEncoder):
+        return bool(step.sparse_output)
+    if isinstance(step, KBinsDiscretizer):
+        return bool(step.encode == "onehot")
+    return bool(getattr(step, "sparse_output_", False))
+
+
+def make_zeros_missing(graph: Any) -> None:
+    """Replaces 0 by NaN before each ensemble: XGBoost reads an absent sparse entry as missing."""
+    for index, node in reversed(list(enumerate(graph.node))):
+        if node.op_type.startswith("TreeEnsemble"):
+            output_name = f"sparse_features_{index}"
+            values: dict[str, Any] = {
+                "replaced_value_float": 0.0,
+                "imputed_value_floats": [math.nan],
+            }
+            imputer = make_node("Imputer", node.input, [output_name], domain=node.domain, **values)
+            node.input[0] = output_name
+            graph.node.insert(index, imputer)
+
+
+def convert_imputer(scope: Any, operator: Any, container: Any, *, has_none: bool) -> None:
+    """Converts a `SimpleImputer`. For text, skl2onnx needs a text in place of the default NaN."""
+    is_text = isinstance(operator.inputs[0].type, StringTensorType)
+    if is_text and not isinstance(operator.raw_operator.missing_values, str):
+        if has_none:
+            raise ValueError("its SimpleImputer passed None on as a category; replace None by NaN")
+        operator.raw_operator = copy.copy(operator.raw_operator).set_params(missing_values="")
+    convert_sklearn_imputer(scope, operator, container)
 
 
 def choose_input_type(categories: list[str]) -> Any:
