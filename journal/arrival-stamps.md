@@ -21,10 +21,10 @@ on-time submissions that use the client, on TLS and on plaintext.
 | `SO_TIMESTAMP` on every read | Rejected by reasoning. A close overwrites the time of coalesced data. |
 | **`tcpi_last_data_recv`, read once per notice or request** | Kept. It counts in ticks, so 10 ms are added, and a stamp is never early. |
 | A watermark that every connection maintains | Rejected by reasoning: a shared lock and a timer per connection, all round long. |
-| **One scan of the sockets at the deadline** | Kept. A connection only records whether it is blocked. The scan waits for the listen queue, for unread input, and for unused notices. |
+| **One scan of the sockets at the deadline** | Kept. A connection only records whether its task can run. The scan waits for the listen queue, for unread input, and for unused notices. |
 
 A notice is unauthenticated. Its connection holds `Closed` while the validator has work on it, and for 2 s of the client's own delay. The scan
-samples that delay, so a client that trickles bytes gains nothing. A connection that turns out to be no member's holds nothing.
+samples that delay, and charges a client that trickles bytes up to 50 ms per pass. A connection that turns out to be no member's holds nothing.
 
 The client no longer times out a handshake that it could not repeat on time. Near the deadline it also abandons a connection that it began
 while proving, whose ClientHello has no notice. The queue of handshakes now holds three connections per bank.
@@ -38,6 +38,12 @@ With a finite API in the simulator, 25 of the first 4,593 seeds failed. The thre
 - **A large transaction went to only f + 1 validators**, which were too busy to name it to the others in time. Near the deadline it now goes to all.
   Passing unused notices to the core would spare those uploads, but strangers could fill that set.
 
+One more seed in 60,000 showed that fast validators sealed while the only punctual one still had the request in its queue. An empty `Pending` now
+reports such a queue. After that, 50,000 seeds at 4 to 7 validators and 200 at 31 passed at `952dfe6`.
+
+**Wrong guess:** a read that is pending means that the connection holds no input. A review found that TLS reads ahead, and that a long poll with a body never reads
+again, which held `Closed` until the drain timeout. The scan now observes the task's polls and wake-ups instead.
+
 A bank that reaches only a minority stays exposed to the second form. Its peers cannot tell a slow gateway from one that invents a late transaction.
 
 ## Results
@@ -49,7 +55,22 @@ A bank that reaches only a minority stays exposed to the second form. Its peers 
 | `9688a88` | 0, 0, 0 | 5,209, 5,132, 5,068 | 5,396, 5,163, 5,085 |
 | `adff5cf` | 0, 0, 0 | 2,298, 1,227, 1,436 | 1,183, 381, 637 |
 
-BACKLOG
+`backlog` ran through `run_pinned.sh` on a machine with a load average of 30 to 170 from other work, one run each. "Before" is `e186eca`.
+With one core the backlog needs rounds of 60 s or more, because it otherwise outlasts half a round, which is the stated limit.
+
+| Validators' cores | Round, s | Scheduling priority | Seed | Missing of 2,910 before | After | Cause after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 60 | raised | 53014 | 1,036 | 1 | The generator started it within the last 0.4 s |
+| 1 | 60 | raised | 56014 | | 0 | |
+| 2 | 30 | raised | 53014, 55014 | | 0, 0 | |
+| 2 | 30 | shared | 53014, 54014 | 0, 0 | 0, 0 | |
+| 2 | 30 | shared | 53014, 56014 | 785, 868 | 125, 673 | `late` for all but one; the generator lagged by up to 0.5 and 1.5 s |
+| 2 | 30 | shared | 55014 | 454 | 238 | 87 `no_quorum`, 53 `overloaded`, 98 `late`; a lag of 0.4 s |
+| 1 | 80 | shared | 53014, 56014 | 879, not run | 417, 113 | 417 and 11 `no_quorum`; 99 `late` at a lag of 0.3 s |
+| 1 | 30 | shared | 53014 twice, 56014, 57014 | 1,193, 754, 1,151, 1,632 | 221, 95, 791, 355 | Mostly `overloaded`, after half a round |
+
+**Open:** the `no_quorum` rows had exactly a quorum of correct validators in that round. One that is silent for about 3 s counts as failed, and each had well under a seventh of a core.
+We suspect a lock that a verifier of low priority holds, but have not traced it. The history checker reported the 417, and some of the last row.
 
 On eight cores of that busy machine, `last-seconds` still lost 1,256: the load generator started its requests up to 2.9 s late, mostly after the deadline.
 
@@ -65,7 +86,7 @@ f Byzantine validators and f + 1 clocks that were 1 s ahead formed a `Closed` ce
 | Ignore a `Closed` that arrives too early | Rejected by reasoning. A clock that stays ahead would then delay every round. |
 | **Withdraw it with `Reopened`** | Kept. Correct peers drop the signature and wait again. A Byzantine one can keep it. |
 
-Nothing can help if all correct clocks are ahead. CLOCKS
+Nothing can help if all correct clocks are ahead. `clocks` lost 47 and 49 of 336 before, and 0 and 0 now, with seeds 52004 and 53004.
 
 ## Other weaknesses
 
@@ -76,7 +97,7 @@ Nothing can help if all correct clocks are ahead. CLOCKS
 | f liars and a lagging validator proved a false `unknown_bank` | A validator that lacks the open round's configuration answers `recovering`. |
 | A false signature counted as participation | It no longer does, so a reset connection is retried. |
 | Fetched records were checked on the consensus thread | Their signatures are now checked on the link's. Recovery answers are not: they matter only while the validator serves nobody. |
-| A catch-up of 14 s after a pause of 12 s | PAUSES |
+| A catch-up of 14 s after a pause of 12 s | Not reproduced, and not changed: ten such pauses of 3 to 10 validators, among them those of `lost-signers` and `mixed-faults`, gave at most 4.0 s. |
 
 ## Tuning values
 

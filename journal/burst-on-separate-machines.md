@@ -55,7 +55,9 @@ Against 0.1 on two-core machines, with the banks' delay in the network for both,
 | `lossy-wan` | 3,685, 3,209 | 1,112, 3,220 |
 | `validators-100` | 1,242, 1,481 | 712, 1,190 |
 
-## Open: a queue of handshakes still loses rounds
+## A queue of handshakes lost rounds
+
+This was [fixed later](arrival-stamps.md).
 
 A request is stamped once it has been read, so a bank that waits for its handshake is not yet on time. The two missing submissions began
 1.1 and 1.2 s before the deadline, and their sixth connection was ready after 2.1 and 2.3 s. The generators were saturated in that run, but

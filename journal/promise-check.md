@@ -4,7 +4,7 @@ The problem: admission, the verifier and the ledger rules were rewritten after t
 by an author of none of that code. It is the project's own check, made by a model, and no outside audit.
 
 **Result.** No run lost a saved submission, forked, recorded a forgery or paid a wrong reward. Two promises about on-time submissions
-do not hold as they were written: see [findings](#findings) 1 and 2. Neither is fixed; the documents now state both limits.
+do not hold as they were written: see [findings](#findings) 1 and 2. Both were [fixed later](arrival-stamps.md).
 
 ## Method
 

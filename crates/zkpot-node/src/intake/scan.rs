@@ -93,7 +93,7 @@ impl IntakeScan {
                 Some(PendingInput::Unprocessed) => true,
                 Some(PendingInput::AwaitingClient(silence)) => {
                     // The lower bound charges a client that trickles its bytes.
-                    *client_delay += silence.min(interval).max(PASS_INTERVAL);
+                    *client_delay += interval.min(silence.max(50 * PASS_INTERVAL));
                     *client_delay < max_client_delay
                 }
             }
