@@ -41,6 +41,9 @@ With a finite API in the simulator, 25 of the first 4,593 seeds failed. The thre
 One more seed in 60,000 showed that fast validators sealed while the only punctual one still had the request in its queue. An empty `Pending` now
 reports such a queue. After that, 50,000 seeds at 4 to 7 validators and 200 at 31 passed at `952dfe6`.
 
+A campaign of 1,008,000 seeds then failed five times, in the client. It gave up when a quorum had refused by its clocks, before the punctual validator had
+answered its handshake; it now waits for that one. And a late bank whose handshakes were queued for half a round reported `unreachable` instead of `late`.
+
 **Wrong guess:** a read that is pending means that the connection holds no input. A review found that TLS reads ahead, and that a long poll with a body never reads
 again, which held `Closed` until the drain timeout. The scan now observes the task's polls and wake-ups instead.
 

@@ -20,6 +20,7 @@ pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 /// The times of one submission, by the local clock. A time that has already passed is zero.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
+    pub opening_time: Duration,
     pub deadline: Duration,
     /// From when every validator gets a large transaction that has no receipt yet. Its holders may be
     /// too busy to name it to the others in time for rule A4.
@@ -49,6 +50,7 @@ impl Schedule {
         };
         let end_time = options.timeout.unwrap_or(default_timeout.max(2 * REQUEST_TIMEOUT));
         Self {
+            opening_time,
             deadline,
             broadcast_time: match deadline {
                 Duration::ZERO => Duration::MAX,

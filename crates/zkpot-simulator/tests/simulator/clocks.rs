@@ -79,3 +79,14 @@ fn fast_validators_wait_for_the_handshake_queue_of_the_punctual_one() -> TestRes
     assert_eq!(cluster.count_entries(1)?, 1);
     Ok(())
 }
+
+#[test]
+fn a_bank_waits_for_the_punctual_validator_although_a_quorum_has_answered_late() -> TestResult {
+    let mut cluster = start_healthy_cluster(Setup::new(4))?;
+    cluster.apply_action(Action::SetClocks(HostSet::of(1..4), 1_000))?;
+    cluster.apply_action(Action::SlowIntakes(select_host(0), 100))?;
+    cluster.run_until(ROUND_MS - 400)?;
+    cluster.start_bank(build_submission(0))?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}

@@ -60,9 +60,11 @@ impl SubmissionMachine {
             SubmitOutcome::Refused(refusal)
         } else if may_be_admitted && (is_timed_out || self.is_abandoned(now)) {
             SubmitOutcome::Unknown { refusal: self.select_refusal(now) }
-        } else if !may_be_admitted && (is_timed_out || self.is_quorum_exhausted(now)) {
-            let report_unreachable = || SubmitOutcome::Unreachable(self.find_connect_error());
-            self.select_refusal(now).map_or_else(report_unreachable, SubmitOutcome::Refused)
+        } else if !may_be_admitted
+            && (is_timed_out
+                || self.is_quorum_exhausted(now) && !self.may_reach_punctual_validator())
+        {
+            self.select_refusal(now).map_or_else(|| self.describe_unsent(), SubmitOutcome::Refused)
         } else {
             return;
         };
@@ -107,6 +109,19 @@ impl SubmissionMachine {
                 >= self.committee.get_quorum_size()
     }
 
+    /// Rule B3 [M]: returns whether validators dispute that the round is open although the local clock
+    /// says so, while another has yet to get the transaction. That one alone can get it admitted.
+    fn may_reach_punctual_validator(&self) -> bool {
+        let is_about_time = |r: &Recipient| {
+            matches!(r.get_refusal_code(), Some(ErrorCode::Late | ErrorCode::RoundNotOpen))
+        };
+        let is_unsent = |r: &Recipient| matches!(r.phase, Phase::Unprobed | Phase::Reachable);
+        self.schedule.opening_time.is_zero()
+            && self.schedule.is_on_time()
+            && self.recipients.iter().any(is_about_time)
+            && self.recipients.iter().any(is_unsent)
+    }
+
     /// Returns whether nothing more can be learned before the round closes.
     fn is_abandoned(&self, now: Duration) -> bool {
         let is_final = |recipient: &Recipient| match recipient.phase {
@@ -127,6 +142,19 @@ impl SubmissionMachine {
         let is_restricted = self.recipients.len() < self.committee.get_quorum_size();
         let min_count = if is_restricted { 1 } else { self.committee.get_fault_limit() + 1 };
         select_refusal(&self.attempts, min_count, &self.schedule, now)
+    }
+
+    /// Returns the outcome of a submission that made no attempt. Validators that accepted the
+    /// connection of a late one may only have been too busy to refuse it.
+    fn describe_unsent(&self) -> SubmitOutcome {
+        let is_silent = |r: &Recipient| {
+            matches!(r.phase, Phase::Failed(Answer::NotSent(RequestError::Unanswered(_))))
+        };
+        if self.schedule.deadline.is_zero() && self.recipients.iter().any(is_silent) {
+            let message = "the submission started after the deadline, and no validator answered";
+            return SubmitOutcome::Refused(ApiError::new(ErrorCode::Late, message));
+        }
+        SubmitOutcome::Unreachable(self.find_connect_error())
     }
 
     fn find_connect_error(&self) -> RequestError {

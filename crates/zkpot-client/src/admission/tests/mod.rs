@@ -433,3 +433,23 @@ fn false_signatures_do_not_keep_a_reset_connection_from_being_retried() {
     assert_eq!(run.count_requests(asks_for_receipt), 0);
     assert!(run.outcome_time < 10 * ROUND_TRIP, "{:?}", run.outcome_time);
 }
+
+#[test]
+fn a_quorums_late_refusals_do_not_end_an_on_time_submission_before_all_have_answered() {
+    let network = Network {
+        remaining_ms: 1_000,
+        probe_backlog: 5 * ROUND_TRIP,
+        ..Network::new(PROOF_LENGTH)
+    };
+    let run = network.run_submission(|call| match call.index {
+        30 => call.answer_correctly(),
+        _ => call.answer_with(return_error(ErrorCode::Late)),
+    });
+    assert_saved(&network, &run);
+}
+
+#[test]
+fn a_late_submission_whose_handshakes_are_never_answered_is_late() {
+    let network = Network { remaining_ms: -1_000, ..Network::new(PROOF_LENGTH) };
+    assert_eq!(network.run_submission(|_| None).get_outcome_name(), "late");
+}

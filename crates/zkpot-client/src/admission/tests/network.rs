@@ -95,6 +95,8 @@ pub struct Network {
     pub stale_committee: Option<Committee>,
     /// How long the last validator takes to answer a request other than a probe.
     pub backlog: Duration,
+    /// How much longer it takes to answer a probe.
+    pub probe_backlog: Duration,
     /// When the round becomes final without the transaction.
     pub absence_time: Option<Duration>,
 }
@@ -136,6 +138,7 @@ impl Network {
             remaining_ms: 30_000,
             stale_committee: None,
             backlog: Duration::ZERO,
+            probe_backlog: Duration::ZERO,
             absence_time: None,
             consortium,
         }
@@ -162,6 +165,7 @@ impl Network {
                     let call = Call { network: self, index, request: &request, time: now };
                     let delay = match (&request, index) {
                         // A new connection takes one round trip for TCP and one for TLS.
+                        (Request::Probe(_), 30) => 2 * ROUND_TRIP + self.probe_backlog,
                         (Request::Probe(_), _) => 2 * ROUND_TRIP,
                         (_, 30) => ROUND_TRIP + self.backlog,
                         _ => ROUND_TRIP,
