@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use zkpot_client::get_time_ms;
+use zkpot_api::ErrorCode;
+use zkpot_client::{ReadError, SessionError, get_time_ms};
 use zkpot_ledger::{Round, Timing};
 
 use crate::{BankError, Progress};
@@ -22,8 +23,16 @@ pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankEr
     for _ in 0..MAX_PROOF_COUNT {
         let start_time_ms = get_time_ms();
         let expected_end_ms = start_time_ms + expected_duration_ms;
-        let round = timing.get_round_at(expected_end_ms + margin_ms).max(1);
-        let result = prove(round).await?;
+        let mut round = timing.get_round_at(expected_end_ms + margin_ms).max(1);
+        let next_round = timing.get_round_at(start_time_ms) + 1;
+        let result = match prove(round).await {
+            // With curators, no final record names the benchmark of a round after `next_round`.
+            Err(error) if round > next_round && is_not_final(&error) => {
+                round = next_round;
+                prove(round).await?
+            }
+            result => result?,
+        };
         let end_time_ms = get_time_ms();
         if timing.get_round_at(end_time_ms + margin_ms) <= round {
             // The first bound keeps it from waiting for a genesis that starts in the future.
@@ -39,8 +48,17 @@ pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankEr
     Err(BankError::ProofsTooSlow(MAX_PROOF_COUNT))
 }
 
+fn is_not_final(error: &BankError) -> bool {
+    matches!(error, BankError::Session(SessionError::Read(ReadError::Absent { cause, .. }))
+        if cause.get_code() == Some(ErrorCode::NotFinal))
+}
+
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
+    use zkpot_api::ApiError;
+
     use super::*;
 
     /// Returns the chosen round, with proofs that take `duration_ms`.
@@ -58,6 +76,24 @@ mod tests {
         let round = choose_round(timing, 0, 1_100).await;
         assert!(round >= 5, "round {round} closed before the second proof was ready");
         assert!(timing.get_round_at(get_time_ms()) >= round, "round {round} has not opened");
+    }
+
+    #[tokio::test]
+    async fn retries_in_the_next_round_if_a_later_one_has_no_known_benchmark() {
+        let timing = Timing { start_time_ms: get_time_ms(), round_duration_ms: 600_000 };
+        let rounds = &RefCell::new(Vec::new());
+        let prove = |round| async move {
+            rounds.borrow_mut().push(round);
+            if round <= 2 {
+                return Ok(round);
+            }
+            let cause = ApiError::new(ErrorCode::NotFinal, "not final").into();
+            Err(ReadError::Absent { resource: "round 1".to_owned(), cause }.into())
+        };
+        // The margin selects round 3, as a long proof would, and makes each proof too late.
+        let result = prove_before_deadline(timing, 1_200_000, &drop, prove).await;
+        assert!(matches!(result, Err(BankError::ProofsTooSlow(_))), "{result:?}");
+        assert_eq!(*rounds.borrow(), [3, 2].repeat(MAX_PROOF_COUNT));
     }
 
     #[tokio::test]
