@@ -142,7 +142,7 @@ impl fmt::Display for ValidationReport {
             let score = metric.format_score(&integer.counts);
             writeln!(
                 formatter,
-                "Chose the threshold with the best {metric} on these rows: {score}."
+                "Chose the threshold with the best {metric} on these rows, where it scores {score}."
             )?;
             if !metric.beats_constant_classifier(&integer.counts) {
                 writeln!(

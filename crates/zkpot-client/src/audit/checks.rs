@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
 use zkpot_ledger::{
-    Body, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext, Transaction,
-    TransactionId, Verified,
+    Body, ChainError, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext,
+    Transaction, TransactionId, Verified,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, Verifier};
@@ -32,6 +32,11 @@ pub(super) fn replay_round(
     let context = state
         .get_round_context(state.get_round() + 1, &Ed25519)
         .expect("a state has the context of its next round");
+    let (expected, actual) =
+        (context.get_configuration().chain_id, final_record.record.header.chain_id);
+    if actual != expected {
+        return Err(AuditErrorKind::WrongChain(ChainError::WrongChain { expected, actual }));
+    }
     let record = context.get_committee().verify_record(final_record)?.into_inner().record;
     *state = state.apply_record(&record)?;
     let headers = record.entries.iter().map(|entry| &entry.header);

@@ -53,6 +53,8 @@ pub enum AuditErrorKind {
     Read(#[from] ReadError),
     #[error(transparent)]
     File(#[from] FileError),
+    #[error("the record cannot be checked: {0}")]
+    WrongChain(ChainError),
     #[error("the record is not authentic: {0}")]
     Certificate(#[from] ChainError),
     #[error(transparent)]

@@ -99,6 +99,8 @@ fn a_restored_chain_carries_the_balances_and_pays_nothing_twice() {
     let old_file = old_receipt["receipt_file"].as_str().unwrap();
     let message = cluster.get_failure(format!("receipt explain {old_file} {}", select_bank(0)));
     assert!(message.contains("its own chain's genesis"), "{message}");
+    let message = cluster.get_failure(format!("audit {AUDITOR} --export backup"));
+    assert!(message.contains("cannot be checked: it belongs to chain"), "{message}");
     let old_audit = format!("audit {OLD_AUDITOR} --export backup --receipt {old_file}");
     assert_eq!(cluster.run_command(old_audit).unwrap()["total_rewards"], opening[0]);
 }
