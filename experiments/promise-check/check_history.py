@@ -36,6 +36,7 @@ class HistoryCheck:
         self.changes: list[tuple[int, Any]] = []
         self.check_reads()
         self.check_records()
+        self.check_benchmarks()
         self.check_transactions()
 
     def require_condition(self, check: str, is_met: object, case: object) -> None:
@@ -136,6 +137,39 @@ class HistoryCheck:
             claim = struct.pack("<I", certificate["claim"]["view"]) + record_hash
             is_valid = self.verify_certificate(certificate, number, encoding.FINALIZE, claim)
             self.require_condition("finality_certificate", is_valid, number)
+
+    def check_benchmarks(self) -> None:
+        """Derives each round's rolling holdout from the curator's entries. None may expire."""
+        cutoff_rounds: dict[str, int] = {}
+        schedule: list[tuple[int, str, int]] = []
+        for number in range(1, self.history["last_round"] + 1):
+            benchmark = self.headers[number]["benchmark"]
+            cutoff, cutoff_hash = None, None
+            if benchmark["evaluation"] != "public":
+                cutoff = benchmark["evaluation"]["holdout"]["cutoff_round"]
+                cutoff_hash = encoding.compute_record_hash(self.headers[cutoff])
+            if started := [holdout for holdout in schedule if holdout[0] <= number]:
+                actual = (benchmark["first_round"], benchmark["digest"], cutoff)
+                self.require_condition("rolling_holdout", actual == started[-1], number)
+            elif cutoff_rounds:
+                self.require_condition("rolling_holdout", cutoff is None, number)
+            for entry in self.entries[number]:
+                ((kind, body),) = entry["header"]["body"].items()
+                if kind == "submission":
+                    signed = (body["benchmark_digest"], body.get("cutoff_record_hash"))
+                    is_bound = signed == (benchmark["digest"], cutoff_hash)
+                    self.require_condition("benchmark", is_bound, entry)
+                elif kind == "announcement":
+                    cutoff_rounds.setdefault(body["digest"], number)
+                elif kind == "release":
+                    announced = cutoff_rounds[body["digest"]]
+                    self.require_condition("rolling_holdout", announced + 2 <= number, entry)
+                    first_round = max([number + 2, *(holdout[0] + 1 for holdout in schedule)])
+                    schedule.append((first_round, body["digest"], announced))
+        for release in self.history["releases"]:
+            if announced := cutoff_rounds.get(release["digest"], 0):
+                is_secret = release["time"]["end_us"] > self.get_deadline_us(announced)
+                self.require_condition("rolling_holdout", is_secret, release)
 
     def check_rewards(self, number: int, balances: list[int]) -> None:
         header, bank_keys = self.headers[number], self.get_member_keys("banks", number)
@@ -271,7 +305,8 @@ def check_mutations(text: str) -> None:
 def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
     calls = [call for call in history["submissions"] if "saved" in call["outcome"]]
     call = next(call for call in calls if call["start_us"])
-    entry, final = history["entry_lists"][-1][0], history["final_headers"][-1]
+    entry = next(entry for entry in history["entry_lists"][-1] if "scored" in entry["outcome"])
+    final = history["final_headers"][-1]
     match check:
         case "prefix":
             history["reads"][-1].update(round=1, answer={"error": "not_final"})
@@ -291,6 +326,11 @@ def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
             entry["header"]["round"] -= 1
         case "holdout":
             entry["header"]["body"]["submission"]["commitment"] = "00" * 32
+        case "benchmark":
+            entry["header"]["body"]["submission"]["benchmark_digest"] = "00" * 32
+        case "rolling_holdout":
+            for item in history["final_headers"]:
+                item["header"]["benchmark"]["first_round"] += 1
         case "public":
             history["stored_proofs"][0]["contains_secret"] = True
         case "forgery_is_absent":

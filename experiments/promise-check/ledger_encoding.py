@@ -6,6 +6,7 @@ from typing import Any
 
 HEADER, RECORD, LEAF, NODE, BALANCES, ACK, FINALIZE = 2, 5, 6, 7, 8, 33, 38
 SCORE_FIELDS = ("true_positives", "true_negatives", "false_positives", "false_negatives")
+FOREST_FIELDS = ("feature_count", "tree_count", "leaf_count", "slot_count", "depth")
 
 
 def compute_hash(domain: int, encoding: bytes) -> str:
@@ -37,6 +38,14 @@ def encode_edit(edit: Any) -> bytes:
     return b"\5" + member + encode_hex(value, "operator_key") + addresses
 
 
+def encode_shape(submission: Any) -> bytes:
+    if forest := submission.get("forest"):
+        return struct.pack("<B5H", 1, *(forest[name] for name in FOREST_FIELDS))
+    shape = submission["architecture"]
+    widths = encode_list([struct.pack("<H", width) for width in shape["hidden_widths"]])
+    return struct.pack("<BH", 0, shape["feature_count"]) + widths
+
+
 def encode_body(body: Any) -> bytes:
     ((kind, value),) = body.items()
     if kind == "registration":
@@ -45,12 +54,15 @@ def encode_body(body: Any) -> bytes:
         approvals = [encode_hex(item, "operator_key", "signature") for item in value["approvals"]]
         edits = encode_list([encode_edit(edit) for edit in value["change"]["edits"]])
         return b"\2" + encode_hex(value["change"], "parent_hash") + edits + encode_list(approvals)
-    shape = value["architecture"]
+    if kind == "announcement":
+        digests = encode_hex(value, "digest", "schema_digest")
+        return b"\5" + digests + struct.pack("<Q", value["sequence_number"])
+    if kind == "release":
+        return b"\6" + encode_hex(value, "digest")
     return (
         b"\3"
         + encode_hex(value, "benchmark_digest")
-        + struct.pack("<BH", 0, shape["feature_count"])
-        + encode_list([struct.pack("<H", width) for width in shape["hidden_widths"]])
+        + encode_shape(value)
         + encode_hex(value, "commitment")
         + struct.pack("<4I", *(value["score"][name] for name in SCORE_FIELDS))
         + encode_hex(value, "proof_hash")
@@ -74,6 +86,8 @@ def encode_outcome(outcome: Any) -> bytes:
         return bytes([2, value == "superseded"])
     if kind == "registered":
         return struct.pack("<BI?", 1, value["bank"], value["is_current"])
+    if kind != "scored":
+        return bytes([3, value["is_effective"]])
     rank = b"\0" if value["rank"] is None else struct.pack("<BI", 1, value["rank"])
     return struct.pack("<BI", 0, value["bank"]) + rank + struct.pack("<Q", value["reward"])
 
@@ -97,8 +111,15 @@ def encode_benchmark(benchmark: Any) -> bytes:
     return prefix + struct.pack("<BQ", 1, holdout["cutoff_round"]) + encode_hex(holdout, "curator")
 
 
+def encode_holdout(holdout: Any) -> bytes:
+    first_round = holdout["first_round"]
+    suffix = b"\0" if first_round is None else struct.pack("<BQ", 1, first_round)
+    cutoff = struct.pack("<Q", holdout["cutoff_round"])
+    return encode_hex(holdout, "digest", "curator") + cutoff + suffix
+
+
 def compute_record_hash(header: Any) -> str:
-    """Supports the metric `accuracy`, and no rolling holdouts."""
+    """Supports the metric `accuracy`."""
     parts = [
         encode_hex(header, "chain_id") + struct.pack("<Q", header["round"]),
         encode_hex(header, "previous_hash", "configuration_hash"),
@@ -112,4 +133,5 @@ def compute_record_hash(header: Any) -> str:
     for name in ("next_round", "round_after_next"):
         parts.append(encode_benchmark(header["upcoming"][name]["scheduled"]))
         parts.append(encode_optional_hash(header["upcoming"][name]["cutoff_record_hash"]))
-    return compute_hash(RECORD, b"".join(parts) + encode_list([]))
+    holdouts = encode_list([encode_holdout(item) for item in header["upcoming"]["holdouts"]])
+    return compute_hash(RECORD, b"".join(parts) + holdouts)
