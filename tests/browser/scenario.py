@@ -37,6 +37,7 @@ class Scenario:
         self.change_metric()
         network.start_process(
             "curator --config=curator.toml --directory=incoming --schema-from=benchmark"
+            " --min-rows=80"
         )
 
     @cached_property
