@@ -268,7 +268,7 @@ impl Driver {
             Effect::Verify(job) => self.services.workers.start_verification(job),
             Effect::DeferVerification(id) => self.services.workers.defer_verification(id),
             Effect::ConfirmRewards(record) => {
-                self.services.workers.confirm_rewards(&record.record, &self.inbox);
+                self.services.workers.confirm_rewards(record, self.inbox.clone());
             }
             Effect::Respond(request_id, response) => {
                 let responder = self.responders.remove(&request_id);

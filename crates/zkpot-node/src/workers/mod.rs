@@ -5,6 +5,7 @@
 //! job cheaper. See `journal/worker-pool.md`.
 
 mod confirmations;
+mod dispatch;
 mod proofs;
 mod queue;
 mod tables;
@@ -12,13 +13,13 @@ mod tables;
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use zkpot_consensus::{Checker, Event, VerificationJob};
-use zkpot_ledger::{Record, Round, TransactionId};
+use zkpot_ledger::{FinalRecord, Round, TransactionId};
 
 pub(crate) use self::confirmations::Candidate;
 use self::confirmations::ConfirmationJob;
-use self::queue::{Batch, JobQueue, QueuedProof};
+use self::dispatch::Dispatcher;
+use self::queue::{Batch, QueuedProof};
 pub(crate) use self::tables::TableService;
 use crate::NodeError;
 use crate::benchmarks::BenchmarkStore;
@@ -47,21 +48,18 @@ pub(crate) struct WorkerContext {
     pub metrics: Arc<Metrics>,
 }
 
-/// A handle of the queue.
+/// A handle of the queue. Queuing a job never waits for a worker.
 #[derive(Clone)]
 pub(crate) struct WorkerPool(Arc<Shared>);
 
 struct Shared {
     settings: WorkerSettings,
-    /// `None` once the pool is stopped.
-    queue: Mutex<Option<JobQueue<(Event, ClientRequest)>>>,
-    job_available: Condvar,
+    dispatcher: Dispatcher<(Event, ClientRequest)>,
 }
 
 impl WorkerPool {
     pub fn new(settings: WorkerSettings) -> Self {
-        let queue = Mutex::new(Some(JobQueue::new(settings.thread_count)));
-        Self(Arc::new(Shared { settings, queue, job_available: Condvar::new() }))
+        Self(Arc::new(Shared { settings, dispatcher: Dispatcher::new(settings.thread_count) }))
     }
 
     pub fn start_threads(
@@ -71,13 +69,12 @@ impl WorkerPool {
         supervisor: &Supervisor,
     ) -> Result<(), NodeError> {
         let WorkerSettings { thread_count, niceness, .. } = self.0.settings;
-        for (pool, context, pinning) in
-            vec![(self.clone(), Arc::new(context), Arc::new(pinning)); thread_count]
-        {
+        let handles = vec![(self.clone(), Arc::new(context), Arc::new(pinning)); thread_count];
+        for (worker_index, (pool, context, pinning)) in handles.into_iter().enumerate() {
             supervisor.spawn_thread("verifier", move || {
                 lower_thread_priority(niceness);
                 pinning.pin_current_thread();
-                pool.run_worker(&context);
+                pool.0.dispatcher.run_worker(worker_index, |batch| pool.run_batch(batch, &context));
                 Ok(())
             })?;
         }
@@ -86,30 +83,32 @@ impl WorkerPool {
 
     /// Discards the queued jobs. Each thread ends after its current batch.
     pub fn stop_threads(&self) {
-        self.0.queue.lock().take();
-        self.0.job_available.notify_all();
+        self.0.dispatcher.stop_workers();
     }
 
     /// Queues `event` for [`check_requests`].
     pub fn queue_request(&self, event: Event, request: ClientRequest) {
         let (client_id, is_demoted) = (Arc::as_ptr(&request.quota).addr(), request.is_demoted);
-        self.edit_queue(|queue| queue.push_request(client_id, is_demoted, (event, request)));
+        self.0
+            .dispatcher
+            .send_edit(move |queue| queue.push_request(client_id, is_demoted, (event, request)));
     }
 
     /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
     pub fn start_verification(&self, job: VerificationJob) {
-        self.edit_queue(|queue| queue.push_proof(QueuedProof { job, queue_time: Instant::now() }));
+        let proof = QueuedProof { job, queue_time: Instant::now() };
+        self.0.dispatcher.send_edit(move |queue| queue.push_proof(proof));
     }
 
     /// Moves the job of an admitted transaction behind those for which a receipt still waits.
     pub fn defer_verification(&self, id: TransactionId) {
-        self.edit_queue(|queue| queue.defer_proof(id));
+        self.0.dispatcher.send_edit(move |queue| queue.defer_proof(id));
     }
 
     /// Lets idle workers confirm the best of `candidates`, whose transactions are stored.
     pub fn add_candidates(&self, candidates: Vec<Candidate>) {
         if !candidates.is_empty() {
-            self.edit_queue(|queue| {
+            self.0.dispatcher.send_edit(move |queue| {
                 candidates.into_iter().for_each(|entry| queue.confirmations.add_candidate(entry));
             });
         }
@@ -117,14 +116,16 @@ impl WorkerPool {
 
     /// Forgets the confirmations of the rounds before `final_round`.
     pub fn discard_confirmations(&self, final_round: Round) {
-        self.edit_queue(|queue| queue.confirmations.discard_older_rounds(final_round));
+        self.0
+            .dispatcher
+            .send_edit(move |queue| queue.confirmations.discard_older_rounds(final_round));
     }
 
     /// Sends [`Event::RewardsConfirmed`] once dalek has accepted every proof that `record` rewards.
-    pub fn confirm_rewards(&self, record: &Record, inbox: &Inbox) {
-        self.edit_queue(|queue| {
-            if queue.confirmations.require_rewards(record) {
-                inbox.send_event(Event::RewardsConfirmed(record.header.round));
+    pub fn confirm_rewards(&self, record: Arc<FinalRecord>, inbox: Inbox) {
+        self.0.dispatcher.send_edit(move |queue| {
+            if queue.confirmations.require_rewards(&record.record) {
+                inbox.send_event(Event::RewardsConfirmed(record.record.header.round));
             }
         });
     }
@@ -132,7 +133,7 @@ impl WorkerPool {
     fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {
         for jobs in jobs.chunk_by(|left, right| left.round == right.round) {
             let confirmed_jobs = context.confirm_proofs(jobs);
-            self.edit_queue(|queue| {
+            self.0.dispatcher.apply_edit(|queue| {
                 for job in jobs {
                     if !confirmed_jobs.contains(job) {
                         queue.confirmations.record_failure(job);
@@ -144,34 +145,11 @@ impl WorkerPool {
         }
     }
 
-    fn edit_queue(&self, edit: impl FnOnce(&mut JobQueue<(Event, ClientRequest)>)) {
-        let has_batch = self.0.queue.lock().as_mut().is_some_and(|queue| {
-            edit(queue);
-            queue.has_batch()
-        });
-        if has_batch {
-            self.0.job_available.notify_one();
-        }
-    }
-
-    fn run_worker(&self, context: &WorkerContext) {
-        let mut guard = self.0.queue.lock();
-        while let Some(queue) = &mut *guard {
-            let Some((class, batch)) = queue.start_batch() else {
-                self.0.job_available.wait(&mut guard);
-                continue;
-            };
-            if queue.has_batch() {
-                self.0.job_available.notify_one();
-            }
-            MutexGuard::unlocked(&mut guard, || match batch {
-                Batch::Requests(requests) => {
-                    check_requests(&context.checker, requests, &context.inbox)
-                }
-                Batch::Proofs(proofs) => context.verify_proofs(&proofs),
-                Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
-            });
-            guard.iter_mut().for_each(|queue| queue.finish_batch(class));
+    fn run_batch(&self, batch: Batch<(Event, ClientRequest)>, context: &WorkerContext) {
+        match batch {
+            Batch::Requests(requests) => check_requests(&context.checker, requests, &context.inbox),
+            Batch::Proofs(proofs) => context.verify_proofs(&proofs),
+            Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
         }
     }
 }
@@ -231,5 +209,41 @@ pub(crate) mod testing {
         let writer = StoreWriter::open(SimulatedDisk::default().get_files(), genesis).unwrap();
         let (store, metrics) = (Arc::clone(writer.get_store()), Arc::new(Metrics::new()));
         WorkerContext { checker, benchmarks, store, inbox, metrics }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::testing::build_job;
+    use super::*;
+    use crate::tests::TIMEOUT;
+
+    #[test]
+    fn queues_jobs_while_a_descheduled_worker_holds_the_queue() {
+        let pool =
+            WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0, prefaults_heap: false });
+        let (consensus_pool, (done_sender, done)) = (pool.clone(), mpsc::channel());
+        pool.0.dispatcher.apply_edit(|_| {
+            thread::spawn(move || {
+                consensus_pool.start_verification(build_job(1));
+                consensus_pool.start_verification(build_job(2));
+                consensus_pool.defer_verification(TransactionId([1; 32]));
+                consensus_pool.discard_confirmations(1);
+                done_sender.send(())
+            });
+            done.recv_timeout(TIMEOUT).expect("the consensus thread must not wait for the lock");
+        });
+        let mut actual = Vec::new();
+        pool.0.dispatcher.run_worker(0, |batch| {
+            let Batch::Proofs(proofs) = batch else { panic!("expected proofs") };
+            actual.extend(proofs.iter().map(|proof| proof.job.transaction_id.0[0]));
+            if actual.len() == 2 {
+                pool.stop_threads();
+            }
+        });
+        assert_eq!(actual, [2, 1]);
     }
 }

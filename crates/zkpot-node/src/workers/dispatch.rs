@@ -1,0 +1,136 @@
+//! Shares the [`JobQueue`] between threads, such that only workers ever lock it.
+//!
+//! A worker has a low priority, so on a busy core it can hold a lock for seconds without running. If
+//! the consensus thread waited for that lock, its heartbeats would stop. Other threads therefore send
+//! their edits through a channel, and wake a worker to apply them. See `journal/arrival-stamps.md`.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, Thread};
+
+use parking_lot::Mutex;
+
+use super::queue::{Batch, JobQueue};
+
+type Edit<R> = Box<dyn FnOnce(&mut JobQueue<R>) + Send>;
+
+/// `R` is a client's request.
+pub(super) struct Dispatcher<R> {
+    edit_sender: Sender<Edit<R>>,
+    /// `None` once it is stopped.
+    state: Mutex<Option<State<R>>>,
+    workers: Vec<Worker>,
+}
+
+struct State<R> {
+    queue: JobQueue<R>,
+    /// Only polled, because a sender takes a lock to wake a blocked receiver.
+    edits: Receiver<Edit<R>>,
+}
+
+#[derive(Default)]
+struct Worker {
+    thread: OnceLock<Thread>,
+    /// Set before the worker polls the edits. A thread that clears it must unpark the worker.
+    is_idle: AtomicBool,
+}
+
+impl<R> Dispatcher<R> {
+    pub fn new(worker_count: usize) -> Self {
+        let (edit_sender, edits) = mpsc::channel();
+        let state = Mutex::new(Some(State { queue: JobQueue::new(worker_count), edits }));
+        Self { edit_sender, state, workers: (0..worker_count).map(|_| Worker::default()).collect() }
+    }
+
+    /// Has `edit` applied before the next batch starts, after all earlier ones. It never blocks.
+    pub fn send_edit(&self, edit: impl FnOnce(&mut JobQueue<R>) + Send + 'static) {
+        // The receiver is gone only after `stop_workers`.
+        let _ = self.edit_sender.send(Box::new(edit));
+        self.wake_idle_worker();
+    }
+
+    /// Applies `edit` at once. Only a worker may call it, from its `run_batch`.
+    pub fn apply_edit(&self, edit: impl FnOnce(&mut JobQueue<R>)) {
+        if let Some(state) = &mut *self.state.lock() {
+            edit(&mut state.queue);
+        }
+    }
+
+    /// Discards the queued jobs and edits. Each worker returns after its current batch.
+    pub fn stop_workers(&self) {
+        self.state.lock().take();
+        self.workers.iter().filter_map(|worker| worker.thread.get()).for_each(Thread::unpark);
+    }
+
+    /// Runs batches on the current thread, as worker `worker_index`, until [`Self::stop_workers`].
+    pub fn run_worker(&self, worker_index: usize, mut run_batch: impl FnMut(Batch<R>)) {
+        let worker = &self.workers[worker_index];
+        worker.thread.get_or_init(thread::current);
+        let mut finished_class = None;
+        loop {
+            // A swap acquires the edits of every sender that has found this worker busy.
+            worker.is_idle.swap(true, Ordering::AcqRel);
+            let mut guard = self.state.lock();
+            let Some(State { queue, edits }) = &mut *guard else { return };
+            if let Some(class) = finished_class.take() {
+                queue.finish_batch(class);
+            }
+            edits.try_iter().for_each(|edit| edit(queue));
+            let (next_batch, has_more_batches) = (queue.start_batch(), queue.has_batch());
+            drop(guard);
+            let Some((class, batch)) = next_batch else {
+                thread::park();
+                continue;
+            };
+            // A sender may have chosen this worker for an edit that arrived after the poll.
+            let is_chosen = !worker.is_idle.swap(false, Ordering::AcqRel);
+            if has_more_batches || is_chosen {
+                self.wake_idle_worker();
+            }
+            run_batch(batch);
+            finished_class = Some(class);
+        }
+    }
+
+    fn wake_idle_worker(&self) {
+        let worker = self.workers.iter().find(|w| w.is_idle.swap(false, Ordering::AcqRel));
+        worker.and_then(|worker| worker.thread.get()).inspect(|thread| thread.unpark());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::tests::TIMEOUT;
+
+    /// Each request occupies its worker until all have started, so a lost wake-up is a timeout.
+    #[test]
+    fn no_job_waits_while_a_worker_is_idle() {
+        const WORKER_COUNT: usize = 3;
+        let dispatcher = Arc::new(Dispatcher::<Receiver<()>>::new(WORKER_COUNT));
+        let (start_sender, starts) = mpsc::channel();
+        let threads = Vec::from_iter((0..WORKER_COUNT).map(|worker_index| {
+            let (dispatcher, start_sender) = (Arc::clone(&dispatcher), start_sender.clone());
+            thread::spawn(move || {
+                dispatcher.run_worker(worker_index, |batch| {
+                    let Batch::Requests(releases) = batch else { panic!("expected requests") };
+                    releases.iter().for_each(|_| start_sender.send(()).unwrap());
+                    releases.iter().for_each(|release| _ = release.recv());
+                });
+            })
+        }));
+        for _ in 0..2_000 {
+            let release_senders = [0, 1, 2].map(|client_id| {
+                let (release_sender, release) = mpsc::channel();
+                dispatcher.send_edit(move |queue| queue.push_request(client_id, false, release));
+                release_sender
+            });
+            release_senders.iter().for_each(|_| starts.recv_timeout(TIMEOUT).unwrap());
+        }
+        dispatcher.stop_workers();
+        threads.into_iter().for_each(|thread| thread.join().unwrap());
+    }
+}
