@@ -79,7 +79,12 @@ pub(super) fn select_refusal(
     if is_late {
         return Some(ApiError::new(ErrorCode::Late, "the submission started after the deadline"));
     }
-    if let Some(refusal) = refusals.values().max_by_key(|error| count_validators(error.code)) {
+    // `late` for an on-time submission shows a backlog, whatever f other validators claim.
+    let is_overloaded = schedule.is_on_time()
+        && refusals.len() < min_validator_count
+        && !collect_last_refusals(attempts, |code| code == ErrorCode::Late).is_empty();
+    let refusal = refusals.values().max_by_key(|error| count_validators(error.code));
+    if let Some(refusal) = refusal.filter(|_| !is_overloaded) {
         let count = count_validators(refusal.code);
         let message = format!("no quorum answered alike; {count} validators answered {refusal}");
         return Some(ApiError::new(ErrorCode::NoQuorum, message));

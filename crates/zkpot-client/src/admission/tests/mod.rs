@@ -341,6 +341,20 @@ fn an_on_time_submission_never_ends_as_late() {
 }
 
 #[test]
+fn false_refusals_of_f_validators_do_not_turn_overloaded_into_no_quorum() {
+    let absence_time = Some(Duration::from_secs(2));
+    let network = Network { remaining_ms: 1_000, absence_time, ..Network::new(PROOF_LENGTH) };
+    let lie = |call: &Call| call.answer_with(return_error(ErrorCode::UnknownBank));
+    let run = network.run_submission(combine_behaviours(10, lie, |call| {
+        call.answer_with(match call.time + ROUND_TRIP / 2 >= Duration::from_secs(1) {
+            true => return_error(ErrorCode::Late),
+            false => Some(Err(RequestError::Unanswered("reset".to_owned()))),
+        })
+    }));
+    assert_eq!(run.get_outcome_name(), "overloaded");
+}
+
+#[test]
 fn a_retry_that_meets_fast_clocks_does_not_make_the_submission_late() {
     let run = Network::new(PROOF_LENGTH).run_submission(|call| {
         let code = if call.time.as_secs() < 28 { ErrorCode::NoQuorum } else { ErrorCode::Late };
