@@ -72,10 +72,50 @@ With one core the backlog needs rounds of 60 s or more, because it otherwise out
 | 1 | 80 | shared | 53014, 56014 | 879, not run | 417, 113 | 417 and 11 `no_quorum`; 99 `late` at a lag of 0.3 s |
 | 1 | 30 | shared | 53014 twice, 56014, 57014 | 1,193, 754, 1,151, 1,632 | 221, 95, 791, 355 | Mostly `overloaded`, after half a round |
 
-**Open:** the `no_quorum` rows had exactly a quorum of correct validators in that round. One that is silent for about 3 s counts as failed, and each had well under a seventh of a core.
-We suspect a lock that a verifier of low priority holds, but have not traced it. The history checker reported the 417, and some of the last row.
+The `no_quorum` rows had exactly a quorum of correct validators in that round. One that is silent for about 3 s counts as failed, and each had well under a seventh of a core.
+The cause was a [priority inversion](#priority-inversion). The history checker reported the 417, and some of the last row.
 
 On eight cores of that busy machine, `last-seconds` still lost 1,256: the load generator started its requests up to 2.9 s late, mostly after the deadline.
+
+## Priority inversion
+
+We ran only the Byzantine round of `backlog`, with a length of 120 s so that the half-round limit plays no part. All seven validators and two busy loops shared
+one core, on a machine with a load average of 70 to 110. The generator lagged by at most 0.11 s. Every 50 ms we read each thread's state and CPU time
+from `/proc`, and the stack of a blocked consensus or network thread.
+
+Consensus threads slept for up to 5.4 s on the mutex of the workers' queue, and sent no heartbeat. In one such wait, a verifier of that process was runnable
+throughout and got no CPU time: at nice 15, as on a devnet, it has a thirtieth of a normal thread's weight. Now only workers lock the queue. Other threads send
+their edits through a channel and unpark an idle worker.
+
+| Seeds 1 to 4, side by side on alternating cores | Before (`1733c04`) | After |
+| --- | --- | --- |
+| `no_quorum`, of 970 on time | 184, 0, 0, 359 | 0, 0, 0, 0 |
+| Checker violations | 127, 0, 0, 210 | 0, 0, 0, 0 |
+| Times that a validator lost its quorum | 7, 2, 1, 12 | 0, 0, 0, 0 |
+| A consensus thread's longest wait for a lock, s | 5.2, 4.4, 0.6, 5.4 | 0.1, 0.2, 0.1, 0.1 |
+| Receipt p99, s | 27, 27, 34, 31 | 37, 29, 42, 34 |
+
+The p99 is the verifiers' backlog on a core whose other load we did not control. It is higher in all four pairs, two of which had fewer receipts before.
+
+| Option | Result |
+| --- | --- |
+| Workers at normal priority | Not tried. It ends every inversion with them, but [the burst was tuned](worker-pool.md) with the low priority. |
+| A mutex with priority inheritance | Rejected by reasoning. Linux passes on real-time priorities, not nice values. |
+| A thread that applies the edits | Rejected by reasoning: one more wake-up before each proof. |
+| **A channel that the workers drain** | Kept. A worker now also wakes for an edit that yields no batch, and a record's rewards wait for the end of one batch. |
+
+**Wrong guesses:**
+
+- Heartbeats queue behind bulk work. After the change, consensus threads were still runnable for up to 3.2 s on end, and no validator lost its quorum.
+- parking_lot hands a contended mutex to a sleeping waiter. We had begun to replace the checker's mutexes when we found that version 0.13 no longer does.
+- The scrub or the background handshakes. The long waits were all in `perform_effects`, and ended with this change to the workers' queue.
+
+**Open:** threads of low priority still share shorter critical sections with the consensus and network threads: the checker's admitted ids and signature cache,
+the ledger view, and standard error. The longest such waits were 0.6 s for the admitted ids and about 0.7 s for standard error. Nothing bounds them. A peer is
+suspected after 0.75 s, and a refusal takes 2 s more.
+
+One `no_quorum` past the half-round limit had another cause. A correct validator had answered `late`, and a liar `unknown_bank`, which the client took for
+disagreement. At most f such refusals now leave the result `overloaded`. If no validator refuses at all and the record lacks the transaction, it is still `no_quorum`.
 
 ## Clocks
 
