@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.1 lost on-time submissions under a spike. The design predicted a p99 of 394 ms for `spike` and 1,351 ms for `spike-12000`,
-from 1.18 ms of CPU per submission on four free cores. [Performance](../docs/performance.md) has the final figures and the machines.
+from 1.18 ms of CPU per submission on four free cores. [The next steps](burst-cpu-time.md) have the figures at `e24a6e9`, and [performance](../docs/performance.md) the machines.
 Each figure below is one run, and each row used other machines, so differences under about 20% are noise.
 
 ## What each step gained

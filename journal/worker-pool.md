@@ -19,7 +19,7 @@ Local figures are from a 32-core Zen 5 with a load average of 40 to 120, one run
 | Large models | a second pool; a bound on a batch | A bound of 416 KiB of proofs, because the time is linear in the length. |
 | Background classes | strict priorities; turns | Turns. Demoted requests and backfill are both unbounded, and a starved request would delay `Closed`. |
 
-The rejected options were not built.
+The rejected options were not built. An attempt's signatures [later moved](burst-cpu-time.md) to the API threads.
 
 ## What the first version got wrong
 
