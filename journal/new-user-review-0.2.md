@@ -41,6 +41,8 @@ Not run: systemd and its sandbox, the container, Grafana, a browser, PyTorch, to
 
 ## Open
 
+[The package's journal](python-package.md#comparing-with-the-estimator) has the later fix of the first two. The reports now give the verification cost.
+
 - **Nothing compares an import with the estimator's own `predict`.** That is the root of the first two faults, which `model import`
   still has for a user's own ONNX export. Preprocessing outside the estimator is invisible too: after `fillna(-999)`, 31 predictions differed
   where LightGBM flags 133. `from_estimator` could run the estimator on its `validation` rows.

@@ -58,6 +58,42 @@ The first scikit-learn export also imports skl2onnx, for 0.6 s. The worst gap wa
 median CPU time of 31 alternating runs of `--version`, it took 77 ms against the executable's 5. Loading the classes on demand made it
 42, of which 22 are the interpreter's.
 
+## Comparing with the estimator
+
+The import's check compared the integer model with the export, so it reported 0 changes for whatever the export lost.
+`from_estimator` now also runs the estimator on the validation rows and on the benchmark's original or estimated values, and Rust
+applies the same limit. As before, validation rows overrule an estimate.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The rows | The user's DataFrame; the values that the importer read | The latter, because files and fetched benchmarks have no DataFrame. Names, category types and spellings come from the estimator. |
+| A metric's threshold | Convert it to a probability; fit it | Fit the one threshold on the estimator's scores that agrees most. A conversion would need each model's link function. A lost constant offset goes unseen, but the metric has replaced it anyway. A raw score outside 0 to 1 is treated likewise, and there it does go unseen. |
+| Rows that the estimator refuses | Fail; omit them | Omit them, found by bisecting each column's categories. If it accepts no row, a warning says that nothing was compared: the cause may be our reconstruction of its input, and an error would leave the user no remedy. |
+
+The comparison then refused most pipelines of a scaler and XGBoost. There were three causes:
+
+1. skl2onnx scales in float32 and multiplies by a reciprocal, while XGBoost splits exactly at training values. Scalers and imputers
+   before trees are now exported with scikit-learn's own operations, and rounded once.
+2. That alone left 19 of 151 for a `StandardScaler` fitted on float32, and the comparison, which also used float64, said 0. Its
+   parameters do not show the type, so we take the one under which more of XGBoost's thresholds occur in the scaled benchmark.
+3. Histogram boosting still differed on 10 of 108. Its float64 thresholds are now rounded to the nearest float32 before the export.
+
+Rows that differ from `predict`, of those that either flags. The table is generated: 10,000 training rows and a benchmark of 5,000,
+with integers and short decimals. It is not the review's table, whose 12 of 184 and 3 of 56 were not measured again.
+
+| Pipeline | Before | After |
+| --- | --- | --- |
+| `RobustScaler`, XGBoost | 21 of 148 | 0 of 140 |
+| `StandardScaler`, XGBoost | 32 of 156 | 0 of 140 |
+| Encoder, imputer, `RobustScaler`, XGBoost | 22 of 148 | 0 of 140 |
+| Encoder, imputer, `StandardScaler`, random forest | 1 of 43 | 0 of 42 |
+| `StandardScaler`, histogram boosting | 12 of 108 | 0 of 102 |
+| `StandardScaler`, CatBoost | 1 of 89 | 0 of 88 |
+
+On the estimated values of that benchmark, the comparison counted at most 3 of 142. Still open: `model import` of a user's own export
+has no estimator to compare with, preprocessing outside the estimator is not seen, and float32 training behind a `StandardScaler` is
+detected only for a pipeline that ends in XGBoost.
+
 ## Wrong guesses
 
 - `os.memfd_create` exists in every Linux Python: conda-forge's lacks it. The module now creates the file, and CI also runs on that build.

@@ -48,7 +48,11 @@ CLASSIFIERS = {
 
 def check_predictions(model, benchmark, expected):
     assert 0.1 < expected.mean() < 0.5
-    assert (model.predict(benchmark) != expected).mean() < 0.01
+    is_changed = model.predict(benchmark) != expected
+    assert is_changed.mean() < 0.01
+    counts = model.report["estimator"]["benchmark"]
+    assert counts["row_count"] == len(expected)
+    assert model.report["is_estimated"] or counts["changed_row_count"] == is_changed.sum()
 
 
 @pytest.mark.parametrize("name", CLASSIFIERS)
@@ -60,6 +64,7 @@ def test_classifier_gets_a_receipt_for_its_own_predictions(name, devnet, benchma
     check_predictions(model, benchmark, classifier.predict(benchmark_rows[COLUMNS]) == 1)
     explanation = bank.explain_receipt(bank.submit(model))
     assert explanation["signature_count"] >= 3
+    assert 0 < model.report["verification_cost"] <= 256
     assert explanation["true_positives"] == model.report["true_positives"]
 
 

@@ -25,4 +25,5 @@ def test_network_gets_a_receipt_and_stays_in_training_mode(devnet, benchmark, be
     logits = network.eval()(to_tensor(benchmark_rows[benchmark.feature_names]))
     assert (model.predict(benchmark) != (logits[:, 0] >= 0).numpy()).mean() < 0.01
     assert model.report["accuracy"] > 0.9
+    assert model.report["estimator"]["benchmark"]["changed_row_count"] < 20
     assert devnet.open_bank().submit(model).signature_count >= 3

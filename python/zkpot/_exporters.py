@@ -29,8 +29,22 @@ def is_instance(value: object, module_name: str, class_name: str) -> bool:
     return module is not None and isinstance(value, getattr(module, class_name))
 
 
+def list_parts(value: Any) -> list[Any]:
+    """Returns all estimators in `value`, including the fitted clones that `get_params` omits."""
+    if isinstance(value, list | tuple):
+        return [part for item in value for part in list_parts(item)]
+    is_estimator = hasattr(value, "get_params") or hasattr(value, "predict_proba")
+    if not is_estimator or isinstance(value, type):
+        return []
+    return [value, *list_parts(list(vars(value).values()))]
+
+
 def export_estimator(
-    estimator: Any, benchmark: Benchmark, input_columns: list[str], positive_label: str | None
+    estimator: Any,
+    benchmark: Benchmark,
+    input_columns: list[str],
+    positive_label: str | None,
+    float_type: str,
 ) -> ExportedModel:
     """Serializes `estimator`. Without column names, it takes `input_columns` or all features."""
     classes, column_count = None, len(input_columns or benchmark.feature_names)
@@ -54,7 +68,9 @@ def export_estimator(
 
             fitted_names = list(getattr(estimator, "feature_names_in_", []))
             input_columns = input_columns or fitted_names
-            content = export_sklearn(estimator, fitted_names, column_count, benchmark.categories)
+            content = export_sklearn(
+                estimator, fitted_names, column_count, benchmark.categories, float_type
+            )
         else:
             raise TypeError(
                 "expected a model of scikit-learn, LightGBM, XGBoost, CatBoost or PyTorch"

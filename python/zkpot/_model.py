@@ -31,7 +31,7 @@ class Model:
     """An integer model, the estimator's own parameters, and the seed that blinds its commitment."""
 
     report: dict[str, Any] | None
-    """After `from_estimator`, the JSON of `zkpot model import`."""
+    """After `from_estimator`, the JSON of `zkpot model import`, and the counts of `estimator`."""
 
     def __init__(self, native: _native.Model, report: dict[str, Any] | None = None) -> None:
         """Use `from_estimator` or `load` instead."""
@@ -59,16 +59,22 @@ class Model:
         It must take the benchmark's columns in their original units: by name if it was fitted on a
         DataFrame, and otherwise in the order of `input_columns` or `benchmark.feature_names`.
         `metric` chooses the threshold on the `validation` rows, which the last three parameters
-        describe.
+        describe. Raises `FidelityError` if the result differs too much from the estimator's own
+        predictions on those rows or on the benchmark's.
         """
+        from zkpot._comparison import DecisionRule, compare_with_estimator
+        from zkpot._float_type import infer_float_type
+
         check_type("benchmark", benchmark, Benchmark)
         if metric is not None and (validation is None or threshold is not None):
             raise InputError("metric requires validation, and excludes threshold")
+        float_type = infer_float_type(estimator, benchmark._native, list_names(input_columns))
         exported = export_estimator(
             estimator,
             benchmark,
             list_names(input_columns),
             format_label(positive_label),
+            float_type,
         )
         rows = None
         if validation is not None:
@@ -81,10 +87,16 @@ class Model:
                 fill_missing=fill_missing,
                 decimal_mark=decimal_mark,
             )
-        native, report = _native.Model.create(
+        native, report, validation_rows = _native.Model.create(
             exported, benchmark._native, threshold, rows, metric, weight_bits
         )
-        return cls(native, json.loads(report))
+        row_sets = {"validation": validation_rows} if validation_rows else {}
+        row_sets["benchmark"] = benchmark._native
+        rule = DecisionRule(exported.positive_label, threshold, metric)
+        counts = compare_with_estimator(
+            estimator, native, row_sets, exported.input_columns, float_type, rule
+        )
+        return cls(native, {**json.loads(report), "estimator": counts})
 
     @classmethod
     def load(cls, path: FilePath, *, passphrase: str | None = None) -> Model:

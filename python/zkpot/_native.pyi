@@ -5,13 +5,30 @@ from typing import final
 from zkpot._exporters import ExportedModel
 from zkpot._rows import Rows
 
-__all__ = ["VERSION", "Bank", "Benchmark", "MemoryFile", "Model", "run_command_line"]
+__all__ = [
+    "VERSION",
+    "Bank",
+    "Benchmark",
+    "MemoryFile",
+    "Model",
+    "compare_predictions",
+    "find_positive_class",
+    "is_missing_spelling",
+    "normalize_category",
+    "run_command_line",
+]
 
 _Path = str | PathLike[str]
 
 VERSION: str
 
 def run_command_line(arguments: list[str], script_path: _Path) -> bool: ...
+def compare_predictions(
+    first: bytes, second: bytes, rows_name: str, is_decisive: bool
+) -> tuple[int, int]: ...
+def find_positive_class(classes: list[str], positive_label: str | None) -> int | None: ...
+def normalize_category(text: str) -> str: ...
+def is_missing_spelling(text: str) -> bool: ...
 
 @final
 class MemoryFile:
@@ -28,6 +45,10 @@ class Benchmark:
     @staticmethod
     def load(path: _Path) -> Benchmark: ...
     def save(self, path: _Path) -> None: ...
+    def list_original_rows(self) -> tuple[bytes, list[list[str] | None]]: ...
+    def find_column(self, name: str) -> int | None: ...
+    @property
+    def is_estimated(self) -> bool: ...
     @property
     def digest(self) -> str: ...
     @property
@@ -47,7 +68,7 @@ class Model:
         validation: Rows | None,
         metric: str | None,
         weight_bits: int | None,
-    ) -> tuple[Model, str]: ...
+    ) -> tuple[Model, str, Benchmark | None]: ...
     @staticmethod
     def load(path: _Path, passphrase: str | None) -> Model: ...
     def save(self, path: _Path, passphrase: str | None, is_seed_replaceable: bool) -> Model: ...

@@ -17,20 +17,35 @@ from sklearn.pipeline import FeatureUnion, Pipeline
 from sklearn.preprocessing import KBinsDiscretizer, OneHotEncoder
 from sklearn.utils.validation import check_is_fitted
 
-from zkpot._exporters import is_instance
+from zkpot import _precision
+from zkpot._exporters import is_instance, list_parts
 
 # The converter ignores these, and so would give other predictions.
 UNCONVERTED_LIGHTGBM_PARAMETERS = ["linear_tree", "linear_trees", "zero_as_missing"]
+BOOSTER_NAMES = [
+    "CatBoostClassifier",
+    "HistGradientBoostingClassifier",
+    "LGBMClassifier",
+    "XGBClassifier",
+]
 OPSETS = {"": 18, "ai.onnx.ml": 3}
 
 
 def export_sklearn(
-    estimator: Any, fitted_names: list[str], column_count: int, categories: dict[str, list[str]]
+    estimator: Any,
+    fitted_names: list[str],
+    column_count: int,
+    categories: dict[str, list[str]],
+    float_type: str,
 ) -> bytes:
     """Returns the graph, which has one input per column if a step selects columns by name."""
     check_is_fitted(estimator)
+    if any(hasattr(part, "_predictors") for part in list_parts(estimator)):
+        estimator = copy.deepcopy(estimator)
     parts = list_parts(estimator)
     for part in parts:
+        if hasattr(part, "_predictors"):
+            _precision.round_thresholds(part)
         check_categorical_splits(part)
         register_booster(part)
     if fitted_names and any(isinstance(part, ColumnTransformer) for part in parts):
@@ -40,12 +55,24 @@ def export_sklearn(
         inputs = [("features", FloatTensorType([None, width]))]
     # scikit-learn imputes NaN but not None, and the graph cannot distinguish the two.
     has_none = any(None in names for part in parts for names in getattr(part, "categories_", []))
+    has_scaled_trees = any(map(is_tree_model, parts)) and any(
+        type(part) in _precision.SCALER_TYPES for part in parts
+    )
+    converters: dict[type, Any] = {
+        SimpleImputer: partial(convert_imputer, has_none=has_none, is_unrounded=has_scaled_trees)
+    }
+    if has_scaled_trees:
+        converters |= dict.fromkeys(
+            _precision.SCALER_TYPES, partial(_precision.convert_scaler, float_type=float_type)
+        )
     model = convert_sklearn(
         estimator,
         initial_types=inputs,
         target_opset=OPSETS,
-        custom_conversion_functions={SimpleImputer: partial(convert_imputer, has_none=has_none)},
+        custom_conversion_functions=converters,
     )
+    if has_scaled_trees:
+        _precision.defer_rounding(model.graph)
     classifiers = [part for part in parts if hasattr(part, "predict")]
     has_xgboost = any(is_instance(part, "xgboost", "XGBModel") for part in classifiers)
     if has_xgboost and any(has_sparse_output(part) for part in classifiers):
@@ -54,14 +81,9 @@ def export_sklearn(
     return content
 
 
-def list_parts(value: Any) -> list[Any]:
-    """Returns all estimators in `value`, including the fitted clones that `get_params` omits."""
-    if isinstance(value, list | tuple):
-        return [part for item in value for part in list_parts(item)]
-    is_estimator = hasattr(value, "get_params") or hasattr(value, "predict_proba")
-    if not is_estimator or isinstance(value, type):
-        return []
-    return [value, *list_parts(list(vars(value).values()))]
+def is_tree_model(part: Any) -> bool:
+    """Returns whether `part` is a decision tree or a boosted ensemble."""
+    return hasattr(part, "tree_") or type(part).__name__ in BOOSTER_NAMES
 
 
 def check_categorical_splits(part: Any) -> None:
@@ -102,8 +124,14 @@ def make_zeros_missing(graph: Any) -> None:
             graph.node.insert(index, imputer)
 
 
-def convert_imputer(scope: Any, operator: Any, container: Any, *, has_none: bool) -> None:
+def convert_imputer(
+    scope: Any, operator: Any, container: Any, *, has_none: bool, is_unrounded: bool
+) -> None:
     """Converts a `SimpleImputer`. For text, skl2onnx needs a text in place of the default NaN."""
+    is_float = all(isinstance(value.type, FloatTensorType) for value in operator.inputs)
+    if is_unrounded and is_float and _precision.is_plain_imputer(operator.raw_operator):
+        _precision.convert_plain_imputer(scope, operator, container)
+        return
     is_text = isinstance(operator.inputs[0].type, StringTensorType)
     if is_text and not isinstance(operator.raw_operator.missing_values, str):
         if has_none:

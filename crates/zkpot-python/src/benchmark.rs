@@ -8,11 +8,15 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::{SchemaSource, ScoringRows, create_benchmark};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
+use zkpot_train::{list_original_rows, match_names};
 
 use crate::errors::Error;
 use crate::execution::run_blocking;
 use crate::rows::{RowArguments, Rows};
 use crate::to_json;
+
+/// The texts of each categorical column.
+type ColumnCategories = Vec<Option<Vec<String>>>;
 
 #[pyclass(frozen, module = "zkpot._native")]
 pub struct Benchmark(pub Arc<ScoringRows>);
@@ -53,6 +57,31 @@ impl Benchmark {
             prepare_output_path(&path)?;
             Ok(rows.write_benchmark(&path, IfExists::Fail)?)
         })
+    }
+
+    /// Returns the unrounded or estimated rows as native `f64` values in row-major order, and the
+    /// texts that categorical cells index.
+    fn list_original_rows(&self, py: Python) -> PyResult<(Vec<u8>, ColumnCategories)> {
+        let rows = Arc::clone(&self.0);
+        run_blocking(py, move || {
+            let (values, categories) =
+                list_original_rows(&rows.benchmark, rows.original_values.as_ref());
+            let bytes = values.iter().flat_map(|value| value.to_ne_bytes()).collect();
+            Ok((bytes, categories.into_iter().map(|texts| texts.map(Vec::from)).collect()))
+        })
+    }
+
+    /// Returns the index of the column to which an import binds the feature `name`.
+    fn find_column(&self, name: &str) -> Option<usize> {
+        match match_names(&self.get_feature_names(), name)[..] {
+            [index] => Some(index),
+            _ => None,
+        }
+    }
+
+    #[getter]
+    fn is_estimated(&self) -> bool {
+        self.0.is_estimated()
     }
 
     #[getter]

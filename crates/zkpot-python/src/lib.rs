@@ -4,6 +4,7 @@
 
 mod bank;
 mod benchmark;
+mod comparison;
 mod errors;
 mod execution;
 mod memory_file;
@@ -23,6 +24,11 @@ mod _native {
 
     #[pymodule_export]
     use crate::{bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model};
+
+    #[pymodule_export]
+    use crate::comparison::{
+        compare_predictions, find_positive_class, is_missing_spelling, normalize_category,
+    };
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

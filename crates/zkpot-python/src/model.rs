@@ -46,7 +46,7 @@ impl Model {
 
 #[pymethods]
 impl Model {
-    /// Returns the model and its report.
+    /// Returns the model, its report and the `validation` rows.
     #[staticmethod]
     fn create(
         py: Python,
@@ -56,7 +56,7 @@ impl Model {
         validation: Option<RowArguments>,
         metric: Option<&str>,
         weight_bits: Option<i64>,
-    ) -> PyResult<(Self, String)> {
+    ) -> PyResult<(Self, String, Option<Benchmark>)> {
         let ExportedModel { content, input_columns, positive_label, classes } = exported;
         let threshold =
             threshold.map(|value| parse_parameter("threshold", &value.to_string())).transpose()?;
@@ -76,8 +76,13 @@ impl Model {
                     inputs.read_validation_rows(path, label_name, &rows.options)
                 })?;
             }
+            let validation_rows = inputs.get_validation_rows().map(Benchmark);
             let (model_file, report) = inputs.create_model(model, Origin::Imported)?;
-            Ok((Self { file: model_file.into(), passphrase: None }, to_json(&report)))
+            Ok((
+                Self { file: model_file.into(), passphrase: None },
+                to_json(&report),
+                validation_rows,
+            ))
         })
     }
 

@@ -94,6 +94,38 @@ pub fn check_fidelity(
     })
 }
 
+/// The disagreement of an integer model with the estimator whose export was its source model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the integer model differs from the estimator's own predictions on {changed_row_count} of the \
+     {flagged_row_count} rows that either flags; the limit is 1 in {FLAGGED_ROWS_PER_CHANGE}. The \
+     export omits a step or a setting of the estimator, such as an overridden method"
+)]
+pub struct EstimatorComparison {
+    /// The number of rows on which the two disagree.
+    pub changed_row_count: usize,
+    /// The number of rows that either predicts positive.
+    pub flagged_row_count: usize,
+}
+
+impl EstimatorComparison {
+    /// Compares the two predictions of each row.
+    pub fn from_predictions(pairs: impl IntoIterator<Item = (bool, bool)>) -> Self {
+        let mut comparison = Self { changed_row_count: 0, flagged_row_count: 0 };
+        for (first, second) in pairs {
+            comparison.changed_row_count += usize::from(first != second);
+            comparison.flagged_row_count += usize::from(first || second);
+        }
+        comparison
+    }
+
+    /// Applies the limit of [`check_fidelity`].
+    pub fn check_tolerance(self) -> Result<(), Self> {
+        let is_exceeded = exceeds_tolerance(self.changed_row_count, self.flagged_row_count);
+        if is_exceeded { Err(self) } else { Ok(()) }
+    }
+}
+
 impl Evaluation {
     /// Returns whether so many predictions changed that a wide network is worth its cost.
     pub fn needs_more_precision(&self) -> bool {

@@ -25,12 +25,16 @@ mod threshold;
 mod trainer;
 
 pub use dataset::{Dataset, QuantizedDataset, view_features};
-pub use fidelity::{FidelityError, check_fidelity};
+pub use fidelity::{EstimatorComparison, FidelityError, check_fidelity};
 pub use float_model::{FloatLayer, FloatModel, FloatModelError};
+pub use forest::input::MISSING_SPELLINGS;
 pub use forest::{ForestSize, SourceForest, SourceForestError, train_forest};
-pub use import::{ImportError, ImportOptions, import_model, import_model_file};
+pub use import::{
+    ImportError, ImportOptions, find_positive_class, import_model, import_model_file,
+};
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
-pub use original_values::OriginalValues;
+pub use names::match_names;
+pub use original_values::{OriginalValues, list_original_rows};
 pub use quantizer::quantize_model;
 pub use source_model::{QuantizationError, SourceModel};
 use source_network::InputType;

@@ -2,7 +2,7 @@
 
 /// Returns the indexes of the `candidates` that equal `name` or, if there are none, of those that
 /// differ from it only in letter case, white space, underscores and hyphens.
-pub(crate) fn match_names(candidates: &[impl AsRef<str>], name: &str) -> Vec<usize> {
+pub fn match_names(candidates: &[impl AsRef<str>], name: &str) -> Vec<usize> {
     let find_indexes = |is_match: &dyn Fn(&str) -> bool| -> Vec<usize> {
         (0..candidates.len()).filter(|&index| is_match(candidates[index].as_ref())).collect()
     };

@@ -68,6 +68,17 @@ impl FileFormat for OriginalValues {
     const ACCESS: Access = Access::OwnerOnly;
 }
 
+/// Returns the rows of `benchmark` as a source model reads them: `values`, or else an estimate. A
+/// categorical cell is an index into its column's texts, or beyond them if its text is not known.
+pub fn list_original_rows<'a>(
+    benchmark: &'a Benchmark,
+    values: Option<&'a OriginalValues>,
+) -> (Array2<f64>, Vec<Option<&'a [String]>>) {
+    let rows = OriginalRows::new(benchmark, values, None);
+    let categories = (0..benchmark.get_feature_count()).map(|index| rows.get_categories(index));
+    (rows.select_rows(&Vec::from_iter(0..benchmark.get_row_count())), categories.collect())
+}
+
 /// The rows of a benchmark in their original units.
 pub(crate) struct OriginalRows<'a> {
     benchmark: &'a Benchmark,

@@ -51,7 +51,7 @@ struct Candidate {
 /// The rows on which a new model is checked and its threshold is chosen.
 pub struct ModelInputs {
     benchmark_rows: Arc<ScoringRows>,
-    validation: Option<(ScoringRows, TableReport)>,
+    validation: Option<(Arc<ScoringRows>, TableReport)>,
     /// The metric that the threshold maximizes on the validation rows. `None` keeps the model's own.
     pub metric: Option<Metric>,
     /// `None` chooses 8 bits, unless they change too many predictions and 16 halve that.
@@ -81,8 +81,14 @@ impl ModelInputs {
         let (dataset, summary) = read_schema_dataset(path, schema, label_name, options)?;
         let (benchmark, values) = dataset.into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)?;
         let data = TableReport::from_benchmark(&benchmark, summary);
-        self.validation = Some((ScoringRows { benchmark, original_values: Some(values) }, data));
+        let rows = ScoringRows { benchmark, original_values: Some(values) };
+        self.validation = Some((rows.into(), data));
         Ok(())
+    }
+
+    /// Returns the rows that [`Self::read_validation_rows`] has read.
+    pub fn get_validation_rows(&self) -> Option<Arc<ScoringRows>> {
+        self.validation.as_ref().map(|(rows, _)| Arc::clone(rows))
     }
 
     /// Quantizes `model`, chooses its threshold, and refuses an import that rounding has changed.

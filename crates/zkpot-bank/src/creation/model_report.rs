@@ -15,6 +15,7 @@ use super::TableReport;
 pub struct ModelReport {
     #[serde(flatten)]
     pub shape: ModelShape,
+    pub verification_cost: u32,
     #[serde(flatten)]
     pub integer: Score,
     pub precision: Option<f64>,
@@ -40,8 +41,10 @@ pub struct ModelReport {
 impl ModelReport {
     /// Describes `evaluation`, the result of `model_file` on a benchmark.
     pub fn new(model_file: &ModelFile, evaluation: &Evaluation, is_estimated: bool) -> Self {
+        let shape = model_file.get_private_model().model.get_shape();
         Self {
-            shape: model_file.get_private_model().model.get_shape(),
+            verification_cost: shape.estimate_verification_cost(),
+            shape,
             integer: Score::new(evaluation.integer_score),
             precision: evaluation.integer_score.compute_precision(),
             recall: evaluation.integer_score.compute_recall(),
@@ -104,6 +107,12 @@ impl fmt::Display for ModelReport {
                 "The float score is an estimate, because the benchmark has no readable .values file."
             )?;
         }
+        writeln!(
+            formatter,
+            "The verification cost is {}; a consortium refuses a model above its \
+             max_verification_cost.",
+            self.verification_cost
+        )?;
         let baseline = format_percentage(divide_counts(majority_count, row_count));
         writeln!(formatter, "The best constant classifier has an accuracy of {baseline}.")
     }

@@ -16,7 +16,7 @@ pub(crate) const MISSING_ID: f64 = -2.0;
 /// The number of a category that has none. No library has it in a set of categories.
 const UNNAMED_NUMBER: f64 = (1 << 30) as f64;
 /// What users write for a missing category before a library that needs text, in lower case.
-pub(crate) const MISSING_SPELLINGS: [&str; 12] = [
+pub const MISSING_SPELLINGS: [&str; 12] = [
     "",
     "nan",
     "none",

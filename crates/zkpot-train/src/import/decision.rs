@@ -53,7 +53,7 @@ impl Decision {
 }
 
 /// Returns the index of the one positive class.
-pub(crate) fn find_positive_class(classes: &[String; 2], options: &ImportOptions) -> Option<usize> {
+pub fn find_positive_class(classes: &[String; 2], options: &ImportOptions) -> Option<usize> {
     let is_positive = |class: &String| match &options.positive_label {
         Some(label) => Some(is_same_label(label, class)),
         None => parse_binary_label(class),

@@ -16,7 +16,7 @@ use std::path::Path;
 use flate2::read::MultiGzDecoder;
 use zkpot_model::FeatureSchema;
 
-pub(crate) use self::decision::find_positive_class;
+pub use self::decision::find_positive_class;
 pub use self::error::ImportError;
 use self::error::unsupported;
 use crate::{SourceModel, Threshold, onnx};

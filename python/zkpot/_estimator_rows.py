@@ -1,0 +1,193 @@
+"""Gives an estimator the rows of a benchmark, with the names and types that it was fitted on."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from zkpot import _native
+from zkpot._exporters import is_instance, list_parts
+
+# Stands for a category whose text a fetched benchmark does not have.
+UNNAMED_CATEGORY = str(1 << 30)
+BASELINE_CANDIDATE_COUNT = 32
+
+
+class EstimatorRows:
+    """The original values of a benchmark, or their estimate, as the features of an estimator."""
+
+    def __init__(
+        self, estimator: Any, rows: _native.Benchmark, input_columns: list[str], float_type: str
+    ) -> None:
+        content, categories = rows.list_original_rows()
+        values = np.frombuffer(content, np.float64).reshape(rows.row_count, -1)
+        self.names = get_fitted_names(estimator)
+        indexes = [rows.find_column(name) for name in input_columns or self.names]
+        if all(index is None for index in indexes):
+            indexes = list(range(len(categories)))
+        text_indexes = [
+            position
+            for position, index in enumerate(indexes)
+            if index is not None and categories[index] is not None
+        ]
+        self.category_indexes = list_category_indexes(estimator, text_indexes)
+        self.has_category_type = not is_instance(estimator, "catboost", "CatBoost")
+        self.discrete_indexes = {*text_indexes, *self.category_indexes}
+        fitted_categories = list_fitted_categories(estimator)
+        self.columns = []
+        for position, index in enumerate(indexes):
+            # The benchmark may lack a feature that no split tests.
+            column: Any = np.zeros(len(values)) if index is None else values[:, index]
+            texts = None if index is None else categories[index]
+            if texts is None and position in self.category_indexes:
+                codes, numbers = pd.factorize(column)
+                column, texts = np.where(codes < 0, np.nan, codes), [str(item) for item in numbers]
+            if texts is not None:
+                column = decode_categories(column, texts, fitted_categories)
+            self.columns.append(column.astype(float_type) if texts is None else column)
+
+    def predict(self, compute: Callable[[Any], Any]) -> tuple[Any, Any]:
+        """Returns the indexes of the rows that the estimator accepts, and `compute` of them.
+
+        An estimator may refuse an unknown category or a missing value, and so predict nothing.
+        """
+        row_indexes = np.arange(len(self.columns[0]))
+        try:
+            return row_indexes, compute(self.create_features(self.columns))
+        except Exception:
+            row_indexes = self.find_accepted_rows(compute)
+            if len(row_indexes) == 0:
+                raise
+        return row_indexes, compute(self.create_features(self.select_rows(row_indexes)))
+
+    def find_accepted_rows(self, compute: Callable[[Any], Any]) -> Any:
+        """Tries each category, and each column's missing value, in a row that is accepted."""
+
+        def is_accepted(columns: list[Any]) -> bool:
+            try:
+                compute(self.create_features(columns))
+            except Exception:
+                return False
+            return True
+
+        def list_refused(position: int, cells: Any) -> list[Any]:
+            columns = self.select_rows([baseline] * (len(cells) + 1))
+            columns[position][1:] = cells
+            if len(cells) == 0 or is_accepted(columns):
+                return []
+            if len(cells) == 1:
+                return list(cells)
+            return [
+                cell for half in np.array_split(cells, 2) for cell in list_refused(position, half)
+            ]
+
+        missing_counts = np.sum([pd.isna(column) for column in self.columns], axis=0)
+        candidates = np.argsort(missing_counts, kind="stable")[:BASELINE_CANDIDATE_COUNT]
+        baseline = next((row for row in candidates if is_accepted(self.select_rows([row]))), None)
+        is_kept = np.full(len(missing_counts), baseline is not None)
+        for position, column in enumerate(self.columns if baseline is not None else []):
+            cells = column if position in self.discrete_indexes else column[~np.isfinite(column)]
+            is_kept &= ~pd.Series(column).isin(list_refused(position, pd.unique(cells))).to_numpy()
+        return np.flatnonzero(is_kept)
+
+    def select_rows(self, row_indexes: Any) -> list[Any]:
+        """Returns a copy of each column's cells at `row_indexes`."""
+        return [column[row_indexes] for column in self.columns]
+
+    def create_features(self, columns: list[Any]) -> Any:
+        """Returns a DataFrame, or an array if the estimator needs neither names nor categories."""
+        features = {}
+        for position, column in enumerate(columns):
+            series = pd.Series(column, dtype=column.dtype)
+            if position in self.category_indexes:
+                features[position] = (
+                    pd.Categorical(list(column)) if self.has_category_type else series
+                )
+            else:
+                is_text = column.dtype == object and any(isinstance(cell, str) for cell in column)
+                features[position] = series if is_text else series.infer_objects()
+        frame = pd.DataFrame(features)
+        if self.names:
+            return frame.set_axis(self.names, axis="columns")
+        return frame if self.category_indexes else frame.to_numpy()
+
+
+def get_fitted_names(estimator: Any) -> list[str]:
+    """Returns the estimator's names of its features, which may be generated or absent."""
+    if is_instance(estimator, "lightgbm", "Booster"):
+        return list(estimator.feature_name())
+    for attribute in ["feature_names_in_", "feature_name_", "feature_names_", "feature_names"]:
+        if (names := getattr(estimator, attribute, None)) is not None:
+            return list(names)
+    return []
+
+
+def get_booster(estimator: Any) -> Any:
+    """Returns the booster of a LightGBM or XGBoost wrapper, and any other estimator itself."""
+    if is_instance(estimator, "xgboost", "XGBModel"):
+        return estimator.get_booster()
+    return getattr(estimator, "booster_", estimator)
+
+
+def list_category_indexes(estimator: Any, text_indexes: list[int]) -> list[int]:
+    """Returns the features that a boosting library must receive as categories."""
+    booster = get_booster(estimator)
+    if is_instance(booster, "catboost", "CatBoost"):
+        return list(booster.get_cat_feature_indices())
+    if is_instance(booster, "xgboost", "Booster"):
+        return [index for index, kind in enumerate(booster.feature_types or []) if kind == "c"]
+    if categories := getattr(booster, "pandas_categorical", None):
+        line = re.search(r"^\[categorical_feature: (.*)\]$", booster.model_to_string(0), re.M)
+        indexes = [int(index) for index in re.findall(r"\d+", line[1] if line else "")]
+        return indexes if len(indexes) == len(categories) else text_indexes
+    return []
+
+
+def list_fitted_categories(estimator: Any) -> list[list[Any]]:
+    """Returns the categories of each feature that the estimator or one of its encoders names."""
+    booster = get_booster(estimator)
+    if is_instance(booster, "xgboost", "Booster") and hasattr(booster, "get_categories"):
+        if "c" not in (booster.feature_types or []):
+            return []
+        columns = booster.get_categories(export_to_arrow=True).to_arrow() or []
+        return [array.to_pylist() for _, array in columns if array is not None]
+    encoded = [
+        names for part in list_parts(estimator) for names in getattr(part, "categories_", [])
+    ]
+    return [list(names) for names in getattr(booster, "pandas_categorical", None) or encoded]
+
+
+def decode_categories(codes: Any, texts: list[str], fitted_categories: list[list[Any]]) -> Any:
+    """Returns the cells as the estimator spells them. `codes` index `texts`, or are NaN."""
+    texts = [_native.normalize_category(text) for text in texts]
+    spellings = max(
+        (
+            {_native.normalize_category(str(name)): name for name in names}
+            for names in fitted_categories
+        ),
+        key=lambda names: len(names.keys() & texts) / len(names.keys() | texts),
+        default={},
+    )
+    if spellings.keys().isdisjoint(texts):
+        spellings = {}
+    is_text = any(isinstance(name, str) for name in spellings.values()) or not all(
+        re.fullmatch(r"-?\d+|true|false", text) for text in texts
+    )
+    booleans = {"true": True, "false": False}
+    cells = [
+        spellings.get(text, text if is_text else booleans[text] if text in booleans else int(text))
+        for text in [*texts, UNNAMED_CATEGORY]
+    ]
+    # The importer gives a missing cell the category that the user filled in before fitting.
+    fillers = (
+        name
+        for text, name in spellings.items()
+        if _native.is_missing_spelling(text) and text not in texts
+    )
+    cells.append(next(fillers, np.nan))
+    indexes = np.where(np.isnan(codes), len(texts) + 1, np.minimum(codes, len(texts)))
+    return np.array(cells, dtype=object)[indexes.astype(np.intp)]
