@@ -96,6 +96,9 @@ their edits through a channel and unpark an idle worker.
 | Receipt p99, s | 27, 27, 34, 31 | 37, 29, 42, 34 |
 
 The p99 is the verifiers' backlog on a core whose other load we did not control. It is higher in all four pairs, two of which had fewer receipts before.
+With arrivals over 8 s on two cores and no busy loop, alternate runs gave a p99 of 0.9, 0.5 and 0.9 s before, and 1.5, 1.1 and 0.6 s after. Three more runs of the old
+build took 1.0 to 1.9 s, so the machine's noise exceeds the difference. Not waking a worker for a deferred proof gave 0.9 to 1.4 s and as many context
+switches, and was dropped. The cost on separate machines is unmeasured.
 
 | Option | Result |
 | --- | --- |
