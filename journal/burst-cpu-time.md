@@ -83,6 +83,11 @@ the full rig keeps up. Over a third of the time is the tunnel, the kernel and st
 X25519, at 3%. `spike` and `last-moment` follow from the same cost, on colder caches: their third rounds, in which the ten are only partitioned and still
 vote at first, take 628 to 647 and 426 to 442 ms.
 
+**Finality.** Sealing and agreement take three round trips and the reader's answer half of one: 280 ms, and 323 to 366 were measured when no submission was in progress.
+A bank whose notice arrives just before the deadline needs up to two more round trips for its certificate, and a third if a standby must complete it. By that count
+the floor of `churn-wan` is 440 to 520 ms in its worst round, which took 625 to 642. Before notices, such a bank was refused. In `spike`, two of nine rounds took
+681 and 888 ms, both with ten validators partitioned. We did not trace those.
+
 **Two cores.** At 320 submissions a second every two-core validator is nearly saturated, with short batches and 5.3 to 5.7 ms per submission, and the slowest loses 1 ms more
 to steal. They set the tail, not the validator on one core, whose tunnel can use the other. Four runs shared twelve generators, which added up to 80 ms before the
 first handshake ended. With AVX2 the one core cannot keep up: a proof in a batch takes about 1.4 ms of the 3.1 that it has.

@@ -97,3 +97,6 @@ writes of up to 5 ms (`.ci/checks/model-check.sh`). That test pauses the survivi
 counterpart with 4 validators runs them for the whole week.
 
 All 47 rule removals were detected. The 2,004 fixed seeds miss 15 of them: `c3-justification` needs the model check, and the others a directed scenario.
+
+With [arrival stamps](arrival-stamps.md), 1,008,000 seeds at 4 to 7 validators and 1,500 at 31 had five failures at `1733c04`. After the client's fixes,
+the same seeds passed at `5de1b0e`.

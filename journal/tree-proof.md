@@ -66,6 +66,24 @@ So our guess that the multipliers alone bound the kernel was wrong, at least on 
 The level rounds need each row's product of the bound factors. The prototype hashed rows into classes, which took 1.9 GB for 500 trees and grows with the rows. We keep the
 products of trees deeper than 8, up to 1 GiB, recompute the others, and merge rows once at most 10 slots are unbound.
 
+## On machines of their own
+
+`zkpot-bench proof --model` at `5de1b0e`, with the real models, on one 8-vCPU Zen 5 virtual machine per cell. These share their hosts too: a ninth proved 30-16-1 in 0.40 to 0.67 s
+and verified it in 1.4 to 2.5 ms alone, against 0.39 and 1.05 on a free core.
+
+| Model | Prove, s: 1 thread (target); 8 threads | Verify alone, ms, on the two machines (target) | Batched (target) | Peak MiB, 1 thread |
+| --- | --- | --- | --- | --- |
+| LightGBM 100 × 31 | 3.40 (2); 0.66 | 2.5, 3.0 (3) | 3.0, 2.4 (1.5) | 295 |
+| XGBoost | 2.07 (1.3); 0.37 | 3.3, 3.4 (3) | 1.5, 1.7 (1.5) | 82 |
+| CatBoost | 6.22 (5); 1.19 | 3.0, 3.3 (3) | 1.9, 2.0 (1.5) | 149 |
+| LightGBM 500 × 63 | 17.9 (18); 3.35 | 4.7, 3.7 (4) | 2.0, 3.1 (2) | 1,585 |
+
+Eight threads are 5.2 to 5.6 times faster. LightGBM's 295 MiB are 309 MB, over the target of 300.
+
+**Roofline.** The prover's main kernel runs at 5.1 of about 7.2 multiplier instructions per ns and takes half of the time. At the hardware's limit the first model would
+still take 2.9 s, so 2 s needs fewer products, and not a better kernel. A batched verification needs 0.4 ms for the benchmark's bits and about 0.35 for the proof's points,
+half of the target; the bit kernel reaches half of its limit on a shared core.
+
 ## Misses
 
 - Proving misses its targets, by most for LightGBM's 100 trees. We had no idle AVX-512 machine; in the same runs the reference network took 6 to 20% longer than its published time.

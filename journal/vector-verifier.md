@@ -80,3 +80,8 @@ With proofs at 0.45 ms, one certificate of 21 signatures at 0.34 ms was the next
 
 On curve25519-dalek, decompressing each `R` is the floor. Only admission votes use the kernels, since no other signature is as
 frequent. Unlike rewarded proofs, accepted votes are not checked again before a round is reported.
+
+## Installed from a git URL
+
+Four alternating runs of `zkpot-bench proof` on one shared Zen 5 virtual machine showed no difference beyond its noise. The clone's build verified in
+1.4 to 2.5 ms alone and 0.68 to 0.90 in a batch, and that of `cargo install --git` in 2.0 to 2.4 and 0.51 to 0.87.
