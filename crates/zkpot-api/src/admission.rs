@@ -5,24 +5,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::ToSchema;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainId, Digest, Domain, InclusionProof, Receipt, Signature, SignedAttempt,
-    Transaction, compute_hash,
+    BenchmarkDigest, ChainId, Digest, Domain, InclusionProof, Receipt, Signature, compute_hash,
 };
-
-/// One attempt to admit a transaction through the gateway that the attempt names.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AttemptRequest {
-    /// The attempt.
-    pub attempt: SignedAttempt,
-    /// The transaction.
-    pub transaction: Transaction,
-}
-
-impl AttemptRequest {
-    /// The longest encoded request, in bytes.
-    pub const MAX_ENCODED_LENGTH: usize =
-        size_of::<SignedAttempt>() + Transaction::MAX_ENCODED_LENGTH;
-}
 
 /// The evidence that a transaction is saved.
 #[derive(Clone, Debug, PartialEq, Eq)]

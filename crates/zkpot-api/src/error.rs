@@ -1,15 +1,16 @@
 //! Failures, with stable codes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_ledger::{BootId, ChangeError, HeaderError};
+use zkpot_ledger::{ChangeError, HeaderError};
 
 /// The stable identifier of a failure.
 ///
-/// In answer to an attempt, every code but `outcome_unknown` and `internal` is a refusal: that
-/// attempt puts nothing in the record.
+/// A stream encodes a code as its index in this list, so new codes go to the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(Serialize, Deserialize, ToSchema, strum::Display, strum::IntoStaticStr)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(strum::Display, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
@@ -17,15 +18,13 @@ pub enum ErrorCode {
     Late,
     /// The round has not opened yet.
     RoundNotOpen,
-    /// The gateway cannot reach a quorum.
+    /// The validator cannot reach a quorum.
     NoQuorum,
-    /// The gateway is recovering or catching up.
+    /// The validator is recovering or catching up.
     Recovering,
-    /// The attempt names another gateway, or the gateway is not in the round's committee.
+    /// The request names another validator, or this one is not in the round's committee.
     WrongGateway,
-    /// The attempt names an earlier boot id; the error carries the current one.
-    StaleBootId,
-    /// The gateway has already refused this attempt; a new one needs a fresh nonce.
+    /// A validator of release 0.2 has already refused a request with this token.
     ReplayedAttempt,
     /// The proof does not prove the header's statement.
     InvalidProof,
@@ -39,7 +38,7 @@ pub enum ErrorCode {
     SubmissionLimit,
     /// The request or the model exceeds a size limit.
     TooLarge,
-    /// The gateway's queues are full, or the client exceeds a limit of attempts at this gateway.
+    /// The validator's queues are full, the client exceeds its rate, or the round has been sealed.
     Overloaded,
     /// The transaction is for another ledger.
     WrongChain,
@@ -72,7 +71,7 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    /// Returns whether an attempt that got this code puts nothing in the record.
+    /// Returns whether a request that got this code has certainly not been accepted.
     pub fn is_refusal(self) -> bool {
         !matches!(self, Self::OutcomeUnknown | Self::Internal)
     }
@@ -86,7 +85,6 @@ impl ErrorCode {
             Self::Late
             | Self::RoundNotOpen
             | Self::WrongGateway
-            | Self::StaleBootId
             | Self::ReplayedAttempt
             | Self::BenchmarkUnavailable
             | Self::ReleaseTooEarly
@@ -108,22 +106,20 @@ impl ErrorCode {
 }
 
 /// The body of every failed response.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[error("{code}: {message}")]
 pub struct ApiError {
     /// The stable code.
     pub code: ErrorCode,
     /// The cause, for a person.
     pub message: String,
-    /// With `stale_boot_id`, the gateway's current boot id.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub boot_id: Option<BootId>,
 }
 
 impl ApiError {
-    /// Creates an error without a boot id.
+    /// Creates an error.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), boot_id: None }
+        Self { code, message: message.to_string() }
     }
 }
 

@@ -9,8 +9,9 @@ mod former_members;
 pub mod paths;
 mod reads;
 mod status;
+mod stream;
 
-pub use admission::{AdmissionProof, AttemptRequest, BenchmarkRelease};
+pub use admission::{AdmissionProof, BenchmarkRelease};
 pub use error::{ApiError, ErrorCode};
 pub use former_members::{FormerMember, FormerMembers};
 pub use reads::{
@@ -19,6 +20,7 @@ pub use reads::{
     get_max_configuration_page_length, prove_applied_change,
 };
 pub use status::{Availability, GatewayStatus, PeerStatus, Status};
+pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
 
 /// The media type of Borsh bodies.
 pub const BORSH_MEDIA_TYPE: &str = "application/octet-stream";

@@ -4,9 +4,6 @@
 pub const GATEWAY: &str = "/v1/gateway";
 /// `GET` returns [`Status`](crate::Status).
 pub const STATUS: &str = "/v1/status";
-/// `POST` takes a Borsh [`AttemptRequest`](crate::AttemptRequest), and returns
-/// [`AdmissionProof`](crate::AdmissionProof) once the transaction is saved.
-pub const ATTEMPTS: &str = "/v1/attempts";
 /// `POST` takes a Borsh [`DirectRequest`](zkpot_ledger::DirectRequest), and returns
 /// [`DirectResponse`](zkpot_ledger::DirectResponse).
 pub const DIRECT: &str = "/v1/direct";

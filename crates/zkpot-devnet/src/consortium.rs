@@ -136,6 +136,7 @@ impl Consortium {
             model_limit: ModelLimit::default(),
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
+            settlement_interval_seconds: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

@@ -1,119 +1,107 @@
-//! A sender's authorization for one gateway to admit one transaction once.
+//! One try of a sender to get a transaction admitted, and what the sender signs about it.
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::byte_array::define_byte_array;
+use crate::claims::Vote;
 use crate::{
-    AttemptId, Digest, Domain, HeaderError, PublicKey, Signature, SignatureScheme, SignedDigest,
-    Signer, TransactionId, Verified, compute_hash,
+    Digest, Domain, PublicKey, Round, Signature, SignedDigest, Signer, TransactionId, compute_hash,
 };
+
+/// How long a vote keeps its round open at the voter, unless the sender renews it (rule S2).
+pub const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
 
 define_byte_array! {
     /// A random value that a validator draws at each start.
     BootId[16];
     /// A random value that a sender draws to make its attempts distinct.
     Nonce[16];
-    /// A random secret that a sender draws for one request to one validator. Validators never
-    /// forward it, so a peer that receives the attempt cannot repeat the request.
+    /// A random value that a validator of release 0.2 requires in each request.
     Token[32];
-    /// A commitment to a transaction, which a sender can transmit before it may send the attempt.
+    /// A commitment to a transaction, which a sender can transmit ahead of the request.
     /// It differs for each validator, and tells an eavesdropper nothing, because it covers the nonce.
     Notice[32];
 }
 
-impl Notice {
-    /// Returns the notice that precedes the attempts with these fields.
-    pub fn compute(transaction_id: TransactionId, gateway: PublicKey, nonce: Nonce) -> Self {
-        compute_hash(Domain::Notice, &(transaction_id, gateway, nonce))
-    }
-}
-
-impl Token {
-    /// Returns the hash that the token's attempt has as its boot id.
-    pub fn compute_boot_id(&self) -> BootId {
-        let hash: [u8; 32] = compute_hash(Domain::Token, self);
-        BootId(std::array::from_fn(|index| hash[index]))
-    }
-}
-
-/// One try to admit a transaction. A gateway that refused it never completes it later: while it
-/// runs it remembers the refusal, and after a restart its boot id differs.
+/// One try to admit a transaction. All validators vote on it, but only to its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
     /// The transaction.
     pub transaction_id: TransactionId,
-    /// The only validator that receives the votes.
-    pub gateway: PublicKey,
-    /// The gateway's current boot id, or the hash of a [`Token`].
-    pub boot_id: BootId,
+    /// The transaction's sender.
+    pub sender: PublicKey,
     /// Distinguishes this attempt from the sender's others.
     pub nonce: Nonce,
 }
 
-/// An attempt with the signature of the transaction's sender.
+impl Attempt {
+    /// Returns what validators sign when they vote for the attempt.
+    pub fn compute_claim(&self) -> Vote {
+        let attempt_id = self.compute_addressed_hash(self.sender, None);
+        Vote { transaction_id: self.transaction_id, attempt_id }
+    }
+
+    /// Returns the notice that may precede the request to `validator`.
+    pub fn compute_notice(&self, validator: PublicKey) -> Notice {
+        compute_hash(Domain::Notice, &(self.transaction_id, validator, self.nonce))
+    }
+
+    /// Returns the hash that names the attempt for the holder of `key`.
+    pub(crate) fn compute_addressed_hash<T: From<[u8; 32]>>(
+        &self,
+        key: PublicKey,
+        token: Option<&Token>,
+    ) -> T {
+        let token_hash = token.map_or([0; 16], Token::compute_hash);
+        compute_hash(Domain::Attempt, &(self.transaction_id, key, token_hash, self.nonce))
+    }
+}
+
+impl Token {
+    pub(crate) fn compute_hash(&self) -> [u8; 16] {
+        let hash: [u8; 32] = compute_hash(Domain::Token, self);
+        std::array::from_fn(|index| hash[index])
+    }
+}
+
+/// What a sender that has no admission certificate yet tells the validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedAttempt {
+pub enum Intent {
+    /// It still collects votes, so they keep the round open for another [`VOTE_TIMEOUT`].
+    Renew,
+    /// It has given up, so the round need not wait for it.
+    Withdraw,
+}
+
+/// An [`Intent`] with the sender's signature. All validators get the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedIntent {
+    /// The transaction's round.
+    pub round: Round,
     /// The attempt.
     pub attempt: Attempt,
-    /// The signature on its id.
+    /// What the sender does about it.
+    pub intent: Intent,
+    /// The sender's signature on the attempt and the intent.
     pub signature: Signature,
 }
 
-impl Attempt {
-    /// Returns the attempt that `gateway` accepts only together with `token`.
-    pub fn new_standby(
-        transaction_id: TransactionId,
-        gateway: PublicKey,
-        token: &Token,
-        nonce: Nonce,
-    ) -> Self {
-        Self { transaction_id, gateway, boot_id: token.compute_boot_id(), nonce }
+impl SignedIntent {
+    /// Signs `intent`. `sender` holds the key of `attempt`.
+    pub fn sign(sender: &dyn Signer, round: Round, attempt: Attempt, intent: Intent) -> Self {
+        let signature = sender.sign_digest(&compute_intent_digest(attempt, intent));
+        Self { round, attempt, intent, signature }
     }
 
-    /// Returns the attempt whose votes `sender` collects itself, for standbys that share `nonce`.
-    pub fn new_direct(transaction_id: TransactionId, sender: PublicKey, nonce: Nonce) -> Self {
-        Self { transaction_id, gateway: sender, boot_id: BootId([0; 16]), nonce }
-    }
-
-    /// Returns the attempt's id, which is also the digest that the sender signs.
-    pub fn compute_id(&self) -> AttemptId {
-        compute_hash(Domain::Attempt, self)
-    }
-
-    /// Returns the notice that may precede the attempt.
-    pub fn compute_notice(&self) -> Notice {
-        Notice::compute(self.transaction_id, self.gateway, self.nonce)
-    }
-
-    /// Signs the attempt.
-    pub fn sign(self, sender: &dyn Signer) -> SignedAttempt {
-        SignedAttempt { attempt: self, signature: sender.sign_digest(&Digest(self.compute_id().0)) }
+    /// Returns the signature with what it must cover.
+    pub fn extract_signature(&self) -> SignedDigest {
+        let digest = compute_intent_digest(self.attempt, self.intent);
+        SignedDigest { digest, key: self.attempt.sender, signature: self.signature }
     }
 }
 
-impl SignedAttempt {
-    /// Returns the signature, as that of `sender`.
-    pub fn extract_signature(&self, sender: PublicKey) -> SignedDigest {
-        SignedDigest {
-            digest: Digest(self.attempt.compute_id().0),
-            key: sender,
-            signature: self.signature,
-        }
-    }
-
-    /// Checks that `sender` signed this attempt for the transaction `transaction_id`.
-    pub fn verify(
-        self,
-        transaction_id: TransactionId,
-        sender: &PublicKey,
-        scheme: &dyn SignatureScheme,
-    ) -> Result<Verified<Self>, HeaderError> {
-        let SignedDigest { digest, key, signature } = self.extract_signature(*sender);
-        if self.attempt.transaction_id != transaction_id
-            || !scheme.is_valid(&digest, &key, &signature)
-        {
-            return Err(HeaderError::InvalidSignature);
-        }
-        Ok(Verified(self))
-    }
+fn compute_intent_digest(attempt: Attempt, intent: Intent) -> Digest {
+    compute_hash(Domain::Intent, &(attempt, intent))
 }

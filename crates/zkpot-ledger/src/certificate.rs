@@ -1,14 +1,12 @@
 //! Signed claims, and the one place that counts them into certificates.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
     CertificateError, Committee, ConfigurationHash, Domain, Round, Signature, SignatureScheme,
-    ValidatorIndex, Verified,
+    Tally, Threshold, ValidatorIndex, Verified,
 };
 
 /// Something that a validator signs about one round.
@@ -93,12 +91,12 @@ impl<C: Claim> Verified<Certificate<C>> {
 /// It keeps the first claim of each signer, so equivocation cannot make it grow.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QuorumCollector<C> {
-    claims: BTreeMap<ValidatorIndex, Verified<Signed<C>>>,
+    claims: Tally<Verified<Signed<C>>>,
 }
 
 impl<C> Default for QuorumCollector<C> {
     fn default() -> Self {
-        Self { claims: BTreeMap::new() }
+        Self { claims: Tally::default() }
     }
 }
 
@@ -114,12 +112,14 @@ impl<C: Claim> QuorumCollector<C> {
         signed: Verified<Signed<C>>,
     ) -> Option<Verified<Certificate<C>>> {
         assert_eq!(signed.round, committee.get_round(), "a collector serves one round");
-        if self.claims.contains_key(&signed.signer) {
+        if self.claims.get_answer(signed.signer).is_some() {
             return None;
         }
         let claim = signed.claim.clone();
-        self.claims.insert(signed.signer, signed);
-        if self.claims.len() < committee.get_quorum_size() {
+        self.claims.set_answer(signed.signer, signed);
+        if !self.claims.has_reached(Threshold::Quorum, committee.get_validator_count(), |other| {
+            other.claim == claim
+        }) {
             return None;
         }
         let signatures: Vec<_> = self
@@ -139,21 +139,21 @@ impl<C: Claim> QuorumCollector<C> {
 
     /// Forgets the claim of `signer`.
     pub fn remove_claim(&mut self, signer: ValidatorIndex) {
-        self.claims.remove(&signer);
+        self.claims.remove_answer(signer);
     }
 
     /// Returns the claim of `signer`.
     pub fn get_claim(&self, signer: ValidatorIndex) -> Option<&Verified<Signed<C>>> {
-        self.claims.get(&signer)
+        self.claims.get_answer(signer)
     }
 
     /// Returns the number of validators that have signed any claim.
     pub fn get_signer_count(&self) -> usize {
-        self.claims.len()
+        self.claims.iter().len()
     }
 
     /// Iterates over the claims in ascending order of signer.
     pub fn iter(&self) -> impl Iterator<Item = &Verified<Signed<C>>> {
-        self.claims.values()
+        self.claims.iter()
     }
 }

@@ -58,6 +58,8 @@ pub enum Edit {
     SetMaxBenchmarkAgeSeconds(u32),
     /// Schedules a feature schema, in place of any other that is not in force yet.
     ScheduleSchema(ScheduledSchema),
+    /// Replaces the time for which a round waits for on-time submissions after its deadline.
+    SetSettlementIntervalSeconds(u32),
 }
 
 impl Edit {
@@ -73,6 +75,9 @@ impl Edit {
             | Self::RemoveCurator { .. }
             | Self::SetMaxBenchmarkAgeSeconds(_) => parent.require_rules("a curator", 2),
             Self::ScheduleSchema(_) => parent.require_rules("schedule_schema", 2),
+            Self::SetSettlementIntervalSeconds(_) => {
+                parent.require_rules("set_settlement_interval_seconds", 3)
+            }
             _ => Ok(()),
         }
     }
@@ -260,6 +265,9 @@ fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
         }
         Edit::SetMaxBenchmarkAgeSeconds(seconds) => {
             settings.max_benchmark_age_seconds = Some(seconds)
+        }
+        Edit::SetSettlementIntervalSeconds(seconds) => {
+            settings.settlement_interval_seconds = Some(seconds)
         }
         Edit::ScheduleSchema(schema) => settings.schedule_schema(schema)?,
         Edit::ScheduleBenchmark(benchmark) => {

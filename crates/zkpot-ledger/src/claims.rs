@@ -10,7 +10,6 @@ use crate::{AttemptId, Claim, Digest, Domain, RecordHash, TransactionId};
 pub type View = u32;
 
 /// The signer saw the attempt on time, verified the transaction and stored it durably.
-/// A quorum is an admission certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Vote {
@@ -19,6 +18,11 @@ pub struct Vote {
     /// The attempt that carried it.
     pub attempt_id: AttemptId,
 }
+
+/// Like a [`Vote`], except that the signer has yet to verify the proof. It needs rules version 3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct UnverifiedVote(pub Vote);
 
 /// The signer's manifest lists the transaction, or will. A quorum is a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,4 +82,4 @@ macro_rules! implement_claim {
     )+};
 }
 
-implement_claim!(Vote, Ack, Closed, Manifest, Notarize, Nullify, Finalize);
+implement_claim!(Vote, UnverifiedVote, Ack, Closed, Manifest, Notarize, Nullify, Finalize);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use crate::{
     Certificate, Claim, Configuration, ConfigurationHash, Digest, PublicKey, Round,
-    SignatureScheme, Signed, SignedDigest, Signer, ValidatorSignature, Verified, compute_hash,
+    SignatureScheme, Signed, SignedDigest, Signer, Threshold, ValidatorSignature, Verified,
+    compute_hash,
 };
 
 /// A validator's index in one configuration.
@@ -34,6 +35,8 @@ pub enum CertificateError {
     UnorderedSigners,
     #[error("{actual} signatures, expected at least {expected}")]
     TooFewSignatures { expected: usize, actual: usize },
+    #[error("{actual} signers have verified the proof, expected at least {expected}")]
+    TooFewVerifiedVotes { expected: usize, actual: usize },
     #[error("a validator signature is invalid")]
     InvalidSignature,
 }
@@ -89,6 +92,16 @@ impl Committee {
     /// Returns q.
     pub fn get_quorum_size(&self) -> usize {
         get_quorum_size(self.get_validator_count())
+    }
+
+    /// Returns how many members reach `threshold`.
+    pub fn get_required_count(&self, threshold: Threshold) -> usize {
+        threshold.get_required_count(self.get_validator_count())
+    }
+
+    /// Returns whether `count` distinct members reach `threshold`.
+    pub fn has_reached(&self, threshold: Threshold, count: usize) -> bool {
+        count >= self.get_required_count(threshold)
     }
 
     /// Returns the index of the validator that holds `key`.
@@ -150,23 +163,46 @@ impl Committee {
         &self,
         certificate: &Certificate<C>,
     ) -> Result<Vec<SignedDigest>, CertificateError> {
-        self.check_round(certificate.round)?;
-        let (expected, actual) = (self.get_configuration_hash(), certificate.configuration_hash);
-        if actual != expected {
-            return Err(CertificateError::WrongConfiguration { expected, actual });
-        }
-        let (expected, actual) = (self.get_quorum_size(), certificate.signatures.len());
-        if actual < expected {
-            return Err(CertificateError::TooFewSignatures { expected, actual });
-        }
-        if !certificate.signatures.is_sorted_by(|left, right| left.signer < right.signer) {
-            return Err(CertificateError::UnorderedSigners);
-        }
+        self.check_context(certificate.round, certificate.configuration_hash)?;
+        self.check_signers(
+            certificate.signatures.iter().map(|entry| entry.signer),
+            Threshold::Quorum,
+        )?;
         let digest = self.compute_digest(&certificate.claim);
         let extract = |&ValidatorSignature { signer, signature }| {
             Ok(SignedDigest { digest, key: self.get_key(signer)?, signature })
         };
         certificate.signatures.iter().map(extract).collect()
+    }
+
+    /// Checks that a certificate names this committee's round and configuration.
+    pub(crate) fn check_context(
+        &self,
+        round: Round,
+        actual: ConfigurationHash,
+    ) -> Result<(), CertificateError> {
+        self.check_round(round)?;
+        let expected = self.get_configuration_hash();
+        if actual != expected {
+            return Err(CertificateError::WrongConfiguration { expected, actual });
+        }
+        Ok(())
+    }
+
+    /// Checks that `signers` are in strictly ascending order, and reach `threshold`.
+    pub(crate) fn check_signers(
+        &self,
+        signers: impl ExactSizeIterator<Item = ValidatorIndex>,
+        threshold: Threshold,
+    ) -> Result<(), CertificateError> {
+        let (expected, actual) = (self.get_required_count(threshold), signers.len());
+        if actual < expected {
+            return Err(CertificateError::TooFewSignatures { expected, actual });
+        }
+        if !signers.is_sorted_by(|left, right| left < right) {
+            return Err(CertificateError::UnorderedSigners);
+        }
+        Ok(())
     }
 
     fn check_round(&self, actual: Round) -> Result<(), CertificateError> {

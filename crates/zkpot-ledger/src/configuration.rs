@@ -181,6 +181,9 @@ impl Settings {
         if self.predecessor.is_some() {
             self.require_rules("a predecessor", 2)?;
         }
+        if self.settlement_interval_seconds.is_some() {
+            self.require_rules("settlement_interval_seconds", 3)?;
+        }
         self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
     }
 
@@ -205,6 +208,11 @@ impl Settings {
         check_range("the curator count", self.curators.len() as u64, 0..=MAX_CURATOR_COUNT)?;
         let max_age_seconds = self.get_max_benchmark_age_seconds().into();
         check_range("max_benchmark_age_seconds", max_age_seconds, positive.clone())?;
+        if let Some(seconds) = self.settlement_interval_seconds {
+            // A longer interval would delay the opening of the round after the next.
+            let max_seconds = self.timing.round_duration_ms.div_ceil(2_000);
+            check_range("settlement_interval_seconds", seconds.into(), 1..=max_seconds)?;
+        }
         if let Metric::Cost { false_alarm_price, miss_price } = self.reward_rule.metric {
             // With a price of 0, a constant classifier costs nothing and no model is ever paid.
             check_range("false_alarm_price", false_alarm_price.into(), positive.clone())?;

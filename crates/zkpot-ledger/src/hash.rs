@@ -44,6 +44,7 @@ pub enum Domain {
     Balances = 8,
     BenchmarkRelease = 9,
     ManifestContent = 10,
+    Intent = 29,
     Notice = 30,
     Token = 31,
     Vote = 32,
@@ -54,6 +55,7 @@ pub enum Domain {
     Nullify = 37,
     Finalize = 38,
     RecoveryAnswer = 39,
+    UnverifiedVote = 48,
 }
 
 /// Returns the SHA-256 of `"zkpot/1"`, the byte of `domain` and the Borsh encoding of `value`.

@@ -10,6 +10,7 @@
 //!
 //! Decoded values are untrusted until a check wraps them in [`Verified`].
 
+mod admission;
 mod attempt;
 mod body;
 mod byte_array;
@@ -39,12 +40,14 @@ mod scoring;
 mod settings;
 mod signature_batch;
 mod state;
+mod tally;
 #[cfg(feature = "test-support")]
 pub mod testing;
 mod transaction;
 mod verified;
 
-pub use attempt::{Attempt, BootId, Nonce, Notice, SignedAttempt, Token};
+pub use admission::{Admission, AdmissionCertificate, VoteSignature};
+pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, Token, VOTE_TIMEOUT};
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
@@ -54,7 +57,7 @@ pub use committee::{
 };
 pub use configuration::{Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 pub use context::{HeaderError, RoundContext};
-pub use direct::{Admission, DirectRequest, DirectResponse, Goal, Progress};
+pub use direct::{DirectRequest, DirectResponse, Progress, VoteRequest};
 pub use edit_list::EditList;
 pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
@@ -81,5 +84,6 @@ pub use schema::{ScheduledSchema, WrongSchema};
 pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
 pub use signature_batch::BatchEquation;
 pub use state::{LedgerState, RecordError};
+pub use tally::{Tally, Threshold};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};
 pub use verified::Verified;

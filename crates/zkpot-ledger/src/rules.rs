@@ -8,7 +8,7 @@ use zkpot_model::ProofVersion;
 use crate::{Round, Settings};
 
 /// The newest rules that this release implements. A new genesis starts with them.
-pub const NEWEST_RULES_VERSION: u32 = 2;
+pub const NEWEST_RULES_VERSION: u32 = 3;
 
 /// Marks a structure with the fields of version 2. It precedes the structure's first optional
 /// field, whose tag is 0 or 1, so a decoder of version 1 rejects it.
@@ -40,6 +40,11 @@ impl Settings {
     /// Returns whether `rules_version` is 2 or later.
     pub fn has_version_2_rules(&self) -> bool {
         self.rules_version >= 2
+    }
+
+    /// Returns whether `rules_version` is 3 or later.
+    pub fn has_version_3_rules(&self) -> bool {
+        self.rules_version >= 3
     }
 
     /// Returns the only proof version that these rules admit.

@@ -15,6 +15,9 @@ use crate::{
 };
 
 const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
+const DEFAULT_SETTLEMENT_INTERVAL_SECONDS: u32 = 60;
+/// Precedes the encoded `settlement_interval_seconds`, where the next field cannot start with it.
+const SETTLEMENT_INTERVAL_MARKER: u8 = 3;
 
 /// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
 pub type BankId = u32;
@@ -132,6 +135,9 @@ pub struct Settings {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Predecessor>)]
     pub predecessor: Option<Arc<Predecessor>>,
+    /// How long after its deadline a round waits for on-time submissions; a minute if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement_interval_seconds: Option<u32>,
 }
 
 fn get_implicit_rules_version() -> u32 {
@@ -146,6 +152,13 @@ impl Settings {
     /// Returns `max_benchmark_age_seconds`, or its default.
     pub fn get_max_benchmark_age_seconds(&self) -> u32 {
         self.max_benchmark_age_seconds.unwrap_or(DEFAULT_MAX_BENCHMARK_AGE_SECONDS)
+    }
+
+    /// Returns S: `settlement_interval_seconds` or its default, but at most half a round.
+    pub fn get_settlement_interval_ms(&self) -> u64 {
+        let seconds =
+            self.settlement_interval_seconds.unwrap_or(DEFAULT_SETTLEMENT_INTERVAL_SECONDS);
+        (1000 * u64::from(seconds)).min(self.timing.round_duration_ms / 2)
     }
 
     /// Checks that `shape` is within `model_limit`.
@@ -187,8 +200,14 @@ impl BorshSerialize for Settings {
                     is_extended: self.predecessor.is_some(),
                     value: self.max_benchmark_age_seconds,
                 };
-                let holdouts = (&self.curators, max_age, &self.schema_changes);
-                borsh::to_writer(&mut *writer, &(self.rules_version, self.model_limit, holdouts))?;
+                borsh::to_writer(
+                    &mut *writer,
+                    &(self.rules_version, self.model_limit, &self.curators),
+                )?;
+                if let Some(seconds) = self.settlement_interval_seconds {
+                    borsh::to_writer(&mut *writer, &(SETTLEMENT_INTERVAL_MARKER, seconds))?;
+                }
+                borsh::to_writer(&mut *writer, &(max_age, &self.schema_changes))?;
                 self.predecessor.as_ref().map_or(Ok(()), |value| borsh::to_writer(writer, value))
             }
         }
@@ -215,14 +234,22 @@ impl BorshDeserialize for Settings {
             max_benchmark_age_seconds: None,
             schema_changes: Vec::new(),
             predecessor: None,
+            settlement_interval_seconds: None,
         };
         if !is_extended {
             settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
             return Ok(settings);
         }
         (settings.rules_version, settings.model_limit) = decode_value(reader)?;
-        let max_age: MarkedOption<u32>;
-        (settings.curators, max_age, settings.schema_changes) = decode_value(reader)?;
+        let mut next_byte: u8;
+        (settings.curators, next_byte) = decode_value(reader)?;
+        if next_byte == SETTLEMENT_INTERVAL_MARKER {
+            settings.settlement_interval_seconds = Some(decode_value(reader)?);
+            next_byte = decode_value(reader)?;
+        }
+        let max_age: MarkedOption<u32> =
+            decode_value(&mut io::Read::chain(&[next_byte][..], &mut *reader))?;
+        settings.schema_changes = decode_value(reader)?;
         settings.max_benchmark_age_seconds = max_age.value;
         settings.predecessor = max_age.is_extended.then(|| decode_value(reader)).transpose()?;
         if !settings.has_version_2_rules() {

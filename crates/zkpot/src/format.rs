@@ -78,6 +78,9 @@ pub fn describe_edit(edit: &Edit) -> String {
         Edit::ScheduleSchema(ScheduledSchema { first_round, schema_digest }) => {
             format!("Adopt feature schema {schema_digest} in round {first_round}")
         }
+        Edit::SetSettlementIntervalSeconds(seconds) => {
+            format!("Wait at most {seconds} s after a deadline for on-time submissions")
+        }
         Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }
 }

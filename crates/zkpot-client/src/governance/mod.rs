@@ -124,6 +124,7 @@ struct GenesisFile {
     #[serde(default)]
     curators: Vec<Participant>,
     max_benchmark_age_seconds: Option<u32>,
+    settlement_interval_seconds: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -250,6 +251,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         auditors: file.auditors,
         curators: file.curators,
         max_benchmark_age_seconds: file.max_benchmark_age_seconds,
+        settlement_interval_seconds: file.settlement_interval_seconds,
         schema_changes: Vec::new(),
         predecessor: None,
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,

@@ -76,6 +76,7 @@ impl TestConsortium {
             model_limit: ModelLimit::default(),
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
+            settlement_interval_seconds: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

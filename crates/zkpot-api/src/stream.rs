@@ -1,0 +1,29 @@
+//! The frames of a stream: a lasting connection on which a bank and a validator send at any time.
+//!
+//! A frame is its length as a little-endian `u32`, and then its Borsh encoding.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_ledger::{DirectRequest, DirectResponse, Notice};
+
+use crate::ApiError;
+
+/// The ALPN protocol that selects a stream instead of HTTP.
+pub const STREAM_PROTOCOL: &[u8] = b"zkpot/3";
+
+/// What a client sends on a stream.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub enum ClientFrame {
+    /// Fixes the arrival time of the request that it names.
+    Notice(Notice),
+    /// A request, with a number of the client's choice that its responses repeat.
+    Request(u32, DirectRequest),
+}
+
+/// What a validator sends on a stream.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub enum ServerFrame {
+    /// A response to the request with this number. A request can have none, one or two.
+    Response(u32, Result<DirectResponse, ApiError>),
+}
