@@ -1,4 +1,8 @@
-//! Fetches and verifies the admitted transactions that this validator lacks (rule R6).
+//! Verifies the admitted transactions that have no verdict yet, and fetches those that this
+//! validator lacks (rule R6).
+//!
+//! A stored transaction may not be verified, and a restart forgets which are. So each one is read from
+//! the own disk first, and requested from a peer only if it is not there.
 //!
 //! Memory holds the missing ids of at most four rounds: the two open ones, the last final one,
 //! and the oldest one that is incomplete. The disk is scanned for those in between, one at a time.
@@ -6,62 +10,54 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use zkpot_ledger::{BankId, Outcome, PublicKey, Record, Round, Transaction, TransactionId};
+use zkpot_ledger::{BankId, PublicKey, Round, Transaction, TransactionId};
 
 use crate::context::Context;
-use crate::storage::Query;
-use crate::{Effect, Message, Priority, Read};
+use crate::event::{Effect, Priority};
+use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
+use crate::storage::{MissingIds, Query, Read};
+use crate::timer::Timer;
+use crate::verification::Job;
 
-/// The most ids in a [`Message::TransactionRequest`].
-pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
 const MAX_REQUEST_COUNT: usize = 4;
 /// No request starts while this many fetched transactions await a verdict.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 
-/// Transactions to fetch, each submission with the bank id that its proof is bound to.
-pub(crate) type MissingIds = BTreeMap<TransactionId, Option<BankId>>;
-
-/// Returns the transactions of `record` for which `is_stored` is false.
-pub(crate) fn list_missing_ids(
-    record: &Record,
-    is_stored: impl Fn(TransactionId) -> bool,
-) -> MissingIds {
-    let ids = record.entries.iter().map(|entry| match entry.outcome {
-        Outcome::Scored { bank, .. } => (entry.header.compute_id(), Some(bank)),
-        Outcome::Registered { .. } | Outcome::Change(_) | Outcome::Curated { .. } => {
-            (entry.header.compute_id(), None)
-        }
-    });
-    ids.filter(|(id, _)| !is_stored(*id)).collect()
+/// Where a transaction is looked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Source {
+    OwnDisk,
+    Peers,
 }
 
 #[derive(Debug, Default)]
 struct MissingTransactions {
     ids: MissingIds,
-    /// The ids that are in no request, with the time from which to request them.
-    queue: VecDeque<(Duration, TransactionId)>,
+    /// For each [`Source`], the ids that are in no request, with the time from which to request them.
+    queues: [VecDeque<(Duration, TransactionId)>; 2],
 }
 
 impl MissingTransactions {
     fn new(ids: MissingIds) -> Self {
-        Self { queue: ids.keys().map(|id| (Duration::ZERO, *id)).collect(), ids }
-    }
-
-    /// Returns the first id of the queue if it is due, after discarding those that need no request.
-    fn peek_due_id(&mut self, context: &mut Context) -> Option<TransactionId> {
-        loop {
-            let &(due_at, id) = self.queue.front()?;
-            // The verdict of a pending transaction removes its id.
-            if self.ids.contains_key(&id) && !context.verifications.is_pending(&id) {
-                return context.clock.has_reached(due_at).then_some(id);
-            }
-            self.queue.pop_front();
+        Self {
+            queues: [ids.keys().map(|id| (Duration::ZERO, *id)).collect(), VecDeque::new()],
+            ids,
         }
     }
 
-    fn pop_due_id(&mut self, context: &mut Context) -> Option<TransactionId> {
-        self.peek_due_id(context)?;
-        self.queue.pop_front().map(|(_, id)| id)
+    /// Returns when the first id for `source` is due, after discarding those that need no request.
+    fn find_due_time(&mut self, source: Source, context: &Context) -> Option<Duration> {
+        let queue = &mut self.queues[source as usize];
+        // The verdict of a pending transaction removes its id.
+        let is_needed =
+            |id: &TransactionId| self.ids.contains_key(id) && !context.verifications.is_pending(id);
+        while queue.pop_front_if(|(_, id)| !is_needed(id)).is_some() {}
+        queue.front().map(|(due_at, _)| *due_at)
+    }
+
+    fn pop_due_id(&mut self, source: Source, context: &Context) -> Option<TransactionId> {
+        self.find_due_time(source, context).filter(|due_at| context.clock.is_past(*due_at))?;
+        self.queues[source as usize].pop_front().map(|(_, id)| id)
     }
 }
 
@@ -77,6 +73,7 @@ pub(crate) struct Backfill {
     backfilled_round: Round,
     final_round: Round,
     rounds: BTreeMap<Round, MissingTransactions>,
+    disk_request: Option<Request>,
     requests: BTreeMap<PublicKey, Request>,
     last_peer: Option<PublicKey>,
     is_scanning: bool,
@@ -116,14 +113,13 @@ impl Backfill {
     ) {
         let missing = self.rounds.entry(round).or_default();
         missing.ids.insert(id, bank_id);
-        missing.queue.push_back((due_at, id));
+        missing.queues[Source::OwnDisk as usize].push_back((due_at, id));
     }
 
     /// Fetches the transaction `id` again after `request_timeout`, if it is missing.
     pub fn retry_transaction(&mut self, round: Round, id: TransactionId, context: &Context) {
         if let Some(missing) = self.rounds.get_mut(&round) {
-            missing
-                .queue
+            missing.queues[Source::OwnDisk as usize]
                 .push_back((context.clock.get_time() + context.parameters.request_timeout, id));
         }
     }
@@ -161,14 +157,20 @@ impl Backfill {
         authentic_transactions: Vec<(TransactionId, Transaction)>,
         context: &mut Context,
     ) {
-        for (id, transaction) in authentic_transactions {
-            if let Some(bank_id) = self.rounds.get(&round).and_then(|missing| missing.ids.get(&id))
-            {
-                let effects = &mut context.effects;
-                context.verifications.start_job(transaction, *bank_id, Priority::Backfill, effects);
-            }
-        }
+        self.start_jobs(round, authentic_transactions, Source::Peers, context);
         self.end_request(peer, context);
+    }
+
+    /// Handles the result of the read from the own disk. The peers are asked for the rest.
+    pub fn handle_own_transactions(
+        &mut self,
+        transactions: Vec<(TransactionId, Transaction)>,
+        context: &mut Context,
+    ) {
+        if let Some(request) = self.disk_request.take() {
+            self.start_jobs(request.round, transactions, Source::OwnDisk, context);
+            self.queue_for_peers(request, Duration::ZERO);
+        }
     }
 
     /// `stored_round` is the last round whose record is durable, and so can be scanned.
@@ -178,17 +180,26 @@ impl Backfill {
         if first_round <= stored_round
             && !self.is_scanning
             && !self.rounds.contains_key(&first_round)
-            && context.clock.has_reached(self.next_scan_at)
         {
-            self.is_scanning = true;
-            let query = Query::MissingTransactions { first_round, last_round: stored_round };
+            context.clock.set_timer(Timer::Fetch, self.next_scan_at);
+            if context.clock.is_past(self.next_scan_at) {
+                self.is_scanning = true;
+                let query = Query::NextTransactions { first_round, last_round: stored_round };
+                context.effects.emit_effect(Effect::Read(Read(query)));
+            }
+        }
+
+        if self.disk_request.is_none()
+            && let Some(request) = self.take_due_request(Source::OwnDisk, context)
+        {
+            let query = Query::OwnTransactions { round: request.round, ids: request.ids.clone() };
             context.effects.emit_effect(Effect::Read(Read(query)));
+            self.disk_request = Some(request);
         }
 
         let timeout = context.get_request_timeout().get_duration();
         let has_failed = |(peer, request): &(&PublicKey, &Request)| {
-            !context.peers.is_reachable(peer)
-                || context.clock.has_reached(request.sent_at + timeout)
+            !context.peers.is_reachable(peer) || context.clock.is_past(request.sent_at + timeout)
         };
         let failed_peers: Vec<_> =
             self.requests.iter().filter(has_failed).map(|(k, _)| *k).collect();
@@ -196,6 +207,15 @@ impl Backfill {
             self.end_request(peer, context);
         }
         while self.requests.len() < MAX_REQUEST_COUNT && self.start_request(context).is_some() {}
+
+        for request in self.requests.values() {
+            context.clock.set_timer(Timer::Fetch, request.sent_at + timeout);
+        }
+        for (due_at, _) in
+            self.rounds.values().flat_map(|missing| &missing.queues).flat_map(VecDeque::front)
+        {
+            context.clock.set_timer(Timer::Fetch, *due_at);
+        }
     }
 
     fn advance_backfilled_round(&mut self) {
@@ -209,33 +229,71 @@ impl Backfill {
         }
     }
 
-    fn start_request(&mut self, context: &mut Context) -> Option<()> {
+    fn start_jobs(
+        &self,
+        round: Round,
+        transactions: Vec<(TransactionId, Transaction)>,
+        source: Source,
+        context: &mut Context,
+    ) {
+        let (priority, due_at, is_stored) =
+            (Priority::Backfill, Duration::ZERO, source == Source::OwnDisk);
+        for (id, transaction) in transactions {
+            if let Some(&bank_id) = self.rounds.get(&round).and_then(|missing| missing.ids.get(&id))
+            {
+                let job = Job { transaction, bank_id, priority, due_at, is_stored };
+                context.verifications.start_job(id, job, &mut context.effects);
+            }
+        }
+    }
+
+    /// Returns the next ids to look for at `source`, unless too many proofs await a verdict.
+    fn take_due_request(&mut self, source: Source, context: &Context) -> Option<Request> {
         // The last final round comes first, because its report waits for its transactions.
         let (round, missing) = (self.rounds.iter_mut())
-            .filter_map(|(round, missing)| missing.peek_due_id(context).map(|_| (*round, missing)))
+            .filter_map(|(round, missing)| {
+                context
+                    .clock
+                    .is_past(missing.find_due_time(source, context)?)
+                    .then_some((*round, missing))
+            })
             .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
-        let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
         if context.verifications.get_running_backfill_count() >= MAX_UNVERIFIED_COUNT
             || !context.has_proof_capacity(0, Priority::Backfill)
         {
             return None;
         }
-        let ids = std::iter::from_fn(|| missing.pop_due_id(context));
-        let ids: Vec<_> = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
-        let sent_at = context.clock.get_time();
-        context.clock.wake_at(sent_at + context.get_request_timeout().get_duration());
-        context.effects.send_message([peer], Message::TransactionRequest(round, ids.clone()));
-        self.requests.insert(peer, Request { round, ids, sent_at });
+        let ids = std::iter::from_fn(|| missing.pop_due_id(source, context));
+        let ids = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
+        Some(Request { round, ids, sent_at: context.clock.get_time() })
+    }
+
+    fn start_request(&mut self, context: &mut Context) -> Option<()> {
+        // Selecting a peer takes time in proportion to their number, and this runs after every input.
+        self.rounds.values().find(|missing| !missing.queues[Source::Peers as usize].is_empty())?;
+        let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
+        let request = self.take_due_request(Source::Peers, context)?;
+        context
+            .effects
+            .send_message([peer], Message::TransactionRequest(request.round, request.ids.clone()));
+        self.requests.insert(peer, request);
         self.last_peer = Some(peer);
         Some(())
     }
 
     fn end_request(&mut self, peer: PublicKey, context: &Context) {
-        if let Some(request) = self.requests.remove(&peer)
-            && let Some(missing) = self.rounds.get_mut(&request.round)
-        {
-            let due_at = context.clock.get_time() + context.parameters.retry_interval;
-            missing.queue.extend(request.ids.into_iter().map(|id| (due_at, id)));
+        if let Some(request) = self.requests.remove(&peer) {
+            self.queue_for_peers(
+                request,
+                context.clock.get_time() + context.parameters.retry_interval,
+            );
+        }
+    }
+
+    fn queue_for_peers(&mut self, request: Request, due_at: Duration) {
+        if let Some(missing) = self.rounds.get_mut(&request.round) {
+            missing.queues[Source::Peers as usize]
+                .extend(request.ids.into_iter().map(|id| (due_at, id)));
         }
     }
 }

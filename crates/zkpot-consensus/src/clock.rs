@@ -2,24 +2,9 @@
 
 use std::time::Duration;
 
-use crate::Parameters;
-
-/// One reading of the host's two clocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Timestamp {
-    /// The time since an arbitrary origin that is fixed for the replica's life. It drives timeouts.
-    pub monotonic: Duration,
-    /// Unix time in milliseconds, which may jump. It decides only who is on time.
-    pub wall_ms: u64,
-}
-
-impl Timestamp {
-    /// Returns the reading at `monotonic` of a wall clock that does not jump.
-    fn project_to(self, monotonic: Duration) -> Self {
-        let sum_ms = self.wall_ms.saturating_add(convert_to_ms(monotonic));
-        Self { monotonic, wall_ms: sum_ms.saturating_sub(convert_to_ms(self.monotonic)) }
-    }
-}
+use crate::parameters::Parameters;
+use crate::timer::Timer;
+use crate::timestamp::{Timestamp, convert_to_ms};
 
 /// The current time, and the earliest moment at which any condition can change.
 ///
@@ -83,10 +68,10 @@ impl Clock {
         self.baseline.project_to(reading.monotonic)
     }
 
-    /// Returns whether the process has run for too long to have started during a short jump that
-    /// still continues, and otherwise wakes up then.
-    pub fn is_settled(&mut self) -> bool {
-        self.has_reached(self.started_at + self.jump_delay)
+    /// Returns from when the process has run for too long to have started during a short jump that
+    /// still continues.
+    pub fn get_settling_time(&self) -> Duration {
+        self.started_at + self.jump_delay
     }
 
     pub fn get_time(&self) -> Duration {
@@ -115,11 +100,23 @@ impl Clock {
         is_reached
     }
 
-    /// Returns whether the wall clock has reached `wall_ms` both with and without a jump that has
-    /// not been adopted, and otherwise wakes up then.
-    pub fn has_reached_wall_time(&mut self, wall_ms: u64) -> bool {
+    /// Returns whether the monotonic clock has reached `moment`.
+    pub fn is_past(&self, moment: Duration) -> bool {
+        self.now.monotonic >= moment
+    }
+
+    /// Requests a wake-up at the monotonic time `moment`, unless that has passed.
+    pub fn set_timer(&mut self, _timer: Timer, moment: Duration) {
+        if !self.is_past(moment) {
+            self.wake_at(moment);
+        }
+    }
+
+    /// Returns the monotonic time by which the wall clock will have reached `wall_ms`, both with and
+    /// without a jump that has not been adopted. It is never before the current time.
+    pub fn convert_wall_time(&self, wall_ms: u64) -> Duration {
         let remaining_ms = wall_ms.saturating_sub(self.now.wall_ms.min(self.host_wall_ms));
-        self.has_reached(self.now.monotonic.saturating_add(Duration::from_millis(remaining_ms)))
+        self.now.monotonic.saturating_add(Duration::from_millis(remaining_ms))
     }
 
     fn is_continuous(&self, first: Timestamp, second: Timestamp) -> bool {
@@ -168,11 +165,6 @@ impl Backoff {
         }
         is_due
     }
-}
-
-/// Returns `duration` in the unit of the wall clock.
-pub(crate) fn convert_to_ms(duration: Duration) -> u64 {
-    duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 /// A smoothed latency. It follows a fall quickly and a rise slowly, so that a spike fades.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::{
-    BootId, CertificateError, Claim, Committee, HeaderError, PublicKey, RecordError,
-    SignatureScheme, Signed, Signer,
+    BootId, CertificateError, Claim, Committee, PublicKey, RecordError, SignatureScheme, Signed,
+    Signer,
 };
 
 use crate::clock::{Clock, Timeout};
@@ -30,8 +30,6 @@ pub struct Identity {
 pub(crate) enum InvalidMessage {
     #[error(transparent)]
     Certificate(#[from] CertificateError),
-    #[error(transparent)]
-    Header(#[from] HeaderError),
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error("the message is that of {actual}, but it came from {expected}")]
@@ -75,7 +73,7 @@ impl Context {
         let own_key = identity.signer.get_public_key();
         Self {
             own_key,
-            checker: Checker::new(identity.scheme, parameters.max_transactions_per_sender),
+            checker: Checker::new(identity.scheme, own_key),
             clock: Clock::new(now, &parameters),
             effects: EffectQueue::new(own_key),
             peers: Peers::new(own_key, identity.boot_id, &parameters),
@@ -126,7 +124,7 @@ impl Context {
     }
 
     /// Returns the limit on held proofs for one of `priority`. The lower priorities get half, so
-    /// that their backlog cannot get a first submission declined (rule A11).
+    /// that their backlog cannot get a first submission refused (rule A8).
     pub fn get_max_proof_bytes(&self, priority: Priority) -> usize {
         self.parameters.max_pending_proof_bytes / if priority == Priority::Receipt { 1 } else { 2 }
     }

@@ -10,7 +10,7 @@ use crate::clock::LatencyEstimate;
 use crate::{Effect, Message, ReportingState, RequestId, Response, Verdict, Write};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
-pub(crate) const MAX_HELD_COUNT: usize = 1 << 16;
+const MAX_HELD_COUNT: usize = 1 << 16;
 
 /// An input that the replica gives itself.
 #[derive(Debug)]
@@ -20,6 +20,8 @@ pub(crate) enum LocalEvent {
     Message(Message),
     /// A verdict that needs no verifier.
     Verdict(TransactionId, Verdict),
+    /// A vote for this transaction has been released to its bank.
+    VoteSent(Round, TransactionId),
     /// The record of this round is durable.
     RecordStored(Round),
     /// This reporting state is durable.
@@ -149,7 +151,8 @@ impl EffectQueue {
         })
     }
 
-    fn has_capacity(&self) -> bool {
+    /// Returns false while the disk has stalled for so long that no more outputs are held.
+    pub fn has_capacity(&self) -> bool {
         let current_count = self.held_for_current_batch.as_ref().map_or(0, Vec::len);
         current_count + self.held_for_next_batch.len() < MAX_HELD_COUNT
     }

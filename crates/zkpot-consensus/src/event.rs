@@ -1,39 +1,44 @@
 //! The inputs and outputs of a [`Replica`](crate::Replica).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    BenchmarkDigest, Certificate, DirectRequest, FinalRecord, Progress, PublicKey, Round,
-    SignedAttempt, Transaction, TransactionId, Validator,
+    BenchmarkDigest, DirectRequest, FinalRecord, Progress, PublicKey, Round, TransactionId,
+    Validator,
 };
 use zkpot_model::Statement;
 
-use crate::{Message, Read, ReadResult, Refusal, RoundMessage, Write};
+use crate::message::{Message, RoundMessage};
+use crate::refusal::Refusal;
+use crate::storage::{Read, ReadResult, Write};
 
 /// The host's handle of one client request.
 pub type RequestId = u64;
+/// The host's handle of one client's stream. No two streams of one run have the same.
+pub type StreamId = u64;
+
+/// Where the responses to a request go.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Requester {
+    pub request_id: RequestId,
+    pub stream_id: Option<StreamId>,
+}
 
 /// Something that happened to the validator.
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub enum Event {
-    /// A client sent a transaction. Exactly one [`Effect::Respond`] follows.
-    Submit {
-        /// Identifies the request in the response.
-        request_id: RequestId,
-        /// The sender's authorization for this gateway.
-        attempt: SignedAttempt,
-        /// The transaction, not yet checked in any way.
-        transaction: Transaction,
-    },
-    /// A client sent a request of direct admission. Exactly one [`Effect::Respond`] follows.
-    Direct {
-        /// Identifies the request in the response.
+    /// A client sent a request. Exactly one final [`Effect::Respond`] follows.
+    Request {
+        /// Identifies the request in the responses.
         request_id: RequestId,
         /// The request, not yet checked in any way.
         request: DirectRequest,
+        /// The stream that carried it. Only a stream can take an unverified vote before the final
+        /// response, and can omit [`Response::Superseded`].
+        stream_id: Option<StreamId>,
     },
     /// An authenticated peer sent a message.
     Message(PublicKey, Message),
@@ -61,8 +66,7 @@ impl Event {
     /// Returns the round whose rules check it, if it is a request or a message about an open round.
     pub(crate) fn get_round(&self) -> Option<Round> {
         match self {
-            Self::Submit { transaction, .. } => Some(transaction.get_header().round),
-            Self::Direct { request, .. } => Some(request.get_round()),
+            Self::Request { request, .. } => Some(request.get_round()),
             Self::Message(_, Message::Round(round, _)) => Some(*round),
             _ => None,
         }
@@ -71,12 +75,9 @@ impl Event {
     /// Returns whether the [`Checker`](crate::Checker) may have signatures to verify in it.
     pub fn has_signatures(&self) -> bool {
         match self {
-            Self::Submit { .. }
+            Self::Request { .. }
             | Self::Message(_, Message::Transactions(..) | Message::Records(_)) => true,
-            Self::Direct { request, .. } => !matches!(request, DirectRequest::Poll { .. }),
-            Self::Message(_, Message::Round(_, message)) => {
-                !matches!(message, RoundMessage::Drained | RoundMessage::Reopened)
-            }
+            Self::Message(_, Message::Round(_, message)) => *message != RoundMessage::Reopened,
             _ => false,
         }
     }
@@ -101,7 +102,7 @@ pub enum Effect {
     /// benchmark durably, and otherwise that is unavailable.
     CheckBenchmark(TransactionId, BenchmarkDigest),
     /// This transaction is admitted or its round is final, so no receipt waits for its verdict any
-    /// more. The host may verify other proofs first (rule A13).
+    /// more. The host may verify other proofs first (rule A5).
     DeferVerification(TransactionId),
     /// Verify the stored proofs that this record rewards on a second, independent verifier, and
     /// report [`Event::RewardsConfirmed`] or [`Event::ProofDisputed`] (rule P4).
@@ -127,6 +128,9 @@ pub struct VerificationJob {
     pub proof: Bytes,
     /// The job's queue.
     pub priority: Priority,
+    /// The job's position in the queue of [`Priority::Receipt`], as a monotonic time: earlier ones come
+    /// first. It is no timer, so an idle verifier starts the job at once (rule A5).
+    pub due_at: Duration,
 }
 
 /// The order in which the host verifies proofs: lower values first.
@@ -157,16 +161,23 @@ pub enum Verdict {
 /// A validator's answer to a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// The receipt: the transaction will be in its round's record.
-    Saved(Certificate<Ack>),
-    /// This attempt puts nothing in the record.
+    /// The request has not been accepted.
     Refused(Refusal),
-    /// The transaction has an admission certificate, but no quorum has acknowledged it.
+    /// The transaction may be in the record, but this validator cannot sign that it will be.
     Unknown,
     /// This round is final here, so its record settles the request. Once the round is reported,
     /// the host answers with the inclusion proof if the record has the transaction, and otherwise
     /// refuses it as late.
     RoundFinal(Round),
-    /// A step toward a receipt, in answer to an [`Event::Direct`] only.
+    /// A step toward a receipt.
     Progress(Progress),
+    /// The request came on a stream, and the client needs no further response to it.
+    Superseded,
+}
+
+impl Response {
+    /// Returns whether it is the request's last response.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::Progress(Progress::UnverifiedVote { .. }))
+    }
 }

@@ -7,7 +7,7 @@
 //! | Module | Rules |
 //! | --- | --- |
 //! | [`Checker`] | verifying signatures in batches, before the replica and on any thread |
-//! | `requests`, `round::admission` | A: admission, from a transaction to its receipt |
+//! | `requests`, `round::admission` | A: votes and acks |
 //! | `round::sealing` | S: closing a round and fixing each validator's manifest |
 //! | [`Agreement`], `round::decision` | C: deciding the record |
 //! | `catch_up`, `recovery`, `backfill`, `round::store` | R: obtaining what was missed |
@@ -35,27 +35,28 @@ mod requests;
 mod round;
 mod status;
 mod storage;
+mod timer;
+mod timestamp;
 mod token_bucket;
 mod verification;
 
 pub use agreement::{Agreement, Ballot, Justification};
-pub use backfill::MAX_TRANSACTIONS_PER_REQUEST;
 pub use checker::{CheckedEvent, Checker};
-pub use clock::Timestamp;
 pub use context::Identity;
-pub use event::{Effect, Event, Priority, RequestId, Response, Verdict, VerificationJob};
+pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict, VerificationJob};
 pub use id_set::IdSet;
 pub use message::{
-    BallotCertificate, DeclineReason, Heartbeat, Message, NEWEST_WIRE_VERSION, Proposal,
-    RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, TrafficClass,
-    WIRE_VERSION,
+    BallotCertificate, Heartbeat, MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION,
+    Proposal, RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary, SignedBallot,
+    TrafficClass, WIRE_VERSION,
 };
-pub use parameters::Parameters;
+pub use parameters::{InvalidParameters, Parameters};
 pub use refusal::Refusal;
 pub use replica::Replica;
 pub use status::{PeerStatus, Phase, RoundStatus, Status};
 pub use storage::{
     DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, ReportingState, Write,
 };
+pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;

@@ -1,27 +1,32 @@
 //! What validators send each other. The link authenticates the sender; nothing else is trusted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
+use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View};
 use zkpot_ledger::{
-    Admission, AttemptId, BootId, Certificate, Digest, FinalRecord, PublicKey, RecordHash, Round,
-    Signature, Signed, SignedAttempt, SignedHeader, Transaction, TransactionId,
+    Admission, BootId, Certificate, Digest, FinalRecord, PublicKey, RecordHash, Round, Signature,
+    Signed, Transaction, TransactionId,
 };
 
-use crate::IdSet;
+use crate::id_set::IdSet;
 
 /// The version of the encoding of [`Message`] that every peer must support.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u32 = 3;
 /// The highest version that the hosts of a link may negotiate.
-pub const NEWEST_WIRE_VERSION: u32 = 3;
+pub const NEWEST_WIRE_VERSION: u32 = 4;
+
+/// The most ids in a [`Message::TransactionRequest`].
+pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
+/// The most ids in a [`RoundMessage::AdmissionRequest`].
+pub(crate) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
 
 /// The connection that a message travels on. Each class is delivered in order, and never waits
 /// behind a later class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum TrafficClass {
-    /// Heartbeats, votes and certificates.
+    /// Heartbeats, requests, ballots and certificates.
     Control,
-    /// The proofs and id sets of open rounds.
+    /// The admissions and id sets of open rounds.
     Bulk,
     /// History, and state for a peer that was absent.
     CatchUp,
@@ -61,23 +66,13 @@ pub enum Message {
     RecoveryRequest(RecoveryRequest),
     /// A signed answer. A recipient other than the requester relays it.
     RecoveryAnswer(Box<RecoveryAnswer>, Signature),
-    /// The newest wire version of the sender's boot. It is sent whenever a link is reset.
-    WireVersion(BootId, u32),
 }
 
 impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::WireVersion(..)
-            | Self::Round(
-                _,
-                RoundMessage::Announcement(_)
-                | RoundMessage::Pending(_)
-                | RoundMessage::ShortAttempt(..)
-                | RoundMessage::AttemptRequest(..)
-                | RoundMessage::Reopened,
-            ) => 3,
+            Self::Round(_, RoundMessage::Announcement(_)) => 4,
             _ => WIRE_VERSION,
         }
     }
@@ -87,7 +82,6 @@ impl Message {
         match self {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
-            | Self::WireVersion(..)
             | Self::RecordRequest(_)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,
@@ -131,77 +125,52 @@ impl Heartbeat {
 }
 
 /// A message about one open round.
+///
+/// The missing discriminants are reserved: a peer of wire version 3 may still send such messages,
+/// which the host drops because they do not decode.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum RoundMessage {
-    /// A gateway asks for a vote.
-    Attempt(SignedAttempt, Transaction),
-    /// A validator's vote, for the gateway only.
-    Vote(Signed<Vote>),
-    /// The sender will not vote for the attempt.
-    Decline(TransactionId, AttemptId, DeclineReason),
-    /// A gateway asks for an ack.
-    Admission(Admission),
-    /// A validator's ack, for the gateway.
-    Ack(Signed<Ack>),
-    /// The sender's own attempts have ended, but it cannot send `Closed` yet.
-    Drained,
     /// The sender has nothing left to wait for in this round.
-    Closed(Signed<Closed>),
+    Closed(Signed<Closed>) = 6,
     /// A quorum has sent `Closed`.
-    ClosedCertificate(Certificate<Closed>),
+    ClosedCertificate(Certificate<Closed>) = 7,
     /// The sender has sealed the round. It serves the id set and its admissions on request.
-    Manifest(Signed<Manifest>),
+    Manifest(Signed<Manifest>) = 8,
     /// The proposal of a view, from its proposer.
-    Proposal(View, Proposal),
+    Proposal(View, Proposal) = 9,
     /// The sender's own vote in the agreement.
-    Ballot(SignedBallot),
+    Ballot(SignedBallot) = 10,
     /// A quorum's votes in the agreement.
-    BallotCertificate(BallotCertificate),
+    BallotCertificate(BallotCertificate) = 11,
     /// The hash of the id set of a notarized record, which the sender serves on request.
-    Candidate(Digest),
+    Candidate(Digest) = 12,
     /// Everything that the sender has admitted, for a peer that may have missed some of it.
-    Inventory(IdSet),
+    Inventory(IdSet) = 13,
     /// Asks for the id set with this hash.
-    IdSetRequest(Digest),
+    IdSetRequest(Digest) = 14,
     /// A requested id set.
-    IdSet(IdSet),
+    IdSet(IdSet) = 15,
     /// Asks for the admissions of these transactions.
-    AdmissionRequest(Vec<TransactionId>),
+    AdmissionRequest(Vec<TransactionId>) = 16,
     /// Requested admissions.
-    Admissions(Vec<Admission>),
-    /// Admitted transactions that the recipient should fetch before it seals. It precedes `Closed`.
-    Announcement(IdSet),
-    /// The transactions of the sender's own attempts at the deadline, which it may forward later.
-    /// An empty set says that it has yet to read on-time requests.
-    Pending(IdSet),
-    /// Like `Attempt`, for a recipient that probably has the transaction. The key is its sender's.
-    ShortAttempt(SignedAttempt, PublicKey),
-    /// Asks the gateway of a `ShortAttempt` for the whole `Attempt`.
-    AttemptRequest(TransactionId, AttemptId),
-    /// The deadline has not passed for the sender, which withdraws any `Drained` and `Closed`.
-    Reopened,
+    Admissions(Vec<Admission>) = 17,
+    /// The deadline has not passed for the sender, which withdraws its `Closed`.
+    Reopened = 22,
+    /// The hash of the ids that the sender has admitted, which the recipient fetches before it seals.
+    /// It precedes `Closed`.
+    Announcement(Digest) = 23,
 }
 
 impl RoundMessage {
     fn get_class(&self) -> TrafficClass {
         match self {
-            Self::Attempt(..) | Self::IdSet(_) | Self::Admissions(_) => TrafficClass::Bulk,
-            Self::Decline(.., DeclineReason::SubmissionLimit(_)) => TrafficClass::Bulk,
+            Self::IdSet(_) | Self::Admissions(_) => TrafficClass::Bulk,
             Self::Inventory(_) => TrafficClass::CatchUp,
             _ => TrafficClass::Control,
         }
     }
-}
-
-/// Why a validator will not vote for an attempt.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum DeclineReason {
-    /// The attempt arrived after the deadline and the clock skew, or after sealing.
-    Late,
-    /// The sender has used up its transactions of the round, as these headers prove.
-    SubmissionLimit(Vec<SignedHeader>),
-    /// Too many proofs await verification.
-    Overloaded,
 }
 
 /// What a proposer asks the validators to notarize.

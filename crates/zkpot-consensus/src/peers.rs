@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
 
-use crate::clock::{Clock, LatencyEstimate, convert_to_ms};
+use crate::clock::{Clock, LatencyEstimate};
 use crate::effects::EffectQueue;
+use crate::timestamp::convert_to_ms;
 use crate::{Heartbeat, Message, Parameters, PeerStatus, TokenBucket};
 
 /// Above this many peers, the heartbeat interval grows in proportion.
@@ -35,8 +36,6 @@ pub(crate) struct Peer {
     suspected_since: Option<Duration>,
     round_trip: LatencyEstimate,
     link_epoch: u64,
-    /// Its last `WireVersion` message.
-    wire_version: Option<(BootId, u32)>,
     is_heartbeat_due: bool,
     needs_resend: bool,
     next_resend_at: Duration,
@@ -116,18 +115,6 @@ impl Peers {
 
     pub fn is_suspected(&self, key: &PublicKey) -> bool {
         self.get_suspicion_start(key).is_some()
-    }
-
-    /// Returns whether the current boot of `key` is known to decode messages of `wire_version`.
-    pub fn supports_wire_version(&self, key: &PublicKey, wire_version: u32) -> bool {
-        let state = self.get(key).and_then(|peer| peer.wire_version.zip(peer.heartbeat));
-        state.is_some_and(|((boot_id, newest), (last, _))| {
-            boot_id == last.boot_id && wire_version <= newest
-        })
-    }
-
-    pub fn set_wire_version(&mut self, key: PublicKey, boot_id: BootId, wire_version: u32) {
-        self.peers.entry(key).and_modify(|peer| peer.wire_version = Some((boot_id, wire_version)));
     }
 
     pub fn is_reachable(&self, key: &PublicKey) -> bool {

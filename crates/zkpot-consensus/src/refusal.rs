@@ -1,22 +1,18 @@
 //! Why a validator refuses a client's request.
 
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_ledger::{BootId, CertificateError, HeaderError, PublicKey, Round, Timing};
+use zkpot_ledger::{CertificateError, HeaderError, PublicKey, Round, Timing};
 
-use crate::Timestamp;
+use crate::timestamp::Timestamp;
 
-/// Why a gateway refused an attempt.
+/// Why a validator refused a request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum Refusal {
     #[error("the validator is recovering after a start, or catching up")]
     Recovering,
-    #[error("the attempt names gateway {actual}, but this is {expected}")]
-    WrongGateway { expected: PublicKey, actual: PublicKey },
-    #[error("the attempt names an earlier boot of this gateway; the current boot id is {current}")]
-    StaleBootId { current: BootId },
-    #[error("this attempt has already been refused; send a new one with a fresh nonce")]
-    ReplayedAttempt,
+    #[error("the request names validator {actual}, but this is {expected}")]
+    WrongValidator { expected: PublicKey, actual: PublicKey },
     #[error("this validator is not a member in round {round}")]
     NotMember { round: Round },
     #[error("round {round} is not open at this validator")]
@@ -33,17 +29,13 @@ pub enum Refusal {
     BenchmarkUnavailable,
     #[error("the sender has reached its limit of transactions in this round")]
     SubmissionLimit,
-    #[error("this gateway has forwarded {max} attempts of the sender in this round; use another")]
-    AttemptLimit { max: usize },
-    #[error("the validators are overloaded")]
+    #[error("the validator is overloaded")]
     Overloaded,
     #[error("the attempt was on time, but round {round} was sealed before a quorum voted for it")]
     Sealed { round: Round },
     #[error("this validator's verifier failed on the proof")]
     VerifierFailed,
-    #[error("the attempt's boot id is not the hash of the request's token")]
-    WrongToken,
-    #[error("the admission certificate is invalid: {0}")]
+    #[error("the certificate or the witnesses are invalid: {0}")]
     InvalidCertificate(#[from] CertificateError),
 }
 
@@ -69,24 +61,17 @@ impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::InvalidHeader(error) => return error.into(),
-            Refusal::StaleBootId { current } => {
-                let error = Self::new(ErrorCode::StaleBootId, refusal);
-                return Self { boot_id: Some(current), ..error };
-            }
             Refusal::Recovering => ErrorCode::Recovering,
-            Refusal::WrongGateway { .. } | Refusal::NotMember { .. } => ErrorCode::WrongGateway,
-            Refusal::ReplayedAttempt => ErrorCode::ReplayedAttempt,
+            Refusal::WrongValidator { .. } | Refusal::NotMember { .. } => ErrorCode::WrongGateway,
             Refusal::RoundNotOpen { .. } => ErrorCode::RoundNotOpen,
             Refusal::Late { .. } => ErrorCode::Late,
             Refusal::NoQuorum { .. } => ErrorCode::NoQuorum,
             Refusal::InvalidProof => ErrorCode::InvalidProof,
             Refusal::BenchmarkUnavailable => ErrorCode::BenchmarkUnavailable,
             Refusal::SubmissionLimit => ErrorCode::SubmissionLimit,
-            Refusal::AttemptLimit { .. }
-            | Refusal::Overloaded
-            | Refusal::Sealed { .. }
-            | Refusal::VerifierFailed => ErrorCode::Overloaded,
-            Refusal::WrongToken => ErrorCode::MalformedRequest,
+            Refusal::Overloaded | Refusal::Sealed { .. } | Refusal::VerifierFailed => {
+                ErrorCode::Overloaded
+            }
             Refusal::InvalidCertificate(_) => ErrorCode::InvalidSignature,
         };
         Self::new(code, refusal)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use zkpot_ledger::{FinalRecord, LedgerState, PublicKey, Round, TransactionId};
 
-use crate::backfill::{Backfill, MAX_TRANSACTIONS_PER_REQUEST, list_missing_ids};
+use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
 use crate::checker::Input;
 use crate::context::{Context, InvalidMessage};
@@ -15,10 +15,12 @@ use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
 use crate::round::OpenRounds;
-use crate::storage::{Query, QueryResult};
+use crate::storage::{Query, QueryResult, list_transactions};
+use crate::verification::Job;
 use crate::{
-    CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity, Message,
-    NEWEST_WIRE_VERSION, Parameters, Read, ReadResult, Status, Timestamp, Verdict, Write,
+    CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity,
+    MAX_TRANSACTIONS_PER_REQUEST, Message, Parameters, Read, ReadResult, Status, Timestamp,
+    Verdict, Write,
 };
 
 /// One validator's part in the protocol.
@@ -60,7 +62,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             reporter: Reporter::new(reporting_state, final_round, &journal),
-            requests: RequestRouter::new(context.identity.boot_id),
+            requests: RequestRouter::default(),
             context,
             ledger,
         };
@@ -137,7 +139,6 @@ impl Replica {
         let current_round =
             self.rounds.iter().find(|round| is_current(round.scope.get_deadline_ms()));
         Status {
-            boot_id: self.requests.get_boot_id(),
             is_recovering: !reporter.is_serving(),
             is_disk_stalled: context.is_disk_stalled(),
             has_quorum: reporter.is_serving()
@@ -160,7 +161,6 @@ impl Replica {
         self.rounds.iter().map(|round| round.count_buffered_items()).sum::<usize>()
             + self.context.verifications.get_count()
             + self.backfill.count_missing_transactions()
-            + self.requests.get_refusal_count()
     }
 
     /// Returns `now` without any jump of the wall clock that has not been adopted (rule W1).
@@ -180,15 +180,15 @@ impl Replica {
     fn route_input(&mut self, input: Input, arrival: Timestamp) -> Result<(), InvalidMessage> {
         let context = &mut self.context;
         match input {
-            Input::Request(request_id, round, transaction_id, request) => {
-                let header = RequestHeader { request_id, round, transaction_id, arrival };
+            Input::Request(requester, round, transaction_id, request) => {
+                let header = RequestHeader { requester, round, transaction_id, arrival };
                 let rounds = self.reporter.is_serving().then_some(&mut self.rounds);
                 self.requests.handle_request(header, request, rounds, context);
             }
             // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
             Input::Round(peer, round, input) => {
                 if let Some((round, input)) = self.rounds.get_mut(round).zip(input) {
-                    round.handle_input(peer, input?, arrival, context)?;
+                    round.handle_input(peer, input?, context)?;
                 }
             }
             Input::Transactions(peer, round, transactions) => {
@@ -205,7 +205,7 @@ impl Replica {
     fn route_event(&mut self, event: Event) -> Result<(), InvalidMessage> {
         let (now, context) = (self.context.clock.get_time(), &mut self.context);
         match event {
-            Event::Submit { .. } | Event::Direct { .. } => {
+            Event::Request { .. } => {
                 unreachable!("the checker converts every request")
             }
             Event::Message(peer, message) => self.route_message(peer, message)?,
@@ -220,7 +220,10 @@ impl Replica {
                 context.peers.release_read(&peer);
                 context.effects.send_message([peer], *reply);
             }
-            Event::ReadCompleted(ReadResult(QueryResult::MissingTransactions(result))) => {
+            Event::ReadCompleted(ReadResult(QueryResult::OwnTransactions(transactions))) => {
+                self.backfill.handle_own_transactions(transactions, context);
+            }
+            Event::ReadCompleted(ReadResult(QueryResult::NextTransactions(result))) => {
                 self.backfill.handle_scan(result, context);
             }
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
@@ -246,9 +249,6 @@ impl Replica {
             }
             Message::Round(..) | Message::Transactions(..) => {
                 unreachable!("the checker converts these messages")
-            }
-            Message::WireVersion(boot_id, version) => {
-                context.peers.set_wire_version(peer, boot_id, version)
             }
             Message::RecordRequest(first_round) => {
                 self.start_read(peer, Query::Records { peer, first_round });
@@ -303,16 +303,19 @@ impl Replica {
 
     fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict) {
         let Context { verifications, effects, .. } = &mut self.context;
-        let Some(transaction) = verifications.handle_verdict(id, verdict, effects) else {
+        let Some(Job { transaction, is_stored, .. }) =
+            verifications.handle_verdict(id, verdict, effects)
+        else {
             return;
         };
         let round = transaction.get_header().round;
         let open_round = self.rounds.get_mut(round);
         match verdict {
-            Verdict::Valid
-                if self.backfill.remove_missing_id(round, &id) || open_round.is_some() =>
-            {
-                effects.queue_write(Write::Transaction(round, id, transaction));
+            Verdict::Valid => {
+                let is_needed = self.backfill.remove_missing_id(round, &id) || open_round.is_some();
+                if is_needed && !is_stored {
+                    effects.queue_write(Write::Transaction(round, id, transaction));
+                }
             }
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
                 tracing::error!(round, %id, "a quorum admitted an invalid proof");
@@ -337,15 +340,15 @@ impl Replica {
         let (round, context) = (state.get_round(), &mut self.context);
         let final_round = self.rounds.open_next_round(&state, context);
         let committee = final_round.scope.get_committee().clone();
-        let ids: IdSet =
-            record.record.entries.iter().map(|entry| entry.header.compute_id()).collect();
-        let stored_transactions = final_round.close_round(&ids, context);
+        let mut missing_ids = list_transactions(&record.record);
+        let ids: IdSet = missing_ids.keys().copied().collect();
+        let [stored_ids, verified_ids] = final_round.close_round(&ids, context);
         tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
 
         let discarded_transactions =
-            stored_transactions.iter().copied().filter(|id| !ids.contains(id)).collect();
+            stored_ids.into_iter().filter(|id| !ids.contains(id)).collect();
         self.requests.handle_record(ids, context.clock.get_time());
-        let missing_ids = list_missing_ids(&record.record, |id| stored_transactions.contains(&id));
+        missing_ids.retain(|id, _| !verified_ids.contains(id));
         self.backfill.handle_record(round, missing_ids);
         let is_needed = |job_round: Round, id: &TransactionId| {
             job_round > round || self.backfill.is_missing(job_round, id)
@@ -399,6 +402,12 @@ impl Replica {
                 self.handle_input(self.context.checker.check_event(event), now);
             }
             LocalEvent::Verdict(id, verdict) => self.handle_verdict(id, verdict),
+            LocalEvent::VoteSent(round, id) => {
+                self.rounds
+                    .get_mut(round)
+                    .into_iter()
+                    .for_each(|round| round.handle_vote_sent(id, &self.context));
+            }
             LocalEvent::RecordStored(round) => self.reporter.stored_round = round,
             LocalEvent::ReportingStateStored(reporting_state) => {
                 self.reporter.handle_state_stored(reporting_state, &mut self.context);
@@ -411,8 +420,6 @@ impl Replica {
         let context = &mut self.context;
         let resend_interval = context.parameters.retry_interval;
         for peer in context.peers.detect_changes(&mut context.clock, resend_interval) {
-            let message = Message::WireVersion(context.identity.boot_id, NEWEST_WIRE_VERSION);
-            context.effects.send_message([peer], message);
             self.rounds.iter_mut().for_each(|round| round.resend_state(peer, context));
         }
         if let Some(recovery) = &mut self.recovery {

@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{BootId, PublicKey, Round, TransactionId};
+use zkpot_ledger::{PublicKey, Round, TransactionId};
 
 /// The state of a replica. Building it takes time in proportion to the number of validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// The id that an attempt without a token must name. It can change without a restart.
-    pub boot_id: BootId,
     /// Whether recovery is still under way. Until it ends the host answers no reads either.
     pub is_recovering: bool,
     /// Whether a write has been in progress for longer than its timeout.
@@ -50,7 +48,7 @@ pub struct RoundStatus {
     pub is_member: bool,
     /// The transactions whose admission certificates are held.
     pub admitted_count: usize,
-    /// The transactions for which this validator holds an attempt or collects acks.
+    /// The transactions whose requests await a verdict.
     pub in_flight_count: usize,
     /// What the round waits for.
     pub phase: Phase,

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
-    Configuration, Digest, FinalRecord, LedgerState, PublicKey, RecordHash, Round, Signed,
-    Transaction, TransactionId, Validator,
+    BankId, Configuration, Digest, FinalRecord, LedgerState, Outcome, PublicKey, Record,
+    RecordHash, Round, Signed, Transaction, TransactionId, Validator,
 };
 
-use crate::backfill::{MissingIds, list_missing_ids};
 use crate::{Admission, BallotCertificate, IdSet, Message, SignedBallot};
 
 /// A reply stops growing at this many bytes, so that one read holds a bounded amount of memory.
@@ -24,7 +23,8 @@ const MAX_RECORDS_PER_READ: usize = 128;
 pub enum Write {
     /// Append an entry to the journal of an open round.
     Journal(Round, JournalEntry),
-    /// Store a verified transaction, with its signature and proof, replacing any with the same id.
+    /// Store a transaction with its signature and proof, replacing any with the same id. Its proof may
+    /// not be verified yet, so a later run verifies it again unless its round is backfilled.
     Transaction(Round, TransactionId, Transaction),
     /// Append the next record, replace the ledger state and delete the round's journal.
     Record {
@@ -111,11 +111,6 @@ pub trait History {
 
     /// Returns a stored transaction of an open or final round.
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction>;
-
-    /// Returns whether the transaction is stored.
-    fn has_transaction(&self, round: Round, id: TransactionId) -> bool {
-        self.read_transaction(round, id).is_some()
-    }
 }
 
 /// A read of the [`History`], which may block and so runs outside the replica.
@@ -126,7 +121,8 @@ pub struct Read(pub(crate) Query);
 pub(crate) enum Query {
     Records { peer: PublicKey, first_round: Round },
     Transactions { peer: PublicKey, round: Round, ids: Vec<TransactionId> },
-    MissingTransactions { first_round: Round, last_round: Round },
+    OwnTransactions { round: Round, ids: Vec<TransactionId> },
+    NextTransactions { first_round: Round, last_round: Round },
 }
 
 /// The result of a [`Read`].
@@ -136,9 +132,10 @@ pub struct ReadResult(pub(crate) QueryResult);
 #[derive(Clone, Debug)]
 pub(crate) enum QueryResult {
     Reply(PublicKey, Box<Message>),
-    /// No transaction is missing in the scanned rounds before `round`, and `ids` are missing in it.
-    /// `None` if the first record could not be read.
-    MissingTransactions(Option<(Round, MissingIds)>),
+    OwnTransactions(Vec<(TransactionId, Transaction)>),
+    /// The transactions of a round, before which the scanned rounds are empty. `None` if the first
+    /// record could not be read.
+    NextTransactions(Option<(Round, MissingIds)>),
 }
 
 impl Read {
@@ -156,18 +153,32 @@ impl Read {
                 let reply = Message::Transactions(round, collect_reply(transactions));
                 QueryResult::Reply(peer, Box::new(reply))
             }
-            Query::MissingTransactions { first_round, last_round } => {
-                QueryResult::MissingTransactions(find_missing_transactions(
-                    history,
-                    first_round,
-                    last_round,
-                ))
+            Query::OwnTransactions { round, ids } => {
+                let read = |id| Some((id, history.read_transaction(round, id)?));
+                QueryResult::OwnTransactions(ids.into_iter().filter_map(read).collect())
             }
+            Query::NextTransactions { first_round, last_round } => QueryResult::NextTransactions(
+                find_next_transactions(history, first_round, last_round),
+            ),
         })
     }
 }
 
-fn find_missing_transactions(
+/// Transactions to verify, each submission with the bank id that its proof is bound to.
+pub(crate) type MissingIds = BTreeMap<TransactionId, Option<BankId>>;
+
+/// Returns the transactions of `record`.
+pub(crate) fn list_transactions(record: &Record) -> MissingIds {
+    let ids = record.entries.iter().map(|entry| match entry.outcome {
+        Outcome::Scored { bank, .. } => (entry.header.compute_id(), Some(bank)),
+        Outcome::Registered { .. } | Outcome::Change(_) | Outcome::Curated { .. } => {
+            (entry.header.compute_id(), None)
+        }
+    });
+    ids.collect()
+}
+
+fn find_next_transactions(
     history: &impl History,
     first_round: Round,
     last_round: Round,
@@ -175,7 +186,7 @@ fn find_missing_transactions(
     let mut result = None;
     for round in (first_round..=last_round).take(MAX_RECORDS_PER_READ) {
         let Some(final_record) = history.read_record(round) else { break };
-        let ids = list_missing_ids(&final_record.record, |id| history.has_transaction(round, id));
+        let ids = list_transactions(&final_record.record);
         if !ids.is_empty() {
             return Some((round, ids));
         }

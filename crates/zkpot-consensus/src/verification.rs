@@ -1,7 +1,8 @@
-//! The transactions that await a verdict. This is the only place where a validator that is not the
-//! gateway keeps a proof in memory.
+//! The transactions that await a verdict. This is the only place where a validator keeps a proof in
+//! memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use zkpot_ledger::{BankId, BenchmarkDigest, Round, Transaction, TransactionId};
 
@@ -16,20 +17,23 @@ enum JobState {
     AwaitingBenchmark,
 }
 
-#[derive(Debug)]
-struct Job {
-    transaction: Transaction,
-    bank_id: Option<BankId>,
-    priority: Priority,
-    state: JobState,
+/// A transaction whose signature and proof hash have been checked.
+#[derive(Clone, Debug)]
+pub(crate) struct Job {
+    pub transaction: Transaction,
+    /// The id of its sender, if that is a bank.
+    pub bank_id: Option<BankId>,
+    pub priority: Priority,
+    pub due_at: Duration,
+    /// Whether its write has been issued.
+    pub is_stored: bool,
 }
 
 impl Job {
     /// Asks the host for a verdict, with every public input taken from the header that the bank
-    /// signed (rule A5). A transaction without a proof is valid once the host holds any benchmark
+    /// signed (rule A3). A transaction without a proof is valid once the host holds any benchmark
     /// that it requires.
-    fn request_verdict(&mut self, transaction_id: TransactionId, effects: &mut EffectQueue) {
-        self.state = JobState::Running;
+    fn request_verdict(&self, transaction_id: TransactionId, effects: &mut EffectQueue) {
         let header = self.transaction.get_header();
         let Some(submission) = header.get_submission() else {
             return match header.body.get_required_benchmark() {
@@ -46,6 +50,7 @@ impl Job {
             statement,
             proof: self.transaction.proof.clone(),
             priority: self.priority,
+            due_at: self.due_at,
         }));
     }
 
@@ -56,7 +61,7 @@ impl Job {
 
 #[derive(Debug, Default)]
 pub(crate) struct Verifications {
-    jobs: BTreeMap<TransactionId, Job>,
+    jobs: BTreeMap<TransactionId, (Job, JobState)>,
     proof_bytes: usize,
     running_backfill_ids: BTreeSet<TransactionId>,
 }
@@ -80,48 +85,41 @@ impl Verifications {
     }
 
     pub fn is_awaiting_benchmark(&self, id: &TransactionId) -> bool {
-        self.jobs.get(id).is_some_and(|job| job.state == JobState::AwaitingBenchmark)
+        self.jobs.get(id).is_some_and(|(_, state)| *state == JobState::AwaitingBenchmark)
     }
 
-    /// Starts to verify `transaction`, unless that is under way. The caller has checked its
-    /// signature and its proof's hash. `bank_id` is that of its sender.
-    pub fn start_job(
-        &mut self,
-        transaction: Transaction,
-        bank_id: Option<BankId>,
-        priority: Priority,
-        effects: &mut EffectQueue,
-    ) {
-        let id = transaction.get_header().compute_id();
+    /// Starts to verify the transaction `id`, unless that is under way.
+    pub fn start_job(&mut self, id: TransactionId, job: Job, effects: &mut EffectQueue) {
         if !self.is_pending(&id) {
-            self.proof_bytes += transaction.proof.len();
-            let job = Job { transaction, bank_id, priority, state: JobState::Running };
-            self.running_backfill_ids.extend((priority == Priority::Backfill).then_some(id));
-            self.jobs.entry(id).or_insert(job).request_verdict(id, effects);
+            self.proof_bytes += job.transaction.proof.len();
+            self.running_backfill_ids.extend((job.priority == Priority::Backfill).then_some(id));
+            job.request_verdict(id, effects);
+            self.jobs.insert(id, (job, JobState::Running));
         }
     }
 
-    /// Returns the transaction that `verdict` is about, or `None` if the verdict is out of date.
+    /// Returns the job that `verdict` is about, or `None` if the verdict is out of date.
     pub fn handle_verdict(
         &mut self,
         id: TransactionId,
         verdict: Verdict,
         effects: &mut EffectQueue,
-    ) -> Option<Transaction> {
+    ) -> Option<Job> {
         if verdict != Verdict::BenchmarkUnavailable {
-            let Job { transaction, .. } = self.jobs.remove(&id)?;
+            let (job, _) = self.jobs.remove(&id)?;
             self.running_backfill_ids.remove(&id);
-            self.proof_bytes -= transaction.proof.len();
-            return Some(transaction);
+            self.proof_bytes -= job.transaction.proof.len();
+            return Some(job);
         }
-        let job = self.jobs.get_mut(&id)?;
-        if job.state == JobState::RunningAfterRelease {
+        let (job, state) = self.jobs.get_mut(&id)?;
+        if *state == JobState::RunningAfterRelease {
+            *state = JobState::Running;
             job.request_verdict(id, effects);
             return None;
         }
-        job.state = JobState::AwaitingBenchmark;
+        *state = JobState::AwaitingBenchmark;
         self.running_backfill_ids.remove(&id);
-        Some(job.transaction.clone())
+        Some(job.clone())
     }
 
     pub fn handle_benchmark_available(
@@ -129,13 +127,16 @@ impl Verifications {
         digest: BenchmarkDigest,
         effects: &mut EffectQueue,
     ) {
-        for (id, job) in self.jobs.iter_mut().filter(|(_, job)| job.uses_benchmark(digest)) {
-            if job.state == JobState::AwaitingBenchmark {
+        for (id, (job, state)) in
+            self.jobs.iter_mut().filter(|(_, (job, _))| job.uses_benchmark(digest))
+        {
+            if *state == JobState::AwaitingBenchmark {
+                *state = JobState::Running;
                 job.request_verdict(*id, effects);
                 self.running_backfill_ids
                     .extend((job.priority == Priority::Backfill).then_some(*id));
             } else {
-                job.state = JobState::RunningAfterRelease;
+                *state = JobState::RunningAfterRelease;
             }
         }
     }
@@ -146,14 +147,15 @@ impl Verifications {
         is_needed: impl Fn(Round, &TransactionId) -> bool,
         effects: &mut EffectQueue,
     ) {
-        for (id, job) in
-            self.jobs.extract_if(.., |id, job| !is_needed(job.transaction.get_header().round, id))
+        for (id, (_, state)) in self
+            .jobs
+            .extract_if(.., |id, (job, _)| !is_needed(job.transaction.get_header().round, id))
         {
-            if job.state != JobState::AwaitingBenchmark {
+            if state != JobState::AwaitingBenchmark {
                 effects.emit_effect(Effect::DeferVerification(id));
             }
         }
         self.running_backfill_ids.retain(|id| self.jobs.contains_key(id));
-        self.proof_bytes = self.jobs.values().map(|job| job.transaction.proof.len()).sum();
+        self.proof_bytes = self.jobs.values().map(|(job, _)| job.transaction.proof.len()).sum();
     }
 }

@@ -71,37 +71,45 @@ impl Token {
 pub enum Intent {
     /// It still collects votes, so they keep the round open for another [`VOTE_TIMEOUT`].
     Renew,
-    /// It has given up, so the round need not wait for it.
+    /// The validator need not keep the round open for it.
     Withdraw,
 }
 
-/// An [`Intent`] with the sender's signature. All validators get the same one.
+/// An [`Intent`] with the sender's signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedIntent {
     /// The transaction's round.
     pub round: Round,
     /// The attempt.
     pub attempt: Attempt,
-    /// What the sender does about it.
+    /// The only validator that accepts the intent, so that no other can replay it.
+    pub validator: PublicKey,
+    /// What the sender does about the attempt.
     pub intent: Intent,
-    /// The sender's signature on the attempt and the intent.
+    /// The sender's signature on the attempt, the validator and the intent.
     pub signature: Signature,
 }
 
 impl SignedIntent {
     /// Signs `intent`. `sender` holds the key of `attempt`.
-    pub fn sign(sender: &dyn Signer, round: Round, attempt: Attempt, intent: Intent) -> Self {
-        let signature = sender.sign_digest(&compute_intent_digest(attempt, intent));
-        Self { round, attempt, intent, signature }
+    pub fn sign(
+        sender: &dyn Signer,
+        round: Round,
+        attempt: Attempt,
+        validator: PublicKey,
+        intent: Intent,
+    ) -> Self {
+        let signature = sender.sign_digest(&compute_intent_digest(attempt, validator, intent));
+        Self { round, attempt, validator, intent, signature }
     }
 
     /// Returns the signature with what it must cover.
     pub fn extract_signature(&self) -> SignedDigest {
-        let digest = compute_intent_digest(self.attempt, self.intent);
+        let digest = compute_intent_digest(self.attempt, self.validator, self.intent);
         SignedDigest { digest, key: self.attempt.sender, signature: self.signature }
     }
 }
 
-fn compute_intent_digest(attempt: Attempt, intent: Intent) -> Digest {
-    compute_hash(Domain::Intent, &(attempt, intent))
+fn compute_intent_digest(attempt: Attempt, validator: PublicKey, intent: Intent) -> Digest {
+    compute_hash(Domain::Intent, &(attempt, validator, intent))
 }

@@ -1,18 +1,19 @@
 //! Events after their signatures have been checked, grouped by the state machine that takes them.
 
-use zkpot_ledger::claims::{Ack, Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
+use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
 use zkpot_ledger::{
-    AttemptId, Certificate, Digest, Goal, Header, HeaderError, PublicKey, RecordHash, Round,
-    Signed, SignedAttempt, SignedHeader, Token, Transaction, TransactionId, Verified,
+    AdmissionCertificate, Certificate, Digest, Header, HeaderError, PublicKey, RecordHash, Round,
+    Signed, SignedIntent, Transaction, TransactionId, Verified,
 };
 
 use crate::context::InvalidMessage;
-use crate::{BallotCertificate, Event, IdSet, Refusal, RequestId, SignedBallot};
+use crate::event::Requester;
+use crate::{BallotCertificate, Event, IdSet, Refusal, SignedBallot};
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
-    Request(RequestId, Round, TransactionId, Request),
+    Request(Requester, Round, TransactionId, Request),
     /// A peer's message, or `None` if its round is not open.
     Round(PublicKey, Round, Option<Result<RoundInput, InvalidMessage>>),
     /// Fetched transactions, each with its sender's signature and the proof that its header names.
@@ -28,7 +29,9 @@ impl Input {
         match self {
             Self::Request(
                 ..,
-                Request::Attempt(_, Err(refusal)) | Request::Admission(Err(refusal)),
+                Request::Vote(Err(refusal))
+                | Request::Admission(Err(refusal))
+                | Request::Intent(Err(refusal)),
             ) => matches!(
                 refusal,
                 Refusal::InvalidCertificate(_)
@@ -54,34 +57,33 @@ impl Input {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Request {
-    /// If the transaction is verified, so is its sender's signature on the attempt.
-    Attempt(AttemptRequest, Result<Verified<Transaction>, Refusal>),
-    Poll(Goal, Token),
+    Vote(Result<CheckedVoteRequest, Refusal>),
     Admission(Result<CheckedAdmission, Refusal>),
+    Intent(Result<SignedIntent, Refusal>),
+    Poll,
 }
 
-/// An attempt of either route. One without a token names the validator's boot id.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct AttemptRequest {
-    pub goal: Goal,
-    pub token: Option<Token>,
-    pub signed: SignedAttempt,
+/// A request that the transaction's sender has signed for this validator.
+#[derive(Debug)]
+pub(crate) struct CheckedVoteRequest {
+    pub claim: Vote,
+    /// Whether f + 1 validators have voted for `claim`.
+    pub has_witnesses: bool,
+    pub transaction: Verified<Transaction>,
 }
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub(crate) enum CheckedAdmission {
     /// The certificate is about the header.
-    New(Header, Verified<Certificate<Vote>>),
+    New(Header, Verified<AdmissionCertificate>),
     /// The replica already holds an admission of this transaction.
     Held(TransactionId),
 }
 
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub(crate) enum RoundInput {
     Store(StoreInput),
-    Admission(AdmissionInput),
     Sealing(SealingInput),
     Decision(DecisionInput),
 }
@@ -96,32 +98,9 @@ pub(crate) enum StoreInput {
 }
 
 #[derive(Debug)]
-pub(crate) enum AdmissionInput {
-    /// The transaction's sender signed this attempt, which names the peer as its gateway.
-    Attempt(AttemptId, TransactionId, Verified<Transaction>),
-    /// The holder of the key signed this attempt, which names the peer as its gateway.
-    ShortAttempt(AttemptId, TransactionId, PublicKey),
-    AttemptRequest(Vote),
-    Vote(Verified<Signed<Vote>>),
-    Decline(Vote, CheckedDecline),
-    Admission(CheckedAdmission),
-    Ack(Verified<Signed<Ack>>),
-    Pending(IdSet),
-}
-
-#[derive(Debug)]
-pub(crate) enum CheckedDecline {
-    Late,
-    /// The headers of the evidence that are valid in this round.
-    SubmissionLimit(Vec<Verified<SignedHeader>>),
-    Overloaded,
-}
-
-#[derive(Debug)]
 pub(crate) enum SealingInput {
-    Drained,
     Reopened,
-    Announcement(IdSet),
+    Announcement(Digest),
     Closed(Verified<Signed<Closed>>),
     ClosedCertificate(Verified<Certificate<Closed>>),
     Manifest(Verified<Signed<Manifest>>),

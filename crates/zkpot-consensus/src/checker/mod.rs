@@ -17,19 +17,18 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zkpot_ledger::{
-    DirectRequest, Goal, Round, RoundContext, SignatureScheme, SignedAttempt, SignedDigest,
-    Transaction,
+    DirectRequest, PublicKey, Round, RoundContext, SignatureScheme, SignedDigest, Transaction,
 };
 
 use self::cache::CachingScheme;
 pub(crate) use self::input::{
-    AdmissionInput, AttemptRequest, CheckedAdmission, CheckedDecline, CheckedProposal,
-    DecisionInput, Input, Request, RoundInput, SealingInput, StoreInput, VerifiedBallot,
-    VerifiedBallotCertificate,
+    CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, Input, Request,
+    RoundInput, SealingInput, StoreInput, VerifiedBallot,
 };
 pub(crate) use self::round::RoundChecker;
-use crate::backfill::MAX_TRANSACTIONS_PER_REQUEST;
-use crate::{Event, Message, Refusal};
+use crate::event::{Event, Requester};
+use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message, RoundMessage};
+use crate::refusal::Refusal;
 
 /// Checks the events of one replica. Clones share their state.
 #[derive(Clone, Debug)]
@@ -37,7 +36,7 @@ pub struct Checker {
     scheme: Arc<CachingScheme>,
     /// The replica's open rounds.
     rounds: Arc<Mutex<BTreeMap<Round, Arc<RoundChecker>>>>,
-    max_transactions_per_sender: usize,
+    own_key: PublicKey,
 }
 
 /// An [`Event`] that has passed the [`Checker`].
@@ -52,12 +51,9 @@ impl CheckedEvent {
 }
 
 impl Checker {
-    pub(crate) fn new(
-        scheme: &'static dyn SignatureScheme,
-        max_transactions_per_sender: usize,
-    ) -> Self {
+    pub(crate) fn new(scheme: &'static dyn SignatureScheme, own_key: PublicKey) -> Self {
         let scheme = Arc::new(CachingScheme::new(scheme));
-        Self { scheme, rounds: Arc::default(), max_transactions_per_sender }
+        Self { scheme, rounds: Arc::default(), own_key }
     }
 
     /// Returns one result for each of `events`, in the same order.
@@ -96,7 +92,7 @@ impl Checker {
     /// Starts to check the round of `rules`, and stops checking the one that it replaces.
     pub(crate) fn open_round(&self, rules: Arc<RoundContext>) -> Arc<RoundChecker> {
         let (number, scheme) = (rules.get_round(), Arc::clone(&self.scheme));
-        let round = Arc::new(RoundChecker::new(rules, scheme, self.max_transactions_per_sender));
+        let round = Arc::new(RoundChecker::new(rules, scheme, self.own_key));
         let mut rounds = self.rounds.lock();
         rounds.retain(|other, _| other + 1 >= number);
         rounds.insert(number, Arc::clone(&round));
@@ -112,33 +108,22 @@ impl Checker {
     fn check_in_round(&self, event: Event, open_round: Option<&RoundChecker>) -> Input {
         let round = event.get_round().unwrap_or_default();
         let get_checker = || open_round.ok_or(Refusal::RoundNotOpen { round });
-        let check_attempt = |goal, token, signed: SignedAttempt, transaction| {
-            let transaction =
-                get_checker().and_then(|checker| Ok(checker.check_attempt(signed, transaction)?));
-            Request::Attempt(AttemptRequest { goal, token, signed }, transaction)
-        };
         match event {
-            Event::Submit { request_id, attempt, transaction } => {
-                let id = transaction.get_header().compute_id();
-                Input::Request(
-                    request_id,
-                    round,
-                    id,
-                    check_attempt(Goal::Receipt, None, attempt, transaction),
-                )
-            }
-            Event::Direct { request_id, request } => {
+            Event::Request { request_id, request, stream_id } => {
                 let id = request.get_transaction_id();
                 let request = match request {
-                    DirectRequest::Attempt { goal, token, attempt, transaction } => {
-                        check_attempt(goal, Some(token), attempt, transaction)
-                    }
-                    DirectRequest::Poll { goal, token, .. } => Request::Poll(goal, token),
+                    DirectRequest::Vote(request) => Request::Vote(
+                        get_checker().and_then(|checker| checker.check_vote_request(request)),
+                    ),
                     DirectRequest::Admission(admission) => Request::Admission(
                         get_checker().and_then(|checker| Ok(checker.check_admission(admission)?)),
                     ),
+                    DirectRequest::Intent(intent) => Request::Intent(
+                        get_checker().and_then(|checker| checker.check_intent(intent)),
+                    ),
+                    DirectRequest::Poll(_) => Request::Poll,
                 };
-                Input::Request(request_id, round, id, request)
+                Input::Request(Requester { request_id, stream_id }, round, id, request)
             }
             Event::Message(peer, Message::Round(_, message)) => Input::Round(
                 peer,
@@ -160,10 +145,9 @@ impl Checker {
 
 /// Returns whether the signatures in `event` are the votes of admission certificates.
 fn has_admission_votes(event: &Event) -> bool {
-    use crate::RoundMessage::{Admission, Admissions};
     matches!(
         event,
-        Event::Direct { request: DirectRequest::Admission(_), .. }
-            | Event::Message(_, Message::Round(_, Admission(_) | Admissions(_)))
+        Event::Request { request: DirectRequest::Admission(_), .. }
+            | Event::Message(_, Message::Round(_, RoundMessage::Admissions(_)))
     )
 }

@@ -4,29 +4,29 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
     Admission, Certificate, CertificateError, Claim, Committee, Digest, DirectRequest, FinalRecord,
-    HeaderError, PublicKey, RoundContext, SignatureScheme, Signed, SignedAttempt, SignedDigest,
-    SignedHeader, Transaction, TransactionId, Verified,
+    HeaderError, PublicKey, RoundContext, SignatureScheme, Signed, SignedDigest, SignedHeader,
+    SignedIntent, Threshold, TransactionId, Verified, VoteRequest, VoteSignature,
 };
 
 use super::cache::{CachingScheme, GENERATION_SIZE};
-use super::{
-    AdmissionInput, CheckedAdmission, CheckedDecline, CheckedProposal, DecisionInput, RoundInput,
-    SealingInput, StoreInput, VerifiedBallot, VerifiedBallotCertificate,
+use super::input::{
+    CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, RoundInput, SealingInput,
+    StoreInput, VerifiedBallot, VerifiedBallotCertificate,
 };
 use crate::context::InvalidMessage;
-use crate::round::MAX_ADMISSIONS_PER_REQUEST;
-use crate::{
-    BallotCertificate, DeclineReason, Event, Message, Proposal, RoundMessage, SignedBallot,
+use crate::event::Event;
+use crate::message::{
+    BallotCertificate, MAX_ADMISSIONS_PER_REQUEST, Message, Proposal, RoundMessage, SignedBallot,
 };
+use crate::refusal::Refusal;
 
 #[derive(Debug)]
 pub(crate) struct RoundChecker {
     rules: Arc<RoundContext>,
     scheme: Arc<CachingScheme>,
-    max_transactions_per_sender: usize,
+    own_key: PublicKey,
     /// The transactions whose further admission certificates need no check.
     admitted_ids: Mutex<BTreeSet<TransactionId>>,
 }
@@ -35,9 +35,9 @@ impl RoundChecker {
     pub(super) fn new(
         rules: Arc<RoundContext>,
         scheme: Arc<CachingScheme>,
-        max_transactions_per_sender: usize,
+        own_key: PublicKey,
     ) -> Self {
-        Self { rules, scheme, max_transactions_per_sender, admitted_ids: Mutex::default() }
+        Self { rules, scheme, own_key, admitted_ids: Mutex::default() }
     }
 
     /// Notes that the replica holds an admission of `id`.
@@ -49,19 +49,14 @@ impl RoundChecker {
     /// verified by that check.
     pub(super) fn list_signatures(&self, event: &Event) -> Vec<SignedDigest> {
         match event {
-            Event::Submit { attempt, transaction, .. }
-            | Event::Direct {
-                request: DirectRequest::Attempt { attempt, transaction, .. }, ..
+            Event::Request { request: DirectRequest::Vote(request), .. } => {
+                list_sender_signatures(request).into()
             }
-            | Event::Message(_, Message::Round(_, RoundMessage::Attempt(attempt, transaction))) => {
-                list_sender_signatures(attempt, transaction).into()
-            }
-            Event::Message(_, Message::Round(_, RoundMessage::ShortAttempt(attempt, sender))) => {
-                vec![attempt.extract_signature(*sender)]
-            }
-            Event::Direct { request: DirectRequest::Admission(admission), .. }
-            | Event::Message(_, Message::Round(_, RoundMessage::Admission(admission))) => {
+            Event::Request { request: DirectRequest::Admission(admission), .. } => {
                 self.list_votes(admission)
+            }
+            Event::Request { request: DirectRequest::Intent(intent), .. } => {
+                vec![intent.extract_signature()]
             }
             Event::Message(_, Message::Round(_, RoundMessage::Admissions(admissions))) => {
                 let admissions = admissions.iter().take(MAX_ADMISSIONS_PER_REQUEST);
@@ -91,7 +86,7 @@ impl RoundChecker {
         peer: PublicKey,
         message: RoundMessage,
     ) -> Result<RoundInput, InvalidMessage> {
-        use RoundInput::{Admission, Decision, Sealing, Store};
+        use RoundInput::{Decision, Sealing, Store};
         Ok(match message {
             RoundMessage::IdSetRequest(hash) => Store(StoreInput::IdSetRequest(hash)),
             RoundMessage::IdSet(ids) => Store(StoreInput::IdSet(ids)),
@@ -108,44 +103,8 @@ impl RoundChecker {
                 return Err(InvalidMessage::NotInCommittee);
             }
             RoundMessage::Inventory(ids) => Store(StoreInput::Inventory(ids)),
-            RoundMessage::Attempt(signed @ SignedAttempt { attempt, .. }, transaction) => {
-                // Rule A6 [M]: the vote goes to the peer, which must be the attempt's gateway.
-                InvalidMessage::check_sender(peer, attempt.gateway)?;
-                // Rule A5 [M]: the gateway's checks are not trusted.
-                let transaction = self.check_attempt(signed, transaction)?;
-                Admission(AdmissionInput::Attempt(
-                    attempt.compute_id(),
-                    attempt.transaction_id,
-                    transaction,
-                ))
-            }
-            RoundMessage::ShortAttempt(signed @ SignedAttempt { attempt, .. }, sender) => {
-                InvalidMessage::check_sender(peer, attempt.gateway)?;
-                signed.verify(attempt.transaction_id, &sender, &*self.scheme)?;
-                Admission(AdmissionInput::ShortAttempt(
-                    attempt.compute_id(),
-                    attempt.transaction_id,
-                    sender,
-                ))
-            }
-            RoundMessage::AttemptRequest(transaction_id, attempt_id) => {
-                Admission(AdmissionInput::AttemptRequest(Vote { transaction_id, attempt_id }))
-            }
-            RoundMessage::Vote(vote) => {
-                Admission(AdmissionInput::Vote(self.check_signed(peer, vote)?))
-            }
-            RoundMessage::Decline(transaction_id, attempt_id, reason) => {
-                let vote = Vote { transaction_id, attempt_id };
-                Admission(AdmissionInput::Decline(vote, self.check_decline(reason)))
-            }
-            RoundMessage::Admission(admission) => {
-                Admission(AdmissionInput::Admission(self.check_admission(admission)?))
-            }
-            RoundMessage::Ack(ack) => Admission(AdmissionInput::Ack(self.check_signed(peer, ack)?)),
-            RoundMessage::Pending(ids) => Admission(AdmissionInput::Pending(ids)),
-            RoundMessage::Drained => Sealing(SealingInput::Drained),
             RoundMessage::Reopened => Sealing(SealingInput::Reopened),
-            RoundMessage::Announcement(ids) => Sealing(SealingInput::Announcement(ids)),
+            RoundMessage::Announcement(hash) => Sealing(SealingInput::Announcement(hash)),
             RoundMessage::Closed(closed) => {
                 Sealing(SealingInput::Closed(self.check_signed(peer, closed)?))
             }
@@ -168,20 +127,45 @@ impl RoundChecker {
         })
     }
 
-    /// Checks all of `transaction` except its proof, and that its sender signed `attempt` for it.
-    pub(super) fn check_attempt(
+    /// Checks all of `request` except the proof and the time of its arrival (rule A3 [M]).
+    pub(super) fn check_vote_request(
         &self,
-        attempt: SignedAttempt,
-        transaction: Transaction,
-    ) -> Result<Verified<Transaction>, HeaderError> {
-        // These come first, so that an event that has failed a batch always counts as invalid.
-        if !self.scheme.are_all_valid(&list_sender_signatures(&attempt, &transaction)) {
-            return Err(HeaderError::InvalidSignature);
+        request: VoteRequest,
+    ) -> Result<CheckedVoteRequest, Refusal> {
+        self.check_addressed(request.validator, &list_sender_signatures(&request))?;
+        let (claim, witnesses) = (request.compute_attempt().compute_claim(), request.witnesses);
+        let transaction = self.rules.verify_transaction_with(request.transaction, &*self.scheme)?;
+        if !witnesses.is_empty() {
+            // Rule A2 [M]: f witnesses may all be faulty.
+            let (threshold, committee) = (Threshold::OneCorrect, self.rules.get_committee());
+            if !self.scheme.are_all_valid(&VoteSignature::extract_signatures(
+                &witnesses, claim, threshold, committee,
+            )?) {
+                return Err(CertificateError::InvalidSignature.into());
+            }
         }
-        let transaction = self.rules.verify_transaction_with(transaction, &*self.scheme)?;
-        let header = transaction.get_header();
-        attempt.verify(header.compute_id(), &header.sender, &*self.scheme)?;
-        Ok(transaction)
+        Ok(CheckedVoteRequest { claim, has_witnesses: !witnesses.is_empty(), transaction })
+    }
+
+    pub(super) fn check_intent(&self, intent: SignedIntent) -> Result<SignedIntent, Refusal> {
+        self.check_addressed(intent.validator, &[intent.extract_signature()]).map(|()| intent)
+    }
+
+    /// Checks a sender's `signatures`, which name `validator`. They come before any other check, so that
+    /// an event that has failed a batch always counts as invalid.
+    fn check_addressed(
+        &self,
+        validator: PublicKey,
+        signatures: &[SignedDigest],
+    ) -> Result<(), Refusal> {
+        if !self.scheme.are_all_valid(signatures) {
+            return Err(HeaderError::InvalidSignature.into());
+        }
+        // Rule A1 [M]: a faulty validator must not collect votes with the request that it received.
+        if validator != self.own_key {
+            return Err(Refusal::WrongValidator { expected: self.own_key, actual: validator });
+        }
+        Ok(())
     }
 
     pub(super) fn check_admission(
@@ -195,7 +179,10 @@ impl RoundChecker {
         if self.admitted_ids.lock().contains(&id) {
             return Ok(CheckedAdmission::Held(id));
         }
-        Ok(CheckedAdmission::New(header, self.check_certificate(certificate)?))
+        Ok(CheckedAdmission::New(
+            header,
+            certificate.verify(self.rules.get_committee(), &*self.scheme)?,
+        ))
     }
 
     /// Checks that `signed` is a valid claim of `signer` about this round.
@@ -241,18 +228,6 @@ impl RoundChecker {
         certificate.verify(self.rules.get_committee(), &*self.scheme)
     }
 
-    fn check_decline(&self, reason: DeclineReason) -> CheckedDecline {
-        match reason {
-            DeclineReason::Late => CheckedDecline::Late,
-            DeclineReason::Overloaded => CheckedDecline::Overloaded,
-            DeclineReason::SubmissionLimit(evidence) => {
-                let headers = evidence.into_iter().take(self.max_transactions_per_sender);
-                let headers = headers.map_while(|header| self.rules.verify_header(header).ok());
-                CheckedDecline::SubmissionLimit(headers.collect())
-            }
-        }
-    }
-
     fn check_proposal(&self, proposal: Proposal) -> Result<CheckedProposal, CertificateError> {
         let manifests = match proposal {
             Proposal::Notarized(record_hash) => return Ok(CheckedProposal::Notarized(record_hash)),
@@ -270,7 +245,7 @@ impl RoundChecker {
         if self.admitted_ids.lock().contains(&certificate.claim.transaction_id) {
             return Vec::new();
         }
-        self.rules.get_committee().extract_signatures(certificate).unwrap_or_default()
+        certificate.extract_signatures(self.rules.get_committee()).unwrap_or_default()
     }
 
     /// Returns the signature of a message that is its sender's own claim. The other certificates
@@ -279,8 +254,6 @@ impl RoundChecker {
         use SignedBallot::{Finalize, Notarize, Nullify};
         let committee = self.rules.get_committee();
         match message {
-            RoundMessage::Vote(signed) => committee.extract_signature(signed).ok(),
-            RoundMessage::Ack(signed) => committee.extract_signature(signed).ok(),
             RoundMessage::Closed(signed) => committee.extract_signature(signed).ok(),
             RoundMessage::Manifest(signed) => committee.extract_signature(signed).ok(),
             RoundMessage::Ballot(Notarize(signed)) => committee.extract_signature(signed).ok(),
@@ -291,8 +264,8 @@ impl RoundChecker {
     }
 }
 
-fn list_sender_signatures(attempt: &SignedAttempt, transaction: &Transaction) -> [SignedDigest; 2] {
-    let SignedHeader { ref header, signature } = transaction.signed_header;
+fn list_sender_signatures(request: &VoteRequest) -> [SignedDigest; 2] {
+    let SignedHeader { ref header, signature } = request.transaction.signed_header;
     let (digest, key) = (Digest(header.compute_id().0), header.sender);
-    [SignedDigest { digest, key, signature }, attempt.extract_signature(key)]
+    [SignedDigest { digest, key, signature }, request.extract_signature()]
 }

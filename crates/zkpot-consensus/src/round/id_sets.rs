@@ -11,9 +11,8 @@ use zkpot_ledger::{Digest, PublicKey, Round, TransactionId};
 
 use super::store::Admissions;
 use crate::context::{Context, InvalidMessage};
-use crate::{IdSet, Message, RoundMessage};
-
-pub(crate) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
+use crate::id_set::IdSet;
+use crate::message::{MAX_ADMISSIONS_PER_REQUEST, Message, RoundMessage};
 
 /// Why a peer referred to an id set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,11 +133,6 @@ impl IdSets {
         Some(id_sets.into_iter().flat_map(IdSet::as_slice).copied().collect())
     }
 
-    /// Returns the first set of the claim under `key`, whether or not it is complete.
-    pub fn get_claimed_ids(&self, key: (PublicKey, Purpose)) -> Option<&IdSet> {
-        self.entries.get(self.claims.get(&key)?.hashes.first()?)?.ids.as_ref()
-    }
-
     /// Returns whether every set that is claimed under `key` is complete.
     pub fn is_claim_complete(&self, key: (PublicKey, Purpose)) -> bool {
         let mut hashes = self.claims.get(&key).into_iter().flat_map(|claim| &claim.hashes);
@@ -199,6 +193,16 @@ impl IdSets {
             self.entries.entry(hash).or_default().set_ids(ids);
         }
         Ok(hashes)
+    }
+
+    /// Keeps the own set `ids`, so as to serve it, under the claim `key`. Returns its hash.
+    pub fn claim_admitted_ids(&mut self, key: (PublicKey, Purpose), ids: IdSet) -> Digest {
+        let hash = ids.compute_hash();
+        self.claim_hashes(key, key.0, vec![hash]);
+        let entry = self.entries.entry(hash).or_default();
+        entry.admitted_count = ids.as_slice().len();
+        entry.set_ids(ids);
+        hash
     }
 
     pub fn handle_id_set(&mut self, ids: IdSet) -> Result<(), InvalidMessage> {

@@ -6,7 +6,7 @@
 //! | Machine | Rules | Reads |
 //! | --- | --- | --- |
 //! | [`Admitter`] | A | whether the round is closed or sealed |
-//! | [`Sealer`] | S | the admitter's [`DrainStatus`](sealing::DrainStatus) |
+//! | [`Sealer`] | S | the admitter's [`PendingWork`](sealing::PendingWork) |
 //! | [`Decider`] | C | the manifests |
 
 mod admission;
@@ -22,20 +22,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{LedgerState, PublicKey, RoundContext, TransactionId};
+use zkpot_ledger::{LedgerState, PublicKey, RoundContext, SignedIntent, TransactionId};
 
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
-pub(crate) use self::id_sets::MAX_ADMISSIONS_PER_REQUEST;
 use self::scope::RoundScope;
 use self::sealing::{ClosingLimit, Sealer};
 use self::store::RoundStore;
 pub(crate) use self::window::OpenRounds;
-use crate::checker::{Request, RoundInput, StoreInput};
+use crate::checker::{CheckedAdmission, CheckedVoteRequest, RoundInput, StoreInput};
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
+use crate::event::Requester;
 use crate::{
-    IdSet, JournalEntry, Phase, Refusal, RequestId, RoundMessage, RoundStatus, Timestamp, Verdict,
+    IdSet, JournalEntry, Phase, Refusal, Response, RoundMessage, RoundStatus, Timestamp, Verdict,
 };
 
 pub(crate) struct OpenRound {
@@ -71,8 +71,12 @@ impl OpenRound {
     }
 
     pub fn is_awaiting_request(&self, arrival: Timestamp, context: &Context) -> bool {
-        self.sealer.is_closing() && self.sealer.is_on_time(arrival, &self.scope, context)
-            || self.admitter.has_deferred_attempts() && self.scope.is_within_skew(arrival, context)
+        self.sealer.is_awaiting_request(
+            arrival,
+            self.admitter.get_pending_work(),
+            &self.scope,
+            context,
+        )
     }
 
     pub fn get_status(&self, ledger: &LedgerState) -> RoundStatus {
@@ -92,7 +96,7 @@ impl OpenRound {
             deadline_ms: scope.get_deadline_ms(),
             is_member: scope.is_in_committee(),
             admitted_count: self.store.get_admissions().len(),
-            in_flight_count: self.admitter.count_own_transactions(),
+            in_flight_count: self.admitter.count_waiting_transactions(),
             phase,
         }
     }
@@ -104,22 +108,42 @@ impl OpenRound {
     }
 
     /// Responds to a client now or later, unless the result is a refusal.
-    pub fn handle_request(
+    pub fn handle_vote_request(
         &mut self,
-        (request_id, id): (RequestId, TransactionId),
-        request: Request,
+        requester: Requester,
+        request: Result<CheckedVoteRequest, Refusal>,
         arrival: Timestamp,
         context: &mut Context,
     ) -> Result<(), Refusal> {
+        self.scope.check_member()?;
         let (admitter, mut round) = self.borrow_admitter(context);
-        admitter.handle_request((request_id, id), request, arrival, &mut round)
+        admitter.handle_vote_request(requester, request?, arrival, &mut round)
+    }
+
+    /// Stores a client's `admission`, and returns the response that may follow its write.
+    pub fn ack_admission(
+        &mut self,
+        requester: Requester,
+        admission: Result<CheckedAdmission, Refusal>,
+        context: &mut Context,
+    ) -> Result<Response, Refusal> {
+        self.scope.check_member()?;
+        let (admitter, mut round) = self.borrow_admitter(context);
+        Ok(admitter.ack_admission(requester, admission?, &mut round))
+    }
+
+    pub fn handle_intent(&mut self, intent: &SignedIntent, context: &Context) {
+        self.admitter.handle_intent(intent, context.clock.get_time());
+    }
+
+    pub fn handle_vote_sent(&mut self, id: TransactionId, context: &Context) {
+        self.admitter.handle_vote_sent(id, context.clock.get_time());
     }
 
     pub fn handle_input(
         &mut self,
         peer: PublicKey,
         input: RoundInput,
-        arrival: Timestamp,
         context: &mut Context,
     ) -> Result<(), InvalidMessage> {
         let Self { scope, store, .. } = self;
@@ -135,15 +159,11 @@ impl OpenRound {
             RoundInput::Store(StoreInput::Admissions(admissions)) => {
                 let (admitter, mut round) = self.borrow_admitter(context);
                 for admission in admissions {
-                    admitter.store_admission(admission, &mut round);
+                    admitter.store_admission(admission, None, &mut round);
                 }
             }
-            RoundInput::Admission(input) => {
-                let (admitter, mut round) = self.borrow_admitter(context);
-                admitter.handle_input(peer, input, arrival, &mut round);
-            }
             RoundInput::Sealing(input) => {
-                self.sealer.handle_input(peer, input, store, scope, context)?
+                self.sealer.handle_input(peer, input, store, scope, context)
             }
             RoundInput::Decision(input) => {
                 self.decider.handle_input(peer, input, store, scope, context)
@@ -155,7 +175,8 @@ impl OpenRound {
     /// Handles a verdict. The write of a valid transaction has been issued.
     pub fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict, context: &mut Context) {
         if verdict == Verdict::Valid {
-            self.store.stored_transactions.insert(id);
+            self.store.stored_ids.insert(id);
+            self.store.verified_ids.insert(id);
         }
         let (admitter, mut round) = self.borrow_admitter(context);
         admitter.handle_verdict(id, verdict, &mut round);
@@ -179,25 +200,28 @@ impl OpenRound {
             self.lagging_validators.insert(peer);
             return;
         }
-        let (admitter, mut round) = self.borrow_admitter(context);
-        admitter.resend_requests(peer, &mut round);
         self.store.send_inventory(peer, &self.scope, context);
         // An earlier run of this process may have closed the round by a wrong clock (rule S1).
-        if self.scope.can_sign(context) && !self.sealer.is_deadline_passed() {
+        if self.scope.can_sign(context) && self.sealer.is_admitting() {
             self.scope.send_message(&[peer], RoundMessage::Reopened, context);
         }
         self.resend_closing_state(&[peer], context);
     }
 
-    /// Ends the round once it is final, and returns the ids of its stored transactions.
+    /// Ends the round once it is final, and returns the ids of its stored transactions and of its
+    /// verified ones.
     pub fn close_round(
         mut self,
         recorded_ids: &IdSet,
         context: &mut Context,
-    ) -> BTreeSet<TransactionId> {
-        let (admitter, mut round) = self.borrow_admitter(context);
-        admitter.handle_record(recorded_ids, &mut round);
-        self.store.stored_transactions
+    ) -> [BTreeSet<TransactionId>; 2] {
+        let round = self.scope.get_round();
+        let get_response = |id: &TransactionId| match recorded_ids.contains(id) {
+            true => Response::RoundFinal(round),
+            false => Response::Refused(Refusal::Sealed { round }),
+        };
+        self.admitter.end_requests(get_response, context);
+        [self.store.stored_ids, self.store.verified_ids]
     }
 
     /// Loads what this validator wrote before it stopped.
@@ -226,16 +250,13 @@ impl OpenRound {
     fn advance_to_manifest(&mut self, limit: ClosingLimit, context: &mut Context) {
         self.store.update_progress();
         if self.scope.can_sign(context) {
-            self.sealer.update_deadline(limit, &self.scope, context);
-            self.advance_admitter(context);
-            if self.sealer.is_closing() {
-                let status = self.admitter.take_drain_status(&self.sealer, &self.scope, context);
-                self.sealer.advance_sealing(status, &mut self.store, &self.scope, context);
-                // Sealing ends the own attempts that have no certificate.
-                self.advance_admitter(context);
-            }
-            if !self.sealer.is_sealed() {
-                self.store.rotate_inventory(&self.scope, context);
+            let Self { scope, store, admitter, sealer, .. } = self;
+            sealer.advance_sealing(limit, admitter.get_pending_work(), store, scope, context);
+            if sealer.is_sealed() {
+                let refusal = Refusal::Sealed { round: scope.get_round() };
+                admitter.end_requests(|_| Response::Refused(refusal.clone()), context);
+            } else {
+                store.rotate_inventory(scope, context);
             }
         }
         let view = self.decider.ballots.get_current_view();
@@ -251,15 +272,11 @@ impl OpenRound {
         }
     }
 
-    fn advance_admitter(&mut self, context: &mut Context) {
-        let (admitter, mut round) = self.borrow_admitter(context);
-        admitter.advance_admission(&mut round);
-    }
-
     /// Sends what this validator holds of the round's sealing and agreement.
     fn resend_closing_state(&self, recipients: &[PublicKey], context: &mut Context) {
         if self.scope.is_in_committee() {
-            for message in self.sealer.list_messages().chain(self.decider.list_messages()) {
+            let messages = self.sealer.list_messages(&self.scope, context);
+            for message in messages.into_iter().chain(self.decider.list_messages()) {
                 self.scope.send_when_durable(recipients, message, context);
             }
         }

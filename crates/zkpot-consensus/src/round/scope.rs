@@ -1,16 +1,15 @@
 //! The facts of one open round that never change, and its outputs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use zkpot_ledger::{
-    Claim, Committee, PublicKey, QuorumCollector, Round, RoundContext, TransactionId,
-};
+use zkpot_ledger::{Committee, PublicKey, Round, RoundContext};
 
 use crate::checker::RoundChecker;
-use crate::clock::convert_to_ms;
 use crate::context::Context;
-use crate::{IdSet, JournalEntry, Message, Refusal, RoundMessage, Timestamp, TrafficClass, Write};
+use crate::message::{Message, RoundMessage};
+use crate::refusal::Refusal;
+use crate::storage::{JournalEntry, Write};
+use crate::timestamp::{Timestamp, convert_to_ms};
 
 pub(crate) struct RoundScope {
     pub rules: Arc<RoundContext>,
@@ -48,15 +47,7 @@ impl RoundScope {
         self.rules.get_deadline_ms()
     }
 
-    pub fn get_round_duration(&self) -> Duration {
-        Duration::from_millis(self.rules.get_configuration().timing.round_duration_ms)
-    }
-
-    pub fn get_drain_timeout(&self, context: &Context) -> Duration {
-        context.parameters.min_drain_timeout.max(self.get_round_duration() / 10)
-    }
-
-    /// Returns whether `arrival` precedes the deadline plus `max_clock_skew` (rule A4).
+    /// Returns whether `arrival` precedes the deadline plus `max_clock_skew` (rule A2).
     pub fn is_within_skew(&self, arrival: Timestamp, context: &Context) -> bool {
         let skew_ms = convert_to_ms(context.parameters.max_clock_skew);
         context.clock.remove_jump(arrival).wall_ms < self.get_deadline_ms().saturating_add(skew_ms)
@@ -64,6 +55,10 @@ impl RoundScope {
 
     pub fn is_in_committee(&self) -> bool {
         self.peers.len() < self.validators.len()
+    }
+
+    pub fn check_member(&self) -> Result<(), Refusal> {
+        self.is_in_committee().then_some(()).ok_or(Refusal::NotMember { round: self.get_round() })
     }
 
     pub fn can_sign(&self, context: &Context) -> bool {
@@ -121,23 +116,7 @@ impl RoundScope {
         context.effects.queue_write(Write::Journal(self.get_round(), entry));
     }
 
-    /// Returns whether `collector` holds a claim of the validator `key`.
-    pub fn has_signed<C: Claim>(&self, collector: &QuorumCollector<C>, key: &PublicKey) -> bool {
-        self.get_committee()
-            .find_index(key)
-            .is_some_and(|index| collector.get_claim(index).is_some())
-    }
-
     pub fn count_validators(&self, is_counted: impl Fn(&PublicKey) -> bool) -> usize {
         self.validators.iter().filter(|key| is_counted(key)).count()
     }
-}
-
-/// The most ids in one control message. The length of one more id is left for the message's tags.
-pub(super) const MAX_IDS_PER_MESSAGE: usize =
-    TrafficClass::Control.get_max_message_length() / size_of::<TransactionId>() - 1;
-
-/// Splits `ids` into sets that fit a control message.
-pub(super) fn split_ids(ids: &[TransactionId]) -> impl Iterator<Item = IdSet> {
-    ids.chunks(MAX_IDS_PER_MESSAGE).map(|chunk| chunk.iter().copied().collect())
 }

@@ -16,11 +16,13 @@ pub(super) type Admissions = BTreeMap<TransactionId, Admission>;
 
 pub(super) struct RoundStore {
     pub id_sets: IdSets,
-    /// The transactions that are verified, and whose writes have been issued.
-    pub stored_transactions: BTreeSet<TransactionId>,
+    /// The transactions whose writes have been issued.
+    pub stored_ids: BTreeSet<TransactionId>,
+    /// Those of them that this run of the process has verified.
+    pub verified_ids: BTreeSet<TransactionId>,
     /// The transactions whose admission certificates are held. Each is in the journal.
     admissions: Admissions,
-    /// Admissions whose transactions are not stored, and which the backfill has yet to hear of.
+    /// Admissions whose transactions are not verified, and which the backfill has yet to hear of.
     new_missing_ids: Vec<TransactionId>,
     /// How many inventories have been due, and when the next one is.
     inventory_schedule: (usize, Duration),
@@ -30,13 +32,14 @@ pub(super) struct RoundStore {
 
 impl RoundStore {
     pub fn new(scope: &RoundScope, context: &Context) -> Self {
-        // Rule A11: a bank has one limit for submissions and one for registrations.
+        // Rule A8: a bank has one limit for submissions and one for registrations.
         let limit_count =
             2 * scope.rules.get_configuration().get_member_count() + scope.validators.len();
         let own_index = scope.get_committee().find_index(&context.own_key).unwrap_or_default();
         Self {
             id_sets: IdSets::new(limit_count * context.parameters.max_transactions_per_sender),
-            stored_transactions: BTreeSet::new(),
+            stored_ids: BTreeSet::new(),
+            verified_ids: BTreeSet::new(),
             admissions: Admissions::new(),
             new_missing_ids: Vec::new(),
             inventory_schedule: (own_index.into(), Duration::ZERO),
@@ -63,7 +66,7 @@ impl RoundStore {
     /// Keeps an admission that is in the journal, or whose write has been issued.
     pub fn insert_admission(&mut self, admission: Admission, scope: &RoundScope) {
         let id = admission.certificate.claim.transaction_id;
-        if !self.stored_transactions.contains(&id) {
+        if !self.verified_ids.contains(&id) {
             self.new_missing_ids.push(id);
         }
         self.admissions.insert(id, admission);

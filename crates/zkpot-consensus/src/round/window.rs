@@ -9,8 +9,8 @@ use zkpot_ledger::{ChainId, FinalRecord, LedgerState, PublicKey, Round, Transact
 use super::OpenRound;
 use super::sealing::ClosingLimit;
 use crate::backfill::Backfill;
-use crate::clock::convert_to_ms;
 use crate::context::Context;
+use crate::timestamp::convert_to_ms;
 use crate::{JournalEntry, RoundSummary};
 
 pub(crate) struct OpenRounds {
@@ -64,7 +64,7 @@ impl OpenRounds {
         context: &mut Context,
     ) {
         for (round, id) in stored_transactions {
-            self.get_mut(round).map(|round| round.store.stored_transactions.insert(id));
+            self.get_mut(round).map(|round| round.store.stored_ids.insert(id));
         }
         for (round, entry) in journal {
             match self.get_mut(round) {

@@ -1,0 +1,131 @@
+//! What each sender has shown in one round: which transactions were on time (rules A1 and A2), and
+//! how much work it has caused (rule A8).
+
+use std::collections::BTreeMap;
+
+use zkpot_ledger::{BodyKind, Header, PublicKey, TransactionId};
+
+use crate::checker::CheckedVoteRequest;
+use crate::context::Context;
+use crate::event::Priority;
+use crate::refusal::Refusal;
+use crate::round::scope::RoundScope;
+use crate::round::sealing::Sealer;
+use crate::timestamp::Timestamp;
+
+/// A sender's transactions after this many in one round are demoted.
+const UNDEMOTED_TRANSACTION_COUNT: usize = 2;
+/// The most transactions of one sender whose arrival is remembered, accepted or not.
+const MAX_SEEN_COUNT: usize = 64;
+
+/// A sender has a separate limit for each kind of transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SenderKey {
+    pub key: PublicKey,
+    pub kind: BodyKind,
+}
+
+impl From<&Header> for SenderKey {
+    fn from(header: &Header) -> Self {
+        Self { key: header.sender, kind: header.body.get_kind() }
+    }
+}
+
+/// When a transaction's first request arrived, from the earliest to the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Punctuality {
+    OnTime,
+    /// After the deadline, by less than `max_clock_skew`.
+    WithinSkew,
+    Late,
+}
+
+#[derive(Debug, Default)]
+struct Sender {
+    seen_ids: Vec<(TransactionId, Punctuality)>,
+    accepted_ids: Vec<TransactionId>,
+    has_sent_invalid_proof: bool,
+}
+
+impl Sender {
+    /// Records an arrival of the transaction `id`, and returns the earliest one.
+    fn record_arrival(&mut self, id: TransactionId, punctuality: Punctuality) -> Punctuality {
+        if let Some((_, earliest)) = self.seen_ids.iter_mut().find(|(other, _)| *other == id) {
+            *earliest = punctuality.min(*earliest);
+            return *earliest;
+        }
+        if self.seen_ids.len() < MAX_SEEN_COUNT {
+            self.seen_ids.push((id, punctuality));
+        }
+        punctuality
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Senders(BTreeMap<SenderKey, Sender>);
+
+impl Senders {
+    pub fn count_buffered_items(&self) -> usize {
+        self.0.values().map(|sender| sender.seen_ids.len()).sum()
+    }
+
+    /// Refuses a transaction that is not on time. The arrival counts even if something else refuses
+    /// the request, so that the bank can repeat it after the deadline.
+    pub fn check_punctuality(
+        &mut self,
+        request: &CheckedVoteRequest,
+        arrival: Timestamp,
+        sealer: &Sealer,
+        scope: &RoundScope,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let (round, deadline_ms) = (scope.get_round(), scope.get_deadline_ms());
+        // Rule A1 [M]: the time of arrival decides, not the time of processing.
+        let punctuality =
+            match Refusal::check_arrival(arrival, round, scope.rules.get_configuration().timing) {
+                Ok(()) if sealer.is_closed_at(arrival.monotonic) => Punctuality::Late,
+                Ok(()) => Punctuality::OnTime,
+                Err(Refusal::Late { .. }) if scope.is_within_skew(arrival, context) => {
+                    Punctuality::WithinSkew
+                }
+                Err(Refusal::Late { .. }) => Punctuality::Late,
+                Err(refusal) => return Err(refusal),
+            };
+        let sender = self.0.entry(request.transaction.get_header().into()).or_default();
+        match sender.record_arrival(request.claim.transaction_id, punctuality) {
+            Punctuality::OnTime => Ok(()),
+            // Rule A2 [M]: one of the witnesses is correct, but its clock may be far behind.
+            Punctuality::WithinSkew if request.has_witnesses => Ok(()),
+            Punctuality::WithinSkew | Punctuality::Late => {
+                Err(Refusal::Late { round, deadline_ms })
+            }
+        }
+    }
+
+    /// Charges `key` for the new transaction `id`, and returns the priority of its proof (rule A8).
+    pub fn charge_transaction(
+        &mut self,
+        key: SenderKey,
+        id: TransactionId,
+        proof_length: usize,
+        context: &Context,
+    ) -> Result<Priority, Refusal> {
+        let Sender { accepted_ids, has_sent_invalid_proof, .. } = self.0.entry(key).or_default();
+        if accepted_ids.len() >= context.parameters.max_transactions_per_sender {
+            return Err(Refusal::SubmissionLimit);
+        }
+        let is_demoted = *has_sent_invalid_proof
+            || accepted_ids.len() >= UNDEMOTED_TRANSACTION_COUNT
+            || accepted_ids.iter().any(|id| context.verifications.is_pending(id));
+        let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
+        if !context.has_proof_capacity(proof_length, priority) {
+            return Err(Refusal::Overloaded);
+        }
+        accepted_ids.push(id);
+        Ok(priority)
+    }
+
+    pub fn record_invalid_proof(&mut self, key: SenderKey) {
+        self.0.entry(key).or_default().has_sent_invalid_proof = true;
+    }
+}
