@@ -110,7 +110,7 @@ fn draw_honest_requests(scenario: &Scenario, round: Round) -> Vec<ScheduledReque
     let workload = &scenario.workload;
     let mut rng = create_rng(workload.seed, "arrivals", round);
     let shares: Vec<_> = workload.arrivals.iter().map(|arrival| arrival.share).collect();
-    let arrival_indexes = assign_shares(workload.bank_count, &shares, &mut rng);
+    let arrival_indexes = assign_shares(workload.get_submitting_bank_count(), &shares, &mut rng);
     let requests = arrival_indexes.into_iter().enumerate().map(|(bank, index)| {
         let arrival = workload.arrivals[index];
         let key_generation = scenario.get_key_generation(bank, round);
@@ -150,6 +150,7 @@ impl TrafficGenerator<'_> {
             }
             _ => workload.bank_count,
         };
+        let sender_count = sender_count.min(workload.get_submitting_bank_count());
         if sender_count == 0 {
             return Vec::new();
         }

@@ -27,6 +27,8 @@ pub struct Workload {
     pub validator_count: usize,
     #[serde(rename = "banks")]
     pub bank_count: usize,
+    /// The banks with the lowest ids submit, by default all. The others only download holdouts.
+    submitting_banks: Option<usize>,
     #[serde(rename = "rounds")]
     pub last_round: Round,
     pub round_seconds: f64,
@@ -40,6 +42,15 @@ pub struct Workload {
     /// By default `round_trip_ms`.
     bank_round_trip_ms: Option<f64>,
     pub bank_uplink_mbit_s: Option<f64>,
+    /// The rate at which each validator can send to the banks.
+    pub validator_link_mbit_s: Option<f64>,
+    #[serde(default)]
+    pub single_core_validators: Vec<usize>,
+    #[serde(default)]
+    pub connections: Connections,
+    /// Whether a bank with a receipt reads its result after the deadline, as it does by default.
+    read_results: Option<bool>,
+    pub connection_flood: Option<ConnectionFlood>,
     /// How long before its honest submission a bank connects, as it does while it proves.
     #[serde(default)]
     pub connect_ahead_seconds: f64,
@@ -56,6 +67,29 @@ pub struct Workload {
     pub holdout: Option<Holdout>,
     #[serde(default)]
     pub changes: Vec<ChangeSpec>,
+}
+
+/// The connections that carry a bank's honest submissions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Connections {
+    /// Each submission opens its own, as `zkpot submit` does.
+    #[default]
+    New,
+    /// The bank keeps them open during the whole run, as the agent does.
+    Connected,
+}
+
+/// Anonymous connections to one validator, in every round.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConnectionFlood {
+    pub validator: usize,
+    /// Connections per second.
+    pub rate: f64,
+    pub from: f64,
+    pub to: f64,
 }
 
 /// CSV files that replace the generated rows.
@@ -233,9 +267,15 @@ pub struct ChangeSpec {
 }
 
 impl Workload {
-    /// Reads and validates the file at `path`.
-    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+    /// Reads the file at `path`, replaces the keys that `overrides` has, and validates the result.
+    pub fn read_file(path: &Path, overrides: toml::Table) -> anyhow::Result<Self> {
+        // Only this error has a line number.
         let mut workload: Self = zkpot_files::read_toml(path)?;
+        if !overrides.is_empty() {
+            let mut table: toml::Table = zkpot_files::read_toml(path)?;
+            table.extend(overrides);
+            workload = table.try_into().context("--set")?;
+        }
         if let (Some(data), Some(directory)) = (&mut workload.data, path.parent()) {
             data.benchmark = directory.join(&data.benchmark);
             data.training = directory.join(&data.training);
@@ -248,6 +288,14 @@ impl Workload {
     pub fn get_offset_us(&self, round: Round, seconds: f64) -> i64 {
         let round_duration_us = self.get_round_duration_ms() as i64 * 1000;
         round as i64 * round_duration_us + (seconds * 1e6).round() as i64
+    }
+
+    pub fn get_submitting_bank_count(&self) -> usize {
+        self.submitting_banks.unwrap_or(self.bank_count)
+    }
+
+    pub fn should_read_results(&self) -> bool {
+        self.read_results.unwrap_or(true)
     }
 
     pub fn get_round_duration_ms(&self) -> u64 {
@@ -293,6 +341,17 @@ impl Workload {
         let bank_round_trip_ms = self.bank_round_trip_ms.unwrap_or(0.0);
         check_range("bank_round_trip_ms", bank_round_trip_ms, 0.0..=MAX_DELAY_MS)?;
         check_range("bank_uplink_mbit_s", self.bank_uplink_mbit_s.unwrap_or(1.0), 0.01..=1e6)?;
+        let link_mbit_s = self.validator_link_mbit_s.unwrap_or(1.0);
+        check_range("validator_link_mbit_s", link_mbit_s, 0.01..=1e6)?;
+        check_range("submitting_banks", self.get_submitting_bank_count(), 1..=self.bank_count)?;
+        for &index in &self.single_core_validators {
+            check_range("single_core_validators", index, 0..self.get_process_count())?;
+        }
+        if let Some(ConnectionFlood { validator, rate, from, to }) = self.connection_flood {
+            check_range("connection_flood.validator", validator, 0..self.get_process_count())?;
+            check_range("connection_flood.rate", rate, 1.0..=1e6)?;
+            check_window(from, to).context("connection_flood")?;
+        }
         check_range("connect_ahead_seconds", self.connect_ahead_seconds, 0.0..=MAX_SECONDS)?;
         check_range("loss_percent", self.loss_percent, 0.0..100.0)?;
         check_shares("models", self.models.iter().map(|model| model.share))?;
@@ -417,7 +476,8 @@ pub mod tests {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
         for entry in directory.read_dir().unwrap() {
             let path = entry.unwrap().path();
-            assert_eq!(*Workload::read_file(&path).unwrap().name, *path.file_stem().unwrap());
+            let workload = Workload::read_file(&path, toml::Table::new()).unwrap();
+            assert_eq!(*workload.name, *path.file_stem().unwrap());
         }
     }
 

@@ -28,6 +28,7 @@ fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
     assert!(is_success && summary["violations"] == json!([]), "{summary:#}");
     assert_eq!(summary["on_time_count"], 63);
     assert!(summary["receipt_ms"]["p99"].is_f64() && summary["finality_ms"]["max"].is_f64());
+    assert!(summary["result_bytes_per_bank"].is_u64() && summary["last_result_ms"].is_f64());
     for code in ["invalid_proof", "late", "unknown_bank"] {
         assert!(summary["refusals"][code].is_u64(), "no {code} in {summary:#}");
     }
@@ -40,6 +41,29 @@ fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
     std::fs::write(path, file.to_string()).unwrap();
     let (is_success, report) = run_command(&["check", path], directory.path());
     assert!(!is_success && report["violations"][0]["promise"] == "valid_proofs", "{report:#}");
+}
+
+#[test]
+fn fails_a_run_whose_generator_lacks_file_descriptors() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("workload.toml");
+    // 1,000 submissions are in flight at once, with 4 connections each.
+    let workload = "name = 'test'\nseed = 1\nvalidators = 4\nbanks = 2\nrounds = 1\n\
+        round_seconds = 4\nbenchmark_rows = 64\nfeature_count = 4\nround_trip_ms = 500\n\
+        models = [{ hidden = [], share = 1.0 }]\narrivals = [{ share = 1.0, from = -3, to = -3 }]\n\
+        traffic = [{ kind = 'corrupt_proof', count = 1000, from = -2, to = -2 }]";
+    std::fs::write(&path, workload).unwrap();
+    let output = Command::new("sh")
+        .args(["-c", "ulimit -n 1024 && exec \"$@\"", "sh", env!("CARGO_BIN_EXE_zkpot-bench")])
+        .args(["--json", "run", path.to_str().unwrap()])
+        .env("XDG_CACHE_HOME", directory.path())
+        .output()
+        .unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let error = summary["generator_errors"][0].as_str().unwrap_or_default();
+    assert!(error.contains("limit of 1024 file descriptors"), "{summary:#}");
+    assert!(!output.status.success());
 }
 
 #[test]

@@ -4,12 +4,12 @@
 //! the same faults from the workload and the options, and follows its own clock.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::{fmt, fs};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Args;
 use serde::Serialize;
 use tokio::runtime::Builder;
@@ -22,7 +22,6 @@ use super::options::{ClusterOptions, WorkloadOptions};
 use crate::clock::{SECOND_US, get_duration_until};
 use crate::faults::{FaultPlan, Injector, create_launcher};
 use crate::run::get_heal_offset_us;
-use crate::usage::Usage;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -47,8 +46,14 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct Report {
     /// Indexed by validator.
-    usage: BTreeMap<usize, Usage>,
+    usage: BTreeMap<usize, UsageReport>,
     exits: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct UsageReport {
+    cpu_seconds: f64,
+    peak_rss_mib: f64,
 }
 
 impl Arguments {
@@ -84,10 +89,19 @@ impl Arguments {
         let mut supervisor = Supervisor::new(layout, create_launcher(&scenario.workload)?)?;
         let plan = FaultPlan::start(&runtime, &scenario, &genesis);
         let mut injector = Injector::start_validators(plan, &mut supervisor, indexes)?;
+        let address = (self.listen_address, self.cluster.get_usage_port());
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address:?}"))?;
+        injector.get_usage_log().serve_entries(listener);
         injector.inject_faults(&mut supervisor, heal_us, &stop_receiver)?;
         runtime.block_on(lifetime)??;
         let log = injector.finish(&mut supervisor)?;
-        let report = Report { usage: log.usage, exits: log.exits };
+        let usages = log.usage.lock_entries();
+        let usage = usages.iter().map(|(&index, usage)| {
+            let (cpu_seconds, peak_rss_mib) = (usage.get_cpu_seconds(), usage.peak_rss_mib);
+            (index, UsageReport { cpu_seconds, peak_rss_mib })
+        });
+        let report = Report { usage: usage.collect(), exits: log.exits };
         output.print_report(&report)?;
         Ok(report.exits.is_empty())
     }
@@ -95,7 +109,7 @@ impl Arguments {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (index, Usage { cpu_seconds, peak_rss_mib }) in &self.usage {
+        for (index, UsageReport { cpu_seconds, peak_rss_mib }) in &self.usage {
             writeln!(
                 formatter,
                 "validator {index}: cpu_seconds {cpu_seconds:.1}, peak_rss_mib {peak_rss_mib:.1}"

@@ -18,11 +18,15 @@ pub struct WorkloadOptions {
     /// Replace the file's seed.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Replace a key of the file, such as `connections="connected"`. The value is TOML.
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = str::parse::<toml::Table>)]
+    overrides: Vec<toml::Table>,
 }
 
 impl WorkloadOptions {
     pub fn load_scenario(&self) -> anyhow::Result<Arc<Scenario>> {
-        let mut workload = Workload::read_file(&self.workload)?;
+        let overrides = self.overrides.iter().cloned().flatten().collect();
+        let mut workload = Workload::read_file(&self.workload, overrides)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         Scenario::new(workload).map(Arc::new)
     }
@@ -56,12 +60,17 @@ pub struct ClusterOptions {
     /// When round 1 opens, in Unix seconds.
     #[arg(long, value_name = "S", requires = "hosts")]
     start_time: Option<u32>,
-    /// The first port on each host. A validator uses two consecutive ports.
-    #[arg(long, value_name = "PORT", default_value_t = 7000)]
+    /// The first port on each host. A validator uses two consecutive ports, and the host reports
+    /// their CPU time on the port before this one.
+    #[arg(long, value_name = "PORT", default_value_t = 7000, value_parser = clap::value_parser!(u16).range(2..))]
     first_port: u16,
 }
 
 impl ClusterOptions {
+    pub fn get_usage_port(&self) -> u16 {
+        self.first_port - 1
+    }
+
     /// Returns the genesis, and all validators by process index.
     pub fn assign_addresses(
         &self,

@@ -19,7 +19,7 @@ use zkpot_train::{ForestSize, ModelFile, SyntheticPopulation, parse_hidden_width
 use crate::model_kind::ModelKind;
 use crate::population::Population;
 use crate::statistics::{Percentiles, format_value};
-use crate::usage::Usage;
+use crate::usage::read_process_usage;
 
 const VERIFICATION_COUNT: usize = 9;
 
@@ -129,7 +129,8 @@ impl Arguments {
             }
             proofs.push((statement, proof));
         }
-        let peak_rss_mib = Usage::read(std::process::id()).map(|usage| usage.peak_rss_mib);
+        let peak_rss_mib =
+            read_process_usage(std::process::id()).map(|(_, peak_rss_mib)| peak_rss_mib);
         // The remaining proofs are not timed, so they use all cores.
         let pool = rayon::ThreadPoolBuilder::new().build()?;
         for (bank_id, model) in

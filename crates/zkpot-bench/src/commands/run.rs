@@ -17,10 +17,12 @@ use super::options::{CacheOptions, ClusterOptions, WorkloadOptions};
 use crate::faults::{FaultPlan, Injector, create_launcher};
 use crate::requests::{Request, prepare_requests};
 use crate::run::{
-    RunRecord, Session, Shard, Summary, execute_workload, get_first_offset_us, write_trace,
+    RunRecord, Session, Shard, Summary, execute_workload, get_start_offset_us, merge_shards,
+    run_shard, write_trace,
 };
 use crate::scenario::Scenario;
 use crate::schedule::build_shard_schedule;
+use crate::workload::{Connections, Workload};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -66,17 +68,17 @@ impl Arguments {
         }
         let (index, count) = (self.generator_index, self.generator_count);
         ensure!(index < count, "--generator-index is {index}, expected 0..{count}");
-        let shard =
-            self.generator_directory.as_deref().map(|directory| Shard { index, count, directory });
+        let shard = Shard { index, count };
         let scenario = self.workload.load_scenario()?;
+        // Each bank has its own connections. A system may refuse, and its limit may still suffice.
+        let limit = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        check_descriptor_limit(&scenario.workload, shard)?;
         let cache_directory = self.cache.get_directory()?;
         let schedule = build_shard_schedule(&scenario, index, count);
         let requests = prepare_requests(&scenario, schedule, &cache_directory)?;
         BurstAllocator::enable();
         BurstAllocator::prefault_heap(estimate_peak_memory(&scenario, &requests));
-        // Each bank has its own connections. A system may refuse, and its limit may still suffice.
-        let limit = getrlimit(Resource::Nofile);
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         // This call grows the descriptor table before the burst.
         zkpot_node::raise_file_descriptor_limit();
 
@@ -84,25 +86,32 @@ impl Arguments {
         let temporary = tempfile::Builder::new().prefix("run-").tempdir_in(&cache_directory)?;
         let directory = self.directory.as_deref().unwrap_or(temporary.path());
         let runtime = Runtime::new()?;
-        if let Some(shard) = shard.filter(|shard| shard.index > 0) {
-            let session = self.create_remote_session(&scenario)?;
-            return runtime.block_on(shard.send_requests(&session, requests)).map(|()| true);
+        if let Some(directory) = self.generator_directory.as_ref().filter(|_| index > 0) {
+            let session = self.create_remote_session(&scenario, shard)?;
+            return runtime.block_on(run_shard(&session, requests, directory)).map(|()| true);
         }
         let (layout, launcher) = (Layout::new(directory), create_launcher(&scenario.workload)?);
         let runner = Runner { runtime: &runtime, scenario: &scenario, requests, layout, launcher };
         let mut record = if self.cluster.hosts.is_empty() {
             runner.run_locally(Duration::from_secs(self.startup_seconds.into()))?
         } else {
-            runner.run_remotely(&self.create_remote_session(&scenario)?)?
+            runner.run_remotely(&self.create_remote_session(&scenario, shard)?)?
         };
         runtime.shutdown_background();
-        shard.iter().try_for_each(|shard| shard.merge_files(&mut record))?;
+        for host in &self.cluster.hosts {
+            let address = format!("{host}:{}", self.cluster.get_usage_port());
+            if let Err(error) = record.injections.usage.fetch_entries(&address) {
+                eprintln!("warning: {error:#}");
+            }
+        }
+        if let Some(directory) = &self.generator_directory {
+            merge_shards(&mut record, count, directory)?;
+        }
 
         self.history.iter().try_for_each(|path| record.history.write_file(path))?;
         self.trace.iter().try_for_each(|path| write_trace(path, &record))?;
         let summary = Summary::new(&scenario, &record);
-        let is_success = summary.violations.is_empty()
-            && !(self.require_receipts && summary.on_time_missing > 0);
+        let is_success = summary.has_passed(self.require_receipts);
         if !is_success && self.directory.is_none() {
             let directory = temporary.keep();
             record.history.write_file(&directory.join("history.json"))?;
@@ -112,10 +121,27 @@ impl Arguments {
         Ok(is_success)
     }
 
-    fn create_remote_session(&self, scenario: &Arc<Scenario>) -> anyhow::Result<Arc<Session>> {
+    fn create_remote_session(
+        &self,
+        scenario: &Arc<Scenario>,
+        shard: Shard,
+    ) -> anyhow::Result<Arc<Session>> {
         let (genesis, validators) = self.cluster.assign_addresses(scenario)?;
-        Ok(Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true)))
+        Ok(Arc::new(Session::new(Arc::clone(scenario), genesis, validators, true, shard)))
     }
+}
+
+/// Refuses a run whose lasting connections alone would use up the file descriptors.
+fn check_descriptor_limit(workload: &Workload, shard: Shard) -> anyhow::Result<()> {
+    let bank_count = shard.iterate_banks(workload.get_submitting_bank_count()).count();
+    let connection_count = (bank_count * workload.validator_count) as u64;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        workload.connections == Connections::New || connection_count < limit,
+        "{bank_count} connected banks need {connection_count} file descriptors, but the limit is \
+         {limit}; raise it, or divide the banks with --generator-count"
+    );
+    Ok(())
 }
 
 /// Returns the bytes that the connections of the densest three seconds of `requests` can need.
@@ -147,7 +173,7 @@ impl Runner<'_> {
         // Round 1 may have opened already, which skips its idle part.
         consortium.settings.timing.start_time_ms = (get_time_ms()
             + startup_time.as_millis() as u64)
-            .saturating_add_signed(-get_first_offset_us(workload) / 1000);
+            .saturating_add_signed(-get_start_offset_us(workload) / 1000);
         let mut devnet =
             Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher)?;
         for index in workload.validator_count..workload.get_process_count() {
@@ -160,7 +186,9 @@ impl Runner<'_> {
             Injector::start_validators(plan, &mut devnet.supervisor, 0..validators.len())?;
         runtime.block_on(devnet.wait_until_ready(0..workload.validator_count, startup_time))?;
         eprintln!("{} validators are ready", workload.validator_count);
-        let session = Arc::new(Session::new(Arc::clone(scenario), genesis, validators, false));
+        let shard = Shard { index: 0, count: 1 };
+        let session =
+            Arc::new(Session::new(Arc::clone(scenario), genesis, validators, false, shard));
         execute_workload(runtime, &session, requests, injector, &mut devnet.supervisor)
     }
 

@@ -14,13 +14,14 @@ use zkpot_ledger::Round;
 
 use super::FaultPlan;
 use crate::clock::{get_duration_until, get_time_us};
-use crate::usage::Usage;
+use crate::usage::UsageLog;
 use crate::validator::Conditions;
 use crate::workload::{FaultKind, Workload};
 
 const KILLING_KINDS: [FaultKind; 3] = [FaultKind::Kill, FaultKind::Wipe, FaultKind::Rollback];
 /// SIGSTOP is asynchronous, so a copy of the data directory waits this long after it.
 const STOP_DELAY: Duration = Duration::from_millis(20);
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the command that runs this executable as a validator of `workload`.
 pub fn create_launcher(workload: &Workload) -> anyhow::Result<Launcher> {
@@ -46,8 +47,7 @@ pub struct InjectionLog {
     pub faults: BTreeMap<usize, InjectedFault>,
     /// The validators that ended by themselves.
     pub exits: Vec<String>,
-    /// Indexed by process index.
-    pub usage: BTreeMap<usize, Usage>,
+    pub usage: UsageLog,
 }
 
 /// Steps at the same time run in this order, except that a fault never ends before it starts.
@@ -93,10 +93,6 @@ impl<'a> Injector<'a> {
         heal_us: u64,
         heal: &Receiver<()>,
     ) -> anyhow::Result<()> {
-        let wait_until = |time_us: u64| {
-            let result = heal.recv_timeout(get_duration_until(time_us.min(heal_us)));
-            result == Err(RecvTimeoutError::Timeout) && time_us < heal_us
-        };
         let mut steps = Vec::new();
         // A host that restarts during a run does not repeat the faults that are over.
         let faults = self.plan.faults.iter().enumerate();
@@ -106,7 +102,7 @@ impl<'a> Injector<'a> {
         }
         steps.sort();
         for (time_us, index, step) in steps {
-            if !wait_until(time_us) {
+            if !self.wait_until(supervisor, time_us.min(heal_us), heal) || time_us >= heal_us {
                 break;
             }
             match step {
@@ -115,8 +111,36 @@ impl<'a> Injector<'a> {
                 Step::End => self.end_fault(supervisor, index)?,
             }
         }
-        wait_until(heal_us);
+        self.wait_until(supervisor, heal_us, heal);
         (0..self.plan.faults.len()).try_for_each(|index| self.end_fault(supervisor, index))
+    }
+
+    pub fn get_usage_log(&self) -> &UsageLog {
+        &self.log.usage
+    }
+
+    /// Samples the validators' usage until `time_us`. Returns false if `heal` disconnects first.
+    fn wait_until(&self, supervisor: &Supervisor, time_us: u64, heal: &Receiver<()>) -> bool {
+        loop {
+            let duration = get_duration_until(time_us);
+            if heal.recv_timeout(duration.min(SAMPLING_INTERVAL)) != Err(RecvTimeoutError::Timeout)
+            {
+                return false;
+            }
+            if duration <= SAMPLING_INTERVAL {
+                return true;
+            }
+            self.sample_usage(supervisor, self.processes.keys());
+        }
+    }
+
+    fn sample_usage<'b>(&self, supervisor: &Supervisor, indexes: impl Iterator<Item = &'b usize>) {
+        let mut usages = self.log.usage.lock_entries();
+        for &index in indexes {
+            if let Some(process_id) = supervisor.get_process_id(index) {
+                usages.entry(index).or_default().sample_process(process_id);
+            }
+        }
     }
 
     /// Measures and kills the validators.
@@ -199,11 +223,7 @@ impl<'a> Injector<'a> {
         while let Err(error) = supervisor.check_processes() {
             self.log.exits.push(error.to_string());
         }
-        for &index in indexes {
-            if let Some(usage) = supervisor.get_process_id(index).and_then(Usage::read) {
-                self.log.usage.entry(index).or_default().add_process(usage);
-            }
-        }
+        self.sample_usage(supervisor, indexes.iter());
         Ok(supervisor.kill_validators(indexes)?)
     }
 

@@ -156,7 +156,10 @@ impl<'a> FaultPlan<'a> {
     pub fn compute_conditions(&self, process_index: usize) -> Conditions {
         let peers = self.validator_keys.iter().enumerate();
         let links = peers.map(|(sender, key)| (*key, self.compute_link(sender, process_index)));
-        let mut conditions = Conditions { inbound_links: links.collect(), ..Conditions::default() };
+        let has_single_core =
+            self.scenario.workload.single_core_validators.contains(&process_index);
+        let mut conditions =
+            Conditions { inbound_links: links.collect(), has_single_core, ..Conditions::default() };
         for PlannedFault { spec, targets, .. } in self.iterate_active_faults() {
             let Some(position) = targets.iter().flatten().position(|index| *index == process_index)
             else {

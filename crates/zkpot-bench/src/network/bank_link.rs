@@ -5,7 +5,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,21 +17,20 @@ use zkpot_client::{ByteStream, Connector};
 use zkpot_ledger::Validator;
 
 use super::peer_link::{CHUNK_LENGTH, FaultyStream, LinkConditions, TIMER_EXCESS};
+use super::transmitter::Transmitter;
 
 /// The path from one bank to every validator.
 #[derive(Debug)]
 pub struct BankLink<C> {
     connector: C,
     round_trip: Duration,
-    uplink: Arc<Uplink>,
+    uplink: Arc<Transmitter>,
 }
 
 impl<C> BankLink<C> {
     /// Delays the connections of `connector`, which share `uplink_mbit_s` if that is given.
     pub fn new(connector: C, round_trip: Duration, uplink_mbit_s: Option<f64>) -> Self {
-        let seconds_per_byte = uplink_mbit_s.map_or(0.0, |rate| 8e-6 / rate);
-        let uplink = Arc::new(Uplink { seconds_per_byte, idle_time: Mutex::new(Instant::now()) });
-        Self { connector, round_trip, uplink }
+        Self { connector, round_trip, uplink: Arc::new(Transmitter::new(uplink_mbit_s)) }
     }
 }
 
@@ -76,29 +75,11 @@ impl LinkTimer {
     }
 }
 
-/// Transmits the bytes of all of a bank's connections in the order of writing.
-#[derive(Debug)]
-struct Uplink {
-    seconds_per_byte: f64,
-    /// When the last byte that was written has been transmitted.
-    idle_time: Mutex<Instant>,
-}
-
-impl Uplink {
-    /// Queues `length` bytes, and returns when their transmission ends.
-    fn queue_bytes(&self, length: usize) -> Instant {
-        let mut idle_time = self.idle_time.lock().expect("no holder panics");
-        let duration = Duration::from_secs_f64(self.seconds_per_byte * length as f64);
-        *idle_time = Instant::now().max(*idle_time) + duration;
-        *idle_time
-    }
-}
-
 /// Accepts every write at once. What was written still arrives after the writer is dropped.
 struct DelayedWriter {
     chunks: mpsc::UnboundedSender<(Instant, Vec<u8>)>,
     delay: Duration,
-    uplink: Arc<Uplink>,
+    uplink: Arc<Transmitter>,
 }
 
 impl AsyncWrite for DelayedWriter {
@@ -153,6 +134,8 @@ async fn deliver_chunks(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Mutex;
+
     use futures::future::join_all;
     use tokio::io::AsyncReadExt;
     use zkpot_devnet::KeySource;

@@ -4,7 +4,7 @@
 //! socket buffer, as they would on a bad network, and a healthy link costs no copy, task or timer.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::Pin;
 use std::sync::Mutex;
 use std::task::{Context, Poll, ready};
@@ -23,7 +23,7 @@ use zkpot_node::{ByteStream, StreamDecorator};
 /// The most bytes in flight on one connection, like Linux's largest default TCP window.
 const WINDOW_LENGTH: usize = 6 << 20;
 pub(super) const CHUNK_LENGTH: usize = 16 << 10;
-const SEGMENT_LENGTH: usize = 1448;
+pub(super) const SEGMENT_LENGTH: usize = 1448;
 /// TCP notices a loss from the acknowledgements of this many later segments.
 const FAST_RETRANSMIT_SEGMENT_COUNT: usize = 3;
 /// Otherwise it waits for its retransmission timeout: one round trip plus this much.
@@ -184,33 +184,7 @@ impl AsyncRead for FaultyStream {
 }
 
 impl AsyncWrite for FaultyStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
-    }
+    forward_writes!();
 }
 
 #[cfg(test)]

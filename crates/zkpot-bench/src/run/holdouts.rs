@@ -1,10 +1,8 @@
-//! What the curator does during a run, and the banks' downloads.
+//! What the curator does during a run.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use zkpot_api::BenchmarkRelease;
 use zkpot_files::FileFormat;
@@ -15,51 +13,33 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 
 use super::Session;
-use crate::clock::{compute_interval_ms, get_duration_until, get_time_us};
+use crate::clock::{get_duration_until, get_time_us};
 use crate::workload::Holdout;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The banks' downloads start within this time after the release.
-const DOWNLOAD_SPREAD: Duration = Duration::from_secs(2);
 
-/// Releases each holdout, and has every bank download it. Returns the times from the start of a
-/// release until each bank held the rows. A bank that does not by the deadline is a failure.
-pub async fn distribute_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<f64>> {
-    let Some(settings) = session.scenario.workload.holdout else { return Ok(Vec::new()) };
-    let distributions =
-        session.scenario.holdouts.iter().map(|(&first_round, benchmark)| async move {
-            let mut download_ms = Vec::new();
-            let distribution = async {
-                let start_us = release_holdout(session, settings, first_round, benchmark).await?;
-                let digest = BenchmarkDigest(benchmark.get_digest());
-                let mut downloads: JoinSet<_> = (0..session.scenario.workload.bank_count)
-                    .map(|bank| download_benchmark(Arc::clone(session), bank, digest))
-                    .collect();
-                while let Some(end_us) = downloads.join_next().await {
-                    download_ms.push(compute_interval_ms(start_us, end_us?));
-                }
-                anyhow::Ok(())
-            };
-            let deadline_us = session.get_round_time_us(first_round, 0.0);
-            match timeout(get_duration_until(deadline_us), distribution).await {
-                Ok(result) => result?,
-                Err(_) => session.lock_history().failures.push(format!(
-                    "only {} banks held the holdout rows of round {first_round} by its deadline",
-                    download_ms.len()
-                )),
-            }
-            anyhow::Ok(download_ms)
-        });
-    Ok(try_join_all(distributions).await?.concat())
+/// Releases each holdout. One that is not released by its first round's deadline is a failure.
+pub async fn release_holdouts(session: &Session) -> anyhow::Result<()> {
+    let Some(settings) = session.scenario.workload.holdout else { return Ok(()) };
+    let releases = session.scenario.holdouts.iter().map(|(&first_round, benchmark)| async move {
+        let duration = get_duration_until(session.get_round_time_us(first_round, 0.0));
+        let release = release_holdout(session, settings, first_round, benchmark);
+        timeout(duration, release).await.unwrap_or_else(|_| {
+            let failure = format!("the holdout of round {first_round} was not released in time");
+            session.lock_history().failures.push(failure);
+            Ok(())
+        })
+    });
+    try_join_all(releases).await.map(drop)
 }
 
-/// Does all that the curator does for one holdout, and returns the time at which its upload began.
+/// Does all that the curator does for one holdout.
 async fn release_holdout(
     session: &Session,
     settings @ Holdout { release_at, is_rolling, .. }: Holdout,
     first_round: Round,
     benchmark: &Benchmark,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<()> {
     let (key, digest) = (&session.scenario.consortium.curator_key, benchmark.get_digest().into());
     let cutoff_round = first_round - settings.get_cutoff_distance();
     let release_round = cutoff_round + ACTIVATION_DELAY;
@@ -73,7 +53,7 @@ async fn release_holdout(
     release_too_early(session, benchmark).await;
 
     session.sleep_until(release_round, release_at).await;
-    let (start_us, client) = (get_time_us(), session.create_client(key));
+    let client = session.create_client(key);
     let curator = key.get_public_key();
     let holdout =
         AnnouncedHoldout { digest, curator, cutoff_round, first_round: Some(first_round) };
@@ -86,7 +66,7 @@ async fn release_holdout(
         let body = Body::Release(Release { digest });
         session.send_governance(key, release_round, "release", body).await?;
     }
-    Ok(start_us)
+    Ok(())
 }
 
 /// Uploads without the client's own check, to see that a validator refuses rows before the cut-off.
@@ -100,19 +80,5 @@ async fn release_too_early(session: &Session, benchmark: &Benchmark) {
     if endpoint.store_benchmark(digest, release, benchmark.encode_file().into()).await.is_ok() {
         let time = TimeRange { start_us, end_us: get_time_us() };
         session.lock_history().releases.push(ReleaseEvent { digest, time });
-    }
-}
-
-/// Returns the time at which `bank` held the verified rows.
-async fn download_benchmark(session: Arc<Session>, bank: usize, digest: BenchmarkDigest) -> u64 {
-    let scenario = &session.scenario;
-    sleep(DOWNLOAD_SPREAD.mul_f64(bank as f64 / scenario.workload.bank_count as f64)).await;
-    loop {
-        let generation = scenario.get_key_generation(bank, session.auditor.get_open_round());
-        let client = session.create_client(&scenario.get_bank_key(bank, generation));
-        if client.fetch_benchmark(digest).await.is_ok() {
-            return get_time_us();
-        }
-        sleep(RETRY_DELAY).await;
     }
 }

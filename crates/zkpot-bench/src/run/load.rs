@@ -6,18 +6,24 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 use zkpot_client::admission::SubmissionMachine;
 use zkpot_client::{Client, RequestError, SubmitOptions, SubmitOutcome};
 
 use super::session::{ReadScope, Session, SubmitResult};
+use super::transfers::{self, Transfer};
+use super::{agent, flood, get_connection_offsets_us};
 use crate::clock::{get_duration_until, get_time_us};
+use crate::network::ByteCounter;
 use crate::requests::Request;
 use crate::schedule::{Purpose, ScheduledRequest};
-use crate::workload::TrafficKind;
+use crate::workload::{Connections, TrafficKind};
 
 const SAVED: &str = "saved";
 
@@ -31,9 +37,13 @@ pub struct Measurement {
     pub end_us: u64,
     /// `saved`, `answered`, `unknown`, `unreachable` or an error code.
     pub outcome: String,
+    /// Why no validator could be reached.
+    pub unreachable_cause: Option<String>,
     pub is_refused: bool,
     /// The index in the history's submissions; `None` for a read.
     pub submission_index: Option<usize>,
+    /// Its length includes all that the bank received since its previous result, except holdouts.
+    pub result: Option<Transfer>,
 }
 
 impl Measurement {
@@ -42,41 +52,112 @@ impl Measurement {
     }
 }
 
-/// Sends `requests`, which are in ascending order of time, and waits for all of them.
-pub async fn send_requests(
+/// What the banks of one or more load generators did.
+#[derive(Serialize, Deserialize)]
+pub struct LoadRecord {
+    pub measurements: Vec<Measurement>,
+    pub downloads: Vec<Transfer>,
+    pub flood_connection_count: usize,
+    /// The limits of a load generator that make the run invalid.
+    pub generator_errors: Vec<String>,
+}
+
+/// Sends `requests`, which are in ascending order of time, and the rest of this generator's load.
+pub async fn generate_load(
+    session: &Arc<Session>,
+    requests: Vec<Request>,
+) -> anyhow::Result<LoadRecord> {
+    let (measurements, downloads, flood_connection_count) = tokio::try_join!(
+        send_requests(session, requests),
+        transfers::download_holdouts(session),
+        flood::send_flood(session),
+    )?;
+    let error_count = session.links.get_descriptor_error_count();
+    let error = (error_count > 0).then(|| {
+        format!(
+            "{error_count} connections of generator {} failed at its limit of {} file descriptors; \
+             raise the limit, or divide the banks with --generator-count",
+            session.shard.index,
+            getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
+        )
+    });
+    let generator_errors = Vec::from_iter(error);
+    Ok(LoadRecord { measurements, downloads, flood_connection_count, generator_errors })
+}
+
+/// The client of one or more requests of a bank.
+#[derive(Clone)]
+struct Sender {
+    client: Client,
+    counter: ByteCounter,
+    /// Whether it keeps its connections.
+    is_lasting: bool,
+}
+
+impl Sender {
+    fn new(session: &Session, Request { scheduled, key, .. }: &Request, is_lasting: bool) -> Self {
+        let counter = ByteCounter::default();
+        let client = match scheduled.purpose {
+            Purpose::Extra(_) => session.create_client(key),
+            _ => session.create_returning_client(key, scheduled.round, &counter),
+        };
+        Self { client, counter, is_lasting }
+    }
+}
+
+/// Returns the bank, the key generation and whether it floods, if `request` has a lasting client.
+fn find_lasting_key(session: &Session, request: &ScheduledRequest) -> Option<(usize, usize, bool)> {
+    let is_connected = session.scenario.workload.connections == Connections::Connected
+        && !matches!(request.purpose, Purpose::Extra(_));
+    let key = (request.bank, request.key_generation, request.is_flood);
+    (request.is_flood || is_connected).then_some(key)
+}
+
+async fn send_requests(
     session: &Arc<Session>,
     requests: Vec<Request>,
 ) -> anyhow::Result<Vec<Measurement>> {
+    let (mut lasting_senders, mut connections) = (BTreeMap::new(), JoinSet::new());
+    for request in &requests {
+        let Some(key) = find_lasting_key(session, &request.scheduled) else { continue };
+        lasting_senders.entry(key).or_insert_with(|| {
+            let sender = Sender::new(session, request, true);
+            let (client, workload) = (sender.client.clone(), &session.scenario.workload);
+            let offset_us = match request.scheduled {
+                ScheduledRequest { is_flood: true, offset_us, .. } => offset_us,
+                ScheduledRequest { key_generation: 1.., round, .. } => {
+                    workload.get_offset_us(round - 1, 0.0)
+                }
+                _ => rand::random_range(get_connection_offsets_us(workload)),
+            };
+            let start = tokio::time::sleep(get_duration_until(session.get_time_us(offset_us)));
+            connections.spawn(start.then(|()| agent::keep_connections(client)));
+            sender
+        });
+    }
     let (session, runtime) = (Arc::clone(session), Handle::current());
-    let (sender, receiver) = oneshot::channel();
+    let (task_sender, task_receiver) = oneshot::channel();
     // A thread wakes within microseconds of the scheduled time; a Tokio timer takes a millisecond.
     thread::spawn(move || {
-        let mut flooding_clients = BTreeMap::new();
         let lead_us = (session.scenario.workload.connect_ahead_seconds * 1e6) as i64;
         let tasks = requests.into_iter().map(|request| {
-            let ScheduledRequest { offset_us, bank, key_generation, is_flood, .. } =
-                request.scheduled;
-            // A bank submits once in ten minutes, so it has no open connection, unless it floods.
-            let create_client = || session.create_client(&request.key);
-            let client = if is_flood {
-                flooding_clients.entry((bank, key_generation)).or_insert_with(create_client).clone()
-            } else if request.scheduled.purpose == Purpose::Honest {
-                session.create_returning_client(&request.key, request.scheduled.round)
-            } else {
-                create_client()
+            let sender = match find_lasting_key(&session, &request.scheduled) {
+                Some(key) => lasting_senders[&key].clone(),
+                None => Sender::new(&session, &request, false),
             };
-            thread::sleep(get_duration_until(session.get_time_us(offset_us - lead_us)));
-            runtime.spawn(send_request(Arc::clone(&session), client, request))
+            let start_us = session.get_time_us(request.scheduled.offset_us - lead_us);
+            thread::sleep(get_duration_until(start_us));
+            runtime.spawn(send_request(Arc::clone(&session), sender, request))
         });
         // The receiver is gone only if the run was interrupted.
-        let _ = sender.send(tasks.collect::<Vec<_>>());
+        let _ = task_sender.send(tasks.collect::<Vec<_>>());
     });
-    try_join_all(receiver.await?).await?.into_iter().collect()
+    try_join_all(task_receiver.await?).await?.into_iter().collect()
 }
 
 async fn send_request(
     session: Arc<Session>,
-    client: Client,
+    Sender { client, counter, is_lasting }: Sender,
     request: Request,
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
@@ -102,8 +183,10 @@ async fn send_request(
         start_us,
         end_us: start_us,
         outcome: "answered".into(),
+        unreachable_cause: None,
         is_refused: false,
         submission_index: None,
+        result: None,
     };
     let Some(transaction) = request.transaction.clone() else {
         if let Err(error) = send_read(&session, &client, &scheduled).await {
@@ -122,10 +205,21 @@ async fn send_request(
     measurement.outcome = match outcome {
         SubmitOutcome::Saved(_) => SAVED,
         SubmitOutcome::Refused(error) => error.code.into(),
-        SubmitOutcome::Unreachable(_) => "unreachable",
+        SubmitOutcome::Unreachable(error) => {
+            measurement.unreachable_cause = Some(error.to_string());
+            "unreachable"
+        }
         SubmitOutcome::Unknown { .. } => "unknown",
     }
     .to_owned();
+    if scheduled.purpose == Purpose::Honest
+        && measurement.is_saved()
+        && workload.should_read_results()
+    {
+        let (client, header) = (Some(client).filter(|_| is_lasting), transaction.get_header());
+        let result = transfers::read_result(&session, scheduled.bank, client, &counter, header);
+        measurement.result = Some(result.await);
+    }
     Ok(Measurement { end_us, submission_index: Some(submission_index), ..measurement })
 }
 

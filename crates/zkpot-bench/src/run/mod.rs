@@ -1,14 +1,19 @@
 //! One run of a workload: load, faults and observation at once, then the final reads.
 
+mod agent;
+mod flood;
 mod governance;
 mod holdouts;
 mod load;
 mod observer;
+mod round_figures;
 mod session;
 mod shard;
 mod summary;
 mod trace;
+mod transfers;
 
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -20,38 +25,56 @@ use zkpot_devnet::Supervisor;
 use zkpot_history::History;
 use zkpot_node::run_until_signal;
 
-pub use self::load::Measurement;
+pub use self::load::{LoadRecord, Measurement};
 pub use self::session::Session;
-pub use self::shard::Shard;
+pub use self::shard::{Shard, merge_shards, run_shard};
+use self::summary::write_row;
 pub use self::summary::{Summary, write_violations};
 pub use self::trace::write_trace;
 use crate::clock::{SECOND_US, get_duration_until, get_time_us};
 use crate::faults::{InjectionLog, Injector};
 use crate::requests::Request;
-use crate::workload::Workload;
+use crate::workload::{Connections, Workload};
 
 /// How long a fault may outlast the last round, or the start of the last fault.
 const MAX_FAULT_OVERHANG_SECONDS: f64 = 30.0;
 /// How long after the end of all faults every validator must report the last round.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The mean time between the starts of two connected banks.
+const CONNECTION_INTERVAL_US: i64 = 1_000;
+/// The time from the last such start until the workload's first event.
+const CONNECTION_LEAD_US: i64 = 3_000_000;
 
 /// The evidence of one run.
 pub struct RunRecord {
     pub history: History,
-    pub measurements: Vec<Measurement>,
-    /// From the holdout release until each bank held the rows.
-    pub download_ms: Vec<f64>,
+    pub load: LoadRecord,
     pub injections: InjectionLog,
 }
 
-/// Returns the offset of the workload's first event from the opening of round 1.
-pub fn get_first_offset_us(workload: &Workload) -> i64 {
+/// Returns the offset from the opening of round 1 at which the validators must be ready.
+pub fn get_start_offset_us(workload: &Workload) -> i64 {
+    match workload.connections {
+        Connections::New => get_first_event_offset_us(workload),
+        Connections::Connected => get_connection_offsets_us(workload).start,
+    }
+}
+
+/// Returns the offsets between which connected banks open their connections.
+fn get_connection_offsets_us(workload: &Workload) -> Range<i64> {
+    let end_us = get_first_event_offset_us(workload) - CONNECTION_LEAD_US;
+    end_us - CONNECTION_INTERVAL_US * workload.get_submitting_bank_count() as i64..end_us
+}
+
+fn get_first_event_offset_us(workload: &Workload) -> i64 {
+    let flood = workload.connection_flood.map(|flood| (1, flood.from));
     let arrivals = workload.arrivals.iter().map(|arrival| (1, arrival.from));
     let traffic = workload.traffic.iter().map(|traffic| (1, traffic.from));
     let faults = workload.faults.iter().map(|fault| (fault.round, fault.at));
     let changes = workload.changes.iter().map(|change| (change.round, change.at));
     let registrations = workload.holdout.map(|holdout| (holdout.get_cutoff_round() - 1, 0.0));
-    let times = arrivals.chain(traffic).chain(faults).chain(changes).chain(registrations);
+    let times =
+        arrivals.chain(traffic).chain(faults).chain(changes).chain(registrations).chain(flood);
     times.map(|(round, seconds)| workload.get_offset_us(round, seconds)).min().unwrap_or(0)
 }
 
@@ -72,10 +95,10 @@ pub fn execute_workload(
     mut injector: Injector,
     supervisor: &mut Supervisor,
 ) -> anyhow::Result<RunRecord> {
-    check_start_time(session, &requests)?;
+    check_start_time(session)?;
     let heal_us = session.get_time_us(get_heal_offset_us(&session.scenario.workload));
     let (heal_sender, heal_receiver) = mpsc::channel();
-    let (measurements, download_ms) = thread::scope(|scope| {
+    let load = thread::scope(|scope| {
         let (injector, supervisor) = (&mut injector, &mut *supervisor);
         let injection =
             scope.spawn(move || injector.inject_faults(supervisor, heal_us, &heal_receiver));
@@ -88,12 +111,12 @@ pub fn execute_workload(
     let mut history = session.lock_history().clone();
     history.faults.extend(injections.faults.values().map(|entry| entry.fault.clone()));
     history.failures.extend(injections.exits.iter().cloned());
-    Ok(RunRecord { history, measurements, download_ms, injections })
+    Ok(RunRecord { history, load, injections })
 }
 
-fn check_start_time(session: &Session, requests: &[Request]) -> anyhow::Result<()> {
-    let first_us = session.get_time_us(requests.first().map_or(0, |r| r.scheduled.offset_us));
-    ensure!(get_time_us() < first_us, "the first request was due before the run could start");
+fn check_start_time(session: &Session) -> anyhow::Result<()> {
+    let first_us = session.get_time_us(get_start_offset_us(&session.scenario.workload));
+    ensure!(get_time_us() < first_us, "the first event was due before the run could start");
     Ok(())
 }
 
@@ -103,7 +126,7 @@ async fn drive_clients(
     requests: Vec<Request>,
     heal_us: u64,
     heal_sender: mpsc::Sender<()>,
-) -> anyhow::Result<(Vec<Measurement>, Vec<f64>)> {
+) -> anyhow::Result<LoadRecord> {
     let mut observers = JoinSet::new();
     observers.spawn(observer::follow_configurations(Arc::clone(session)));
     for validator in 0..session.validators.len() {
@@ -131,16 +154,16 @@ async fn drive_clients(
         }
         drop(heal_sender);
     };
-    let (measurements, download_ms, changes, ()) = tokio::join!(
-        load::send_requests(session, requests),
-        holdouts::distribute_holdouts(session),
+    let (load, releases, changes, ()) = tokio::join!(
+        load::generate_load(session, requests),
+        holdouts::release_holdouts(session),
         governance::submit_changes(session),
         heal,
     );
-    changes?;
+    releases.and(changes)?;
     // The checker reports any validator that is still behind after the timeout.
     let recovery = observer::wait_for_last_round(session, observer::Coverage::All);
     let _ = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
     observer::read_whole_ledger(session).await?;
-    Ok((measurements?, download_ms?))
+    load
 }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tokio::sync::{OnceCell, watch};
 use zkpot_client::admission::SubmissionMachine;
 use zkpot_client::{
-    Answer, Client, RequestError, RoundSelector, SubmitOptions, SubmitOutcome, TcpConnector,
+    Answer, Client, Connector, RequestError, RoundSelector, SubmitOptions, SubmitOutcome,
+    TcpConnector,
 };
 use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
@@ -16,8 +17,9 @@ use zkpot_history::{
 };
 use zkpot_ledger::{Body, Configuration, RecordHash, Round, SecretKey, Transaction, Validator};
 
+use super::Shard;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
-use crate::network::BankLink;
+use crate::network::{BankLink, ByteCounter, MeteredLink, SharedLinks};
 use crate::scenario::Scenario;
 
 /// The most that the clocks of separate, synchronized hosts are assumed to differ.
@@ -44,6 +46,8 @@ pub struct Session {
     /// Indexed by process index.
     pub validators: Vec<Validator>,
     pub is_remote: bool,
+    pub shard: Shard,
+    pub links: Arc<SharedLinks>,
     /// The client of all reads that are not a bank's.
     pub auditor: Client,
     /// The highest round that each validator has shown.
@@ -59,6 +63,7 @@ impl Session {
         genesis: Arc<Configuration>,
         validators: Vec<Validator>,
         is_remote: bool,
+        shard: Shard,
     ) -> Self {
         let mut history = History::new(Arc::clone(&genesis), scenario.workload.last_round);
         history.validator_keys = validators.iter().map(|validator| validator.public_key).collect();
@@ -66,7 +71,10 @@ impl Session {
         if is_remote {
             history.clock_tolerance_us = REMOTE_CLOCK_TOLERANCE_US;
         }
+        let link_mbit_s =
+            scenario.workload.validator_link_mbit_s.map(|rate| rate / shard.count as f64);
         Self {
+            links: Arc::new(SharedLinks::new(&validators, link_mbit_s)),
             auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),
             shown_rounds: watch::Sender::new(vec![0; validators.len()]),
             history: Mutex::new(history),
@@ -79,6 +87,7 @@ impl Session {
             genesis,
             validators,
             is_remote,
+            shard,
         }
     }
 
@@ -116,25 +125,45 @@ impl Session {
     /// It has the configurations that the auditor knows, as a bank has them in its state directory.
     /// Otherwise this one process would validate every member's key again for every request.
     pub fn create_client(&self, key: &SecretKey) -> Client {
-        self.create_client_with_transitions(key, usize::MAX)
+        self.create_client_with_transitions(key, usize::MAX, &ByteCounter::default())
+    }
+
+    /// Returns a new client with the key that `bank` has in the open round.
+    pub fn create_bank_client(&self, bank: usize, counter: &ByteCounter) -> Client {
+        let generation = self.scenario.get_key_generation(bank, self.auditor.get_open_round());
+        let key = self.scenario.get_bank_key(bank, generation);
+        self.create_client_with_transitions(&key, usize::MAX, counter)
     }
 
     /// Returns the client of a bank that was last online in the round before `round`. If a
     /// configuration activates in `round`, the client has to find it, as each real bank does once.
-    pub fn create_returning_client(&self, key: &SecretKey, round: Round) -> Client {
+    pub fn create_returning_client(
+        &self,
+        key: &SecretKey,
+        round: Round,
+        counter: &ByteCounter,
+    ) -> Client {
         let known_count = self.scenario.workload.iterate_active_changes(round - 1).count();
-        self.create_client_with_transitions(key, known_count)
+        self.create_client_with_transitions(key, known_count, counter)
     }
 
-    fn create_client_with_transitions(&self, key: &SecretKey, max_count: usize) -> Client {
-        let mut client = Client::new(Arc::clone(&self.genesis), Some(key));
+    fn create_client_with_transitions(
+        &self,
+        key: &SecretKey,
+        max_count: usize,
+        counter: &ByteCounter,
+    ) -> Client {
         let workload = &self.scenario.workload;
         let (round_trip, uplink_mbit_s) =
             (workload.get_bank_round_trip(), workload.bank_uplink_mbit_s);
-        if !round_trip.is_zero() || uplink_mbit_s.is_some() {
-            let link = BankLink::new(TcpConnector, round_trip, uplink_mbit_s);
-            client = client.with_connector(Arc::new(link));
-        }
+        let (links, counter) = (Arc::clone(&self.links), counter.clone());
+        let link = MeteredLink { connector: TcpConnector, links, counter };
+        let connector: Arc<dyn Connector> = if round_trip.is_zero() && uplink_mbit_s.is_none() {
+            Arc::new(link)
+        } else {
+            Arc::new(BankLink::new(link, round_trip, uplink_mbit_s))
+        };
+        let client = Client::new(Arc::clone(&self.genesis), Some(key)).with_connector(connector);
         let mut history = self.auditor.get_chain().get_history().clone();
         history.truncate(max_count);
         client.restore_history(history).expect("the auditor verified it");

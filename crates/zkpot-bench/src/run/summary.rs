@@ -7,13 +7,14 @@ use serde::Serialize;
 use zkpot_history::{History, TimeRange, Violation, check_history};
 use zkpot_ledger::Round;
 
-use super::{Measurement, RunRecord};
+use super::round_figures::RoundFigures;
+use super::{LoadRecord, Measurement, RunRecord};
 use crate::clock::{SECOND_US, compute_interval_ms};
 use crate::faults::InjectedFault;
 use crate::scenario::Scenario;
 use crate::schedule::Purpose;
 use crate::statistics::{Percentiles, format_value};
-use crate::workload::FaultKind;
+use crate::workload::{Connections, FaultKind};
 
 /// A validator counts towards finality if it has had no fault since this long before the deadline.
 const FAULT_FREE_MARGIN_US: u64 = 5 * SECOND_US;
@@ -25,9 +26,11 @@ const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
 pub struct Summary {
     name: String,
     seed: u64,
-    pub violations: Vec<Violation>,
+    connections: Connections,
+    violations: Vec<Violation>,
+    generator_errors: Vec<String>,
     on_time_count: usize,
-    pub on_time_missing: usize,
+    on_time_missing: usize,
     last_second: ClassCounts,
     late: ClassCounts,
     over_limit: ClassCounts,
@@ -38,7 +41,10 @@ pub struct Summary {
     validator_peak_rss_mib: Option<f64>,
     receipt_ms_by_group: BTreeMap<String, Percentiles>,
     send_lag_ms: Percentiles,
-    holdout_download_ms: Option<Percentiles>,
+    unreachable_causes: BTreeMap<String, usize>,
+    flood_connections_per_second: Option<f64>,
+    #[serde(flatten)]
+    round_figures: RoundFigures,
     outcomes: BTreeMap<&'static str, BTreeMap<String, usize>>,
     rounds: Vec<RoundSummary>,
     faults: Vec<FaultSummary>,
@@ -80,7 +86,8 @@ enum Class {
 struct Sample<'a>(Vec<(Class, &'a Measurement)>);
 
 impl<'a> Sample<'a> {
-    fn new(RunRecord { history, measurements, .. }: &'a RunRecord) -> Self {
+    fn new(RunRecord { history, load, .. }: &'a RunRecord) -> Self {
+        let measurements = &load.measurements;
         let mut ids = BTreeMap::<_, BTreeSet<_>>::new();
         for Measurement { request, submission_index, .. } in measurements {
             let id = submission_index.map(|index| history.submissions[index].header.compute_id());
@@ -122,7 +129,8 @@ impl<'a> Sample<'a> {
 
 impl Summary {
     pub fn new(scenario: &Scenario, record: &RunRecord) -> Self {
-        let RunRecord { history, measurements, download_ms, injections } = record;
+        let RunRecord { history, load, injections } = record;
+        let LoadRecord { measurements, flood_connection_count, generator_errors, .. } = load;
         let (workload, sample) = (&scenario.workload, Sample::new(record));
         let rounds = (1..=workload.last_round).map(|round| {
             let sample = sample.filter_by(|measurement| measurement.request.round == round);
@@ -149,12 +157,20 @@ impl Summary {
             }
         }
         let on_time = sample.count_class(Class::OnTime);
-        let usages = injections.usage.values();
+        let round_figures = RoundFigures::new(scenario, record);
+        let mut unreachable_causes = BTreeMap::new();
+        for cause in measurements.iter().filter_map(|entry| entry.unreachable_cause.clone()) {
+            *unreachable_causes.entry(cause).or_default() += 1;
+        }
+        let usages = injections.usage.lock_entries();
+        let usages = usages.values();
         let lags = measurements.iter().map(|m| compute_interval_ms(m.scheduled_us, m.start_us));
         Self {
             name: workload.name.clone(),
             seed: workload.seed,
+            connections: workload.connections,
             violations: check_history(history),
+            generator_errors: generator_errors.clone(),
             on_time_count: on_time.count,
             on_time_missing: on_time.missing,
             last_second: sample.count_class(Class::LastSecond),
@@ -163,11 +179,20 @@ impl Summary {
             receipt_ms: sample.compute_receipt_ms(),
             finality_ms: rounds.iter().filter_map(|round| round.finality_ms).collect(),
             refusals,
-            validator_cpu_seconds: usages.clone().map(|usage| usage.cpu_seconds).reduce(f64::max),
+            validator_cpu_seconds: usages
+                .clone()
+                .map(|usage| usage.get_cpu_seconds())
+                .reduce(f64::max),
             validator_peak_rss_mib: usages.map(|usage| usage.peak_rss_mib).reduce(f64::max),
             receipt_ms_by_group: compute_group_figures(scenario, measurements, &sample),
             send_lag_ms: lags.collect(),
-            holdout_download_ms: workload.holdout.map(|_| download_ms.iter().copied().collect()),
+            unreachable_causes,
+            flood_connections_per_second: workload.connection_flood.map(|flood| {
+                *flood_connection_count as f64
+                    / (flood.to - flood.from)
+                    / workload.last_round as f64
+            }),
+            round_figures,
             outcomes,
             rounds,
             faults: injections
@@ -176,6 +201,14 @@ impl Summary {
                 .map(|fault| summarize_fault(history, fault))
                 .collect(),
         }
+    }
+
+    /// Returns whether the run is valid, broke no promise, and got each bank its rows and results.
+    pub fn has_passed(&self, should_require_receipts: bool) -> bool {
+        self.violations.is_empty()
+            && self.generator_errors.is_empty()
+            && self.round_figures.is_complete()
+            && !(should_require_receipts && self.on_time_missing > 0)
     }
 }
 
@@ -238,8 +271,11 @@ fn format_counts(counts: &BTreeMap<String, usize>) -> String {
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut write_row =
-            |label: &str, value: &dyn fmt::Display| writeln!(formatter, "{label:<24}{value}");
-        write_row("workload", &format_args!("{}, seed {}", self.name, self.seed))?;
+            |label: &str, value: &dyn fmt::Display| write_row(formatter, label, value);
+        write_row(
+            "workload",
+            &format_args!("{}, seed {}, connections {}", self.name, self.seed, self.connections),
+        )?;
         for (kind, counts) in &self.outcomes {
             write_row(&format!("  {kind}"), &format_counts(counts))?;
         }
@@ -260,9 +296,13 @@ impl fmt::Display for Summary {
         for (group, receipt_ms) in &self.receipt_ms_by_group {
             write_row(group, &format_args!("receipt_ms {receipt_ms}"))?;
         }
-        if let Some(download_ms) = &self.holdout_download_ms {
-            write_row("holdout_download_ms", download_ms)?;
+        if let Some(rate) = self.flood_connections_per_second {
+            write_row("flood_connections_per_second", &rate.round())?;
         }
+        for (cause, count) in &self.unreachable_causes {
+            write_row("unreachable", &format_args!("{count}: {cause}"))?;
+        }
+        self.generator_errors.iter().try_for_each(|error| write_row("generator_error", error))?;
         for (label, ClassCounts { count, missing }) in [
             ("last_second", self.last_second),
             ("late", self.late),
@@ -278,8 +318,17 @@ impl fmt::Display for Summary {
         write_row("on_time_missing", &self.on_time_missing)?;
         write_row("receipt_ms", &self.receipt_ms)?;
         write_row("finality_ms", &self.finality_ms)?;
+        write!(formatter, "{}", self.round_figures)?;
         write_violations(formatter, &self.violations)
     }
+}
+
+pub fn write_row(
+    formatter: &mut fmt::Formatter<'_>,
+    label: &str,
+    value: &dyn fmt::Display,
+) -> fmt::Result {
+    writeln!(formatter, "{label:<30}{value}")
 }
 
 /// Writes the number of `violations` and the first few of them.
@@ -287,7 +336,7 @@ pub fn write_violations(
     formatter: &mut fmt::Formatter<'_>,
     violations: &[Violation],
 ) -> fmt::Result {
-    writeln!(formatter, "{:<24}{}", "violations", violations.len())?;
+    write_row(formatter, "violations", &violations.len())?;
     let mut printed = violations.iter().take(MAX_PRINTED_VIOLATION_COUNT);
     printed.try_for_each(|Violation { promise, message }| {
         writeln!(formatter, "  {promise}: {message}")

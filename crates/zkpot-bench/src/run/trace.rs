@@ -10,7 +10,7 @@ use crate::clock::compute_interval_ms;
 
 /// Writes the trace. Times in milliseconds are relative to the scheduled first send.
 pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
-    let lines = record.measurements.iter().filter_map(|measurement| {
+    let lines = record.load.measurements.iter().filter_map(|measurement| {
         let submission = &record.history.submissions[measurement.submission_index?];
         let (request, scheduled_us) = (measurement.request, measurement.scheduled_us);
         let get_offset_ms = |time_us| compute_interval_ms(scheduled_us, time_us);
@@ -33,6 +33,7 @@ pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
             "start_ms": get_offset_ms(measurement.start_us),
             "end_ms": get_offset_ms(measurement.end_us),
             "certificate_ms": submission.certificate_us.map(get_offset_ms),
+            "result_ms": measurement.result.and_then(|result| result.end_us).map(get_offset_ms),
             "outcome": measurement.outcome,
             "attempts": attempts.collect::<Vec<_>>(),
         });

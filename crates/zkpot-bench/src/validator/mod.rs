@@ -29,6 +29,8 @@ use crate::workload::{Behavior, ClientBehavior};
 pub struct Conditions {
     /// The conditions of the bytes that arrive from each peer.
     pub inbound_links: BTreeMap<PublicKey, LinkConditions>,
+    /// It applies only when the process starts.
+    pub has_single_core: bool,
     pub clock_offset_ms: i64,
     pub behavior: Option<Behavior>,
     pub client_behavior: Option<ClientBehavior>,
@@ -45,6 +47,18 @@ impl WallClock for SkewedClock {
         let magnitude = Duration::from_millis(offset_ms.unsigned_abs());
         if offset_ms < 0 { SystemTime::now() - magnitude } else { SystemTime::now() + magnitude }
     }
+}
+
+/// Confines this thread, and those that it starts later, to one core.
+fn restrict_to_current_core() -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        let mut cores = rustix::thread::CpuSet::new();
+        cores.set(rustix::thread::sched_getcpu());
+        Ok(rustix::thread::sched_setaffinity(None, &cores)?)
+    }
+    #[cfg(not(target_os = "linux"))]
+    anyhow::bail!("single_core_validators needs Linux")
 }
 
 /// Runs the validator of `config_path` until it is signalled. Only if `may_be_byzantine` do its
@@ -75,7 +89,12 @@ pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Resu
         forger.iter().for_each(|forger| forger.set_behavior(conditions.client_behavior));
     };
     let mut updates = serde_json::Deserializer::from_reader(io::stdin()).into_iter();
-    apply_conditions(updates.next().context("the standard input has no conditions")??);
+    let conditions: Conditions =
+        updates.next().context("the standard input has no conditions")??;
+    if conditions.has_single_core {
+        restrict_to_current_core()?;
+    }
+    apply_conditions(conditions);
     thread::spawn(move || updates.map_while(Result::ok).for_each(apply_conditions));
     Ok(zkpot_node::run_validator(&config, environment)?)
 }

@@ -1,0 +1,47 @@
+//! The calls that a bank's agent makes besides its submission.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use zkpot_client::Client;
+use zkpot_ledger::{BenchmarkDigest, Header, Round};
+
+use super::Session;
+
+/// The agent repeats a failed step after this time.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Keeps the connections of `client` open until it is cancelled. Release 0.2 cannot: its agent
+/// connects while it proves, which `connect_ahead_seconds` models.
+pub async fn keep_connections(_: Client) {}
+
+/// Reads the result of a saved transaction, from its round's deadline on.
+pub async fn read_result(client: &Client, header: &Header) -> anyhow::Result<()> {
+    client.wait_for_round(header.round).await?;
+    let record = client.fetch_record(header.round).await?.into_inner().record;
+    anyhow::ensure!(record.find_entry_index(header.compute_id()).is_some(), "it is absent");
+    Ok(())
+}
+
+/// Downloads the holdout of `first_round` when the agent would.
+pub async fn download_holdout(
+    session: &Session,
+    client: &Client,
+    first_round: Round,
+    digest: BenchmarkDigest,
+) -> anyhow::Result<()> {
+    session.sleep_until(first_round - 1, 0.0).await;
+    client.fetch_benchmark(digest).await?;
+    Ok(())
+}
+
+/// Repeats `step` until it succeeds, as the agent does, and counts the failures.
+pub async fn retry_step<F: Future<Output = anyhow::Result<()>>>(
+    failure_count: &mut usize,
+    step: impl Fn() -> F,
+) {
+    while step().await.is_err() {
+        *failure_count += 1;
+        sleep(RETRY_DELAY).await;
+    }
+}

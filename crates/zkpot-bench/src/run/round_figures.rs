@@ -1,0 +1,138 @@
+//! The figures of a bank's whole round: the download, the last receipt and the result.
+
+use std::fmt;
+
+use serde::Serialize;
+use zkpot_files::FileFormat;
+use zkpot_history::{History, TimeRange};
+use zkpot_ledger::Round;
+
+use super::transfers::Transfer;
+use super::{Measurement, RunRecord};
+use crate::clock::compute_interval_ms;
+use crate::scenario::Scenario;
+use crate::schedule::Purpose;
+use crate::statistics::{Percentiles, format_value};
+
+#[derive(Serialize)]
+pub struct RoundFigures {
+    last_receipt_ms: Option<f64>,
+    last_result_ms: Option<f64>,
+    result_ms: Percentiles,
+    result_bytes_per_bank: Option<u64>,
+    result_reads: TransferCounts,
+    validator_cpu_ms_per_receipt: Percentiles,
+    holdout_ready_ms: Option<Percentiles>,
+    holdout_downloads: TransferCounts,
+    holdout_traffic_ratio: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct TransferCounts {
+    count: usize,
+    failed_calls: usize,
+    missing: usize,
+}
+
+impl TransferCounts {
+    fn new(transfers: &[Transfer]) -> Self {
+        Self {
+            count: transfers.len(),
+            failed_calls: transfers.iter().map(|transfer| transfer.failure_count).sum(),
+            missing: transfers.iter().filter(|transfer| transfer.end_us.is_none()).count(),
+        }
+    }
+}
+
+impl RoundFigures {
+    pub fn new(scenario: &Scenario, record: &RunRecord) -> Self {
+        let RunRecord { history, load, .. } = record;
+        let receipts = load.measurements.iter().filter(|measurement| {
+            measurement.request.purpose == Purpose::Honest && measurement.is_saved()
+        });
+        let receipts: Vec<_> = receipts.collect();
+        let receipt_times = receipts.iter().map(|Measurement { request, end_us, .. }| {
+            compute_interval_ms(history.get_deadline_us(request.round - 1), *end_us)
+        });
+        let (results, downloads) =
+            (Vec::from_iter(receipts.iter().filter_map(|entry| entry.result)), &load.downloads);
+        let result_ms = compute_end_times(history, &results, 0);
+        let payload_lengths = scenario.holdouts.values().map(|rows| rows.encode_file().len());
+        let payload_length = payload_lengths.sum::<usize>() * scenario.workload.bank_count;
+        let received_length: u64 = downloads.iter().map(|entry| entry.received_length).sum();
+        let has_holdout = !downloads.is_empty();
+        let rounds = 1..=scenario.workload.last_round;
+        Self {
+            last_receipt_ms: receipt_times.reduce(f64::max),
+            last_result_ms: result_ms.max,
+            result_ms,
+            result_bytes_per_bank: results.iter().map(|result| result.received_length).max(),
+            result_reads: TransferCounts::new(&results),
+            validator_cpu_ms_per_receipt: rounds
+                .flat_map(|round| compute_cpu_ms_per_receipt(record, &receipts, round))
+                .collect(),
+            holdout_ready_ms: has_holdout.then(|| compute_end_times(history, downloads, 1)),
+            holdout_downloads: TransferCounts::new(downloads),
+            holdout_traffic_ratio: has_holdout
+                .then(|| received_length as f64 / payload_length as f64),
+        }
+    }
+
+    /// Returns whether every bank got its holdouts and results.
+    pub fn is_complete(&self) -> bool {
+        self.result_reads.missing + self.holdout_downloads.missing == 0
+    }
+}
+
+/// Returns the ends of `transfers`, from the deadline that is `round_count` rounds before their own.
+fn compute_end_times(history: &History, transfers: &[Transfer], round_count: Round) -> Percentiles {
+    let times = transfers.iter().filter_map(|Transfer { round, end_us, .. }| {
+        Some(compute_interval_ms(history.get_deadline_us(round - round_count), (*end_us)?))
+    });
+    times.collect()
+}
+
+/// Returns one value for each validator that had no fault from the first submission of `round`
+/// until its last receipt.
+fn compute_cpu_ms_per_receipt(
+    record: &RunRecord,
+    receipts: &[&Measurement],
+    round: Round,
+) -> Vec<f64> {
+    let receipts = receipts.iter().filter(|receipt| receipt.request.round == round);
+    let start_us = receipts.clone().map(|receipt| receipt.scheduled_us).min().unwrap_or(0);
+    let end_us = receipts.clone().map(|receipt| receipt.end_us).max().unwrap_or(0);
+    let (time, receipt_count) = (TimeRange { start_us, end_us }, receipts.count());
+    let usages = record.injections.usage.lock_entries();
+    let values = usages
+        .iter()
+        .filter(|(index, _)| record.history.iterate_effects(**index, time).next().is_none())
+        .filter_map(|(_, usage)| usage.compute_cpu_seconds(time));
+    values.map(|seconds| 1000.0 * seconds / receipt_count as f64).collect()
+}
+
+impl fmt::Display for TransferCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { count, failed_calls, missing } = self;
+        write!(formatter, "{count}, of which {missing} missing; {failed_calls} failed calls")
+    }
+}
+
+impl fmt::Display for RoundFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut write_row =
+            |label, value: &dyn fmt::Display| super::write_row(formatter, label, value);
+        if let (Some(ready_ms), Some(ratio)) = (self.holdout_ready_ms, self.holdout_traffic_ratio) {
+            write_row("holdout_downloads", &self.holdout_downloads)?;
+            write_row("holdout_ready_ms", &ready_ms)?;
+            write_row("holdout_traffic_ratio", &format_args!("{ratio:.2}"))?;
+        }
+        write_row("last_receipt_ms", &format_value(self.last_receipt_ms))?;
+        if let Some(length) = self.result_bytes_per_bank {
+            write_row("result_reads", &self.result_reads)?;
+            write_row("result_ms", &self.result_ms)?;
+            write_row("result_bytes_per_bank", &length)?;
+        }
+        write_row("validator_cpu_ms_per_receipt", &self.validator_cpu_ms_per_receipt)
+    }
+}

@@ -1,0 +1,85 @@
+//! The two ends of a bank's round: it downloads the holdout, and reads its result.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use zkpot_client::Client;
+use zkpot_ledger::{BenchmarkDigest, Header, Round};
+
+use super::{Session, agent, get_heal_offset_us};
+use crate::clock::{SECOND_US, get_duration_until, get_time_us};
+use crate::network::ByteCounter;
+
+/// How long after the end of all faults a bank tries to read its result.
+const RESULT_TIMEOUT_US: u64 = 120 * SECOND_US;
+
+/// One bank's download of a holdout, or its read of a result.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    pub round: Round,
+    /// `None` if it had not succeeded by its timeout.
+    pub end_us: Option<u64>,
+    /// The calls that failed, and were repeated.
+    pub failure_count: usize,
+    pub received_length: u64,
+}
+
+/// Repeats `step` until it succeeds or `timeout_us` has passed.
+async fn measure_transfer<F: Future<Output = anyhow::Result<()>>>(
+    round: Round,
+    timeout_us: u64,
+    counter: &ByteCounter,
+    step: impl Fn() -> F,
+) -> Transfer {
+    let mut failure_count = 0;
+    let steps = agent::retry_step(&mut failure_count, step);
+    let end_us = timeout(get_duration_until(timeout_us), steps).await.ok().map(|()| get_time_us());
+    Transfer { round, end_us, failure_count, received_length: counter.take_count() }
+}
+
+/// Reads the result of a saved submission of `bank`. Without `client`, it uses new connections.
+pub async fn read_result(
+    session: &Session,
+    bank: usize,
+    client: Option<Client>,
+    counter: &ByteCounter,
+    header: &Header,
+) -> Transfer {
+    let (scenario, round) = (&session.scenario, header.round);
+    session.sleep_until(round, 0.0).await;
+    let heal_us = session.get_time_us(get_heal_offset_us(&scenario.workload));
+    let read = || async {
+        // A retired key loses all access.
+        let generation = scenario.get_key_generation(bank, session.auditor.get_open_round());
+        let client =
+            client.clone().filter(|_| generation == scenario.get_key_generation(bank, round));
+        let client = client.unwrap_or_else(|| session.create_bank_client(bank, counter));
+        agent::read_result(&client, header).await
+    };
+    measure_transfer(round, heal_us + RESULT_TIMEOUT_US, counter, read).await
+}
+
+/// Has each bank of this load generator download each holdout, until its first round's deadline.
+pub async fn download_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<Transfer>> {
+    let mut tasks = Vec::new();
+    for (&round, benchmark) in &session.scenario.holdouts {
+        let digest = BenchmarkDigest(benchmark.get_digest());
+        tasks.extend(session.shard.iterate_banks(session.scenario.workload.bank_count).map(
+            |bank| {
+                let session = Arc::clone(session);
+                tokio::spawn(async move {
+                    let counter = ByteCounter::default();
+                    let download = || async {
+                        let client = session.create_bank_client(bank, &counter);
+                        agent::download_holdout(&session, &client, round, digest).await
+                    };
+                    let deadline_us = session.get_round_time_us(round, 0.0);
+                    measure_transfer(round, deadline_us, &counter, download).await
+                })
+            },
+        ));
+    }
+    Ok(try_join_all(tasks).await?)
+}
