@@ -8,7 +8,7 @@ use zkpot_files::{Access, FileError, IfExists, write_atomically};
 
 use crate::{History, ReadAnswer};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// Why a history file cannot be read.
 #[derive(Debug, thiserror::Error)]

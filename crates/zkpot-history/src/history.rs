@@ -57,6 +57,10 @@ pub struct SubmissionEvent {
     pub notice_us: Option<u64>,
     /// When the client first held an admission certificate.
     pub certificate_us: Option<u64>,
+    /// Whether the client showed votes to a validator, which can then complete the certificate.
+    pub has_disclosed_votes: bool,
+    /// Whether the bank stopped during the call, and sent nothing more.
+    pub has_crashed: bool,
 }
 
 /// What a client reported about a transaction.
@@ -73,20 +77,20 @@ pub enum SubmissionOutcome {
     Unknown,
 }
 
-/// One signed attempt at one validator, with the polls for it.
+/// One request for a validator's vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptEvent {
-    /// The gateway.
-    pub gateway: usize,
+    /// The validator.
+    pub validator: usize,
     /// From the send until the answer, or until the client stopped waiting.
     pub time: TimeRange,
     /// The answer.
     pub answer: AttemptAnswer,
-    /// When the gateway's vote arrived.
+    /// When the validator's vote arrived.
     pub vote_us: Option<u64>,
 }
 
-/// A gateway's answer to an attempt.
+/// A validator's answer to an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttemptAnswer {
@@ -101,7 +105,7 @@ pub enum AttemptAnswer {
 }
 
 impl AttemptAnswer {
-    /// Returns whether the gateway promised that this attempt records nothing.
+    /// Returns whether the validator promised that this attempt records nothing.
     pub fn is_refusal(self) -> bool {
         matches!(self, Self::Error(code) if code.is_refusal())
     }
@@ -209,7 +213,6 @@ pub struct History {
     /// The most that a correct validator's clock differs from the clients' clock.
     pub clock_tolerance_us: u64,
     /// The round trip between a bank and each validator.
-    #[serde(default)]
     pub bank_round_trip_us: u64,
     /// The submissions, registrations and configuration changes.
     pub submissions: Vec<SubmissionEvent>,

@@ -8,20 +8,23 @@ use serde::Serialize;
 #[strum(serialize_all = "snake_case")]
 pub enum Promise {
     /// A client reports `saved` only with a quorum's signatures on that transaction, and `refused`
-    /// only if every attempt was refused or f + 1 validators found the transaction invalid.
+    /// only if nobody can hold a certificate: the client saw none, and disclosed no vote.
     ProvenOutcome,
     /// Every saved transaction is in its round's record.
     SavedIsRecorded,
     /// A valid transaction that reaches a quorum of faultless validators before the deadline is
-    /// recorded, whatever its sender does afterwards.
+    /// recorded, unless its sender crashes.
     DeliveredIsRecorded,
+    /// A bank that crashes, and sends its transaction again in time, gets its receipt.
+    RestartGetsReceipt,
     /// The final outcome of an on-time submission is never `late`.
     OnTimeIsNotLate,
     /// Rounds finalize in order, with no gap, and not before their deadlines.
     OrderedRounds,
     /// All validators report the same record for a round, and never change it.
     IdenticalRecords,
-    /// While a quorum has no fault, its validators report a round before the next one closes.
+    /// While a quorum has no fault, its validators report a round before the next one closes, and
+    /// within the settlement interval plus one view for each faulty validator.
     TimelyFinality,
     /// A record holds only transactions that members sent, once each and with valid proofs.
     ValidProofs,
@@ -29,13 +32,14 @@ pub enum Promise {
     CorrectRewards,
     /// A validator's reads show a prefix of the final rounds, and that prefix never shrinks.
     PrefixReads,
-    /// A late transaction is refused with an explicit error, and is not recorded.
+    /// A late transaction is refused with an explicit error, and is not recorded, whatever f
+    /// validators do.
     LateIsRefused,
     /// A transaction sent to the minority side of a partition is refused with an explicit error.
     MinorityIsRefused,
-    /// A transaction of which correct gateways refused every attempt is not recorded.
+    /// A refused transaction is not recorded, whatever f validators do.
     RefusedIsAbsent,
-    /// A correct gateway gives no false reason for a refusal that the client does not retry.
+    /// A correct validator gives no false reason for a refusal that the client does not retry.
     TruthfulRefusals,
     /// The ledger serves the proof that a bank sent, and none of its weights.
     PublicDataOnly,

@@ -1,4 +1,4 @@
-//! What gateways and clients said about each transaction agrees with the records.
+//! What validators and clients said about each transaction agrees with the records.
 
 use std::collections::BTreeSet;
 
@@ -12,10 +12,10 @@ use crate::{
     TimeRange,
 };
 
-/// Even a faulty gateway cannot get a transaction admitted that is first sent this long after the
+/// Even a validator with a slow clock refuses a transaction that is first sent this long after the
 /// deadline: twice the validators' allowance for clock skew.
-const FAULTY_GATEWAY_GRACE_US: u64 = 4_000_000;
-/// A running gateway that leaves an attempt unanswered for this long has not refused explicitly.
+const SLOW_CLOCK_GRACE_US: u64 = 4_000_000;
+/// A running validator that leaves an attempt unanswered for this long has not refused explicitly.
 const REFUSAL_TIMEOUT_US: u64 = 5_000_000;
 /// The time that an injected partition may need to take effect.
 const PARTITION_ONSET_US: u64 = 100_000;
@@ -42,8 +42,8 @@ fn get_signatures(proof: &AdmissionProof) -> &[ValidatorSignature] {
     }
 }
 
-fn count_gateways<'a>(attempts: impl Iterator<Item = &'a AttemptEvent>) -> usize {
-    attempts.map(|attempt| attempt.gateway).collect::<BTreeSet<_>>().len()
+fn count_validators<'a>(attempts: impl Iterator<Item = &'a AttemptEvent>) -> usize {
+    attempts.map(|attempt| attempt.validator).collect::<BTreeSet<_>>().len()
 }
 
 fn can_move_deadline(effect: FaultEffect) -> bool {
@@ -73,7 +73,7 @@ impl TransactionFacts<'_> {
                 Err(error) => format!("is reported as saved, but: {error}"),
             },
             SubmissionOutcome::Refused if !self.is_refusal_proven(call) => {
-                "is reported as refused, but an attempt was not refused".to_owned()
+                "is reported as refused, but it can still be admitted".to_owned()
             }
             SubmissionOutcome::Absent if self.is_recorded => {
                 "is reported as absent from the record, which contains it".to_owned()
@@ -83,15 +83,22 @@ impl TransactionFacts<'_> {
         self.report_violation(violations, Promise::ProvenOutcome, &finding);
     }
 
-    /// Returns whether the client saw no certificate, and either every attempt was refused or
-    /// f + 1 validators found the transaction invalid.
+    /// Returns whether nobody can hold a certificate from this call. Before rules version 3 a
+    /// validator may collect the votes itself, so the validators' answers must show that too.
     fn is_refusal_proven(&self, call: &SubmissionEvent) -> bool {
+        call.certificate_us.is_none()
+            && !call.has_disclosed_votes
+            && (self.committee.get_configuration().rules_version >= 3
+                || self.is_refused_by_validators(call))
+    }
+
+    /// Returns whether every attempt was refused, or f + 1 validators found the transaction invalid.
+    fn is_refused_by_validators(&self, call: &SubmissionEvent) -> bool {
         let rejections = call.attempts.iter().filter(
             |attempt| matches!(attempt.answer, AttemptAnswer::Error(code) if INVALIDITY_CODES.contains(&code)),
         );
-        call.certificate_us.is_none()
-            && (call.attempts.iter().all(|attempt| attempt.answer.is_refusal())
-                || count_gateways(rejections) > self.committee.get_fault_limit())
+        call.attempts.iter().all(|attempt| attempt.answer.is_refusal())
+            || count_validators(rejections) > self.committee.get_fault_limit()
     }
 
     fn verify_proof(&self, proof: &AdmissionProof) -> Result<Header, zkpot_ledger::ChainError> {
@@ -105,10 +112,11 @@ impl TransactionFacts<'_> {
     }
 
     fn check_absence(&self, violations: &mut Violations) {
-        if self.is_recorded
-            && self.calls.iter().all(|call| self.is_refusal_proven(call))
-            && !self.attempts.iter().any(|attempt| self.has_fault(attempt, FaultEffect::Byzantine))
-        {
+        let is_refused = |call: &&SubmissionEvent| {
+            call.outcome == SubmissionOutcome::Refused
+                || (call.certificate_us.is_none() && self.is_refused_by_validators(call))
+        };
+        if self.is_recorded && self.calls.iter().all(is_refused) {
             self.report_violation(
                 violations,
                 Promise::RefusedIsAbsent,
@@ -123,26 +131,25 @@ impl TransactionFacts<'_> {
         let notice_times = notice_times.map(|time| time + self.history.bank_round_trip_us / 2);
         let write_times = self.attempts.iter().map(|attempt| attempt.time.start_us);
         let Some(first_send_us) = write_times.chain(notice_times).min() else { return };
-        let mut cutoff_us = self.history.get_deadline_us(self.committee.get_round())
+        let cutoff_us = self.history.get_deadline_us(self.committee.get_round())
             + self.history.clock_tolerance_us;
-        let has_faulty_gateway = self.attempts.iter().any(|attempt| {
-            self.history.iterate_effects(attempt.gateway, attempt.time).any(can_move_deadline)
-        });
-        if has_faulty_gateway {
-            let time = TimeRange { start_us: cutoff_us, end_us: first_send_us.max(cutoff_us) };
-            if has_too_many_faulty_clocks(self.history, &self.committee, time) {
-                return;
-            }
-            cutoff_us += FAULTY_GATEWAY_GRACE_US;
-        }
-        if first_send_us < cutoff_us {
+        let has_faulty_clock = |attempt: &AttemptEvent| {
+            self.history.iterate_effects(attempt.validator, attempt.time).any(can_move_deadline)
+        };
+        let time = TimeRange { start_us: cutoff_us, end_us: first_send_us };
+        if first_send_us < cutoff_us
+            || (self.attempts.iter().copied().any(has_faulty_clock)
+                && has_too_many_faulty_clocks(self.history, &self.committee, time))
+        {
             return;
         }
         if self.is_recorded {
             self.report_violation(violations, Promise::LateIsRefused, "is late but recorded");
         }
         for attempt in &self.attempts {
-            self.check_explicit_refusal(attempt, Promise::LateIsRefused, violations);
+            if first_send_us >= cutoff_us + SLOW_CLOCK_GRACE_US || !has_faulty_clock(attempt) {
+                self.check_explicit_refusal(attempt, Promise::LateIsRefused, violations);
+            }
         }
     }
 
@@ -151,7 +158,7 @@ impl TransactionFacts<'_> {
         let undetected = self.attempts.iter().copied().filter(|attempt| {
             attempt.vote_us.is_some() && !self.is_on_minority_side(attempt, PARTITION_DETECTION_US)
         });
-        if count_gateways(undetected) >= self.committee.get_quorum_size()
+        if count_validators(undetected) >= self.committee.get_quorum_size()
             && self.calls.iter().any(|call| call.certificate_us.is_some())
         {
             return;
@@ -161,7 +168,7 @@ impl TransactionFacts<'_> {
             .iter()
             .filter(|attempt| self.is_on_minority_side(attempt, PARTITION_ONSET_US))
         {
-            // A gateway may know that another attempt got the transaction admitted.
+            // A validator may know that another attempt got the transaction admitted.
             let has_other_route = self.attempts.iter().any(|other| {
                 other.time.start_us <= attempt.time.end_us
                     && !other.answer.is_refusal()
@@ -173,8 +180,8 @@ impl TransactionFacts<'_> {
         }
     }
 
-    /// Returns whether one partition kept the gateway from a quorum, from `onset_us` before the
-    /// attempt until it answered or should have. Otherwise a gateway could hold an attempt until
+    /// Returns whether one partition kept the validator from a quorum, from `onset_us` before the
+    /// attempt until it answered or should have. Otherwise a validator could hold an attempt until
     /// the partition ends.
     fn is_on_minority_side(&self, attempt: &AttemptEvent, onset_us: u64) -> bool {
         let History { faults, validator_keys, clock_tolerance_us, .. } = self.history;
@@ -182,7 +189,7 @@ impl TransactionFacts<'_> {
         faults.iter().any(|fault| {
             let is_targeted = |index| fault.validators.contains(&index);
             let same_side = validator_keys.iter().enumerate().filter(|(index, key)| {
-                is_targeted(*index) == is_targeted(attempt.gateway)
+                is_targeted(*index) == is_targeted(attempt.validator)
                     && self.committee.find_index(key).is_some()
             });
             fault.effect == FaultEffect::Partitioned
@@ -211,8 +218,8 @@ impl TransactionFacts<'_> {
             answer => answer.is_refusal(),
         };
         if !is_excused && !self.has_fault(attempt, FaultEffect::Byzantine) {
-            let AttemptEvent { gateway, answer, .. } = attempt;
-            let finding = format!("got {answer:?} from validator {gateway}, expected a refusal");
+            let AttemptEvent { validator, answer, .. } = attempt;
+            let finding = format!("got {answer:?} from validator {validator}, expected a refusal");
             self.report_violation(violations, promise, &finding);
         }
     }

@@ -17,20 +17,23 @@ pub(super) fn may_close_early(history: &History, committee: &Committee) -> bool 
     let time = TimeRange { start_us: 0, end_us: history.get_deadline_us(committee.get_round()) };
     has_too_many_faulty_clocks(history, committee, time)
         && (count_early_signers(history, committee) >= committee.get_quorum_size()
-            || !has_punctual_quorum(
-                history,
-                committee,
-                &(0..history.validator_keys.len()).collect(),
-            ))
+            || compute_deadline_advance_us(history, committee, &list_validators(history)).is_none())
 }
 
-/// Returns whether a quorum of `validators` keeps the round open until its deadline: they have no
+pub(super) fn list_validators(history: &History) -> BTreeSet<usize> {
+    (0..history.validator_keys.len()).collect()
+}
+
+/// Returns how long before the deadline a request must reach `validators` to get f + 1 witnesses.
+/// That is zero unless all but f of their clocks are ahead.
+///
+/// Returns `None` unless a quorum of them keeps the round open until its deadline: they have no
 /// other fault, the clock of one is not ahead, and none is more than the skew ahead of that one.
-pub(super) fn has_punctual_quorum(
+pub(super) fn compute_deadline_advance_us(
     history: &History,
     committee: &Committee,
     validators: &BTreeSet<usize>,
-) -> bool {
+) -> Option<u64> {
     let round = committee.get_round();
     let opening_us = history.get_deadline_us(round - 1);
     let is_member = |index: &usize| committee.find_index(&history.validator_keys[*index]).is_some();
@@ -42,12 +45,15 @@ pub(super) fn has_punctual_quorum(
         let range = compute_offset_range(history, validator, time);
         effects.all(|effect| effect == FaultEffect::ClockSkew).then_some(range)
     });
-    let offset_ranges: Vec<_> = offset_ranges.collect();
+    let mut offset_ranges: Vec<_> = offset_ranges.collect();
+    offset_ranges.sort_by_key(|(_, max_ms)| *max_ms);
     let count_near = |lowest_ms: i64| {
         offset_ranges.iter().filter(|(_, max_ms)| *max_ms <= lowest_ms + MAX_CLOCK_SKEW_MS).count()
     };
     let mut punctual_ranges = offset_ranges.iter().filter(|(_, max_ms)| *max_ms <= 0);
-    punctual_ranges.any(|(min_ms, _)| count_near(*min_ms) >= committee.get_quorum_size())
+    punctual_ranges
+        .any(|(min_ms, _)| count_near(*min_ms) >= committee.get_quorum_size())
+        .then(|| offset_ranges[committee.get_fault_limit()].1.unsigned_abs() * 1000)
 }
 
 /// Counts the validators whose `Closed` can exist more than the skew before the deadline.

@@ -7,8 +7,10 @@ use super::{Ledger, Violations};
 use crate::{FaultEffect, History, Promise, ReadAnswer, ReadEvent, TimeRange};
 
 /// Replaces a shorter round as the time allowed for finality, because f Byzantine validators can
-/// use up the drain timeout and a view timeout each.
+/// use up the settlement interval and a view each.
 const MIN_FINALITY_TIMEOUT_US: u64 = 30_000_000;
+/// The time allowed for one view: its timeout of 1 s, and eight message delays.
+const VIEW_DURATION_US: u64 = 2_000_000;
 
 pub(super) fn check_reads(history: &History, ledger: &Ledger, violations: &mut Violations) {
     let final_committee = ledger.get_committee(history.last_round + 1);
@@ -43,7 +45,23 @@ fn check_finality(history: &History, ledger: &Ledger, round: Round, violations: 
     if healthy_members.len() < committee.get_quorum_size() {
         return;
     }
+    let faulty_count = committee.get_configuration().validators.len() - healthy_members.len();
+    let settled_us = start_us + 1000 * committee.get_configuration().get_settlement_interval_ms();
+    // A validator that is still behind at the deadline has to catch up first.
+    let is_current = |&validator: &usize| {
+        let time = TimeRange { start_us: history.get_deadline_us(round - 1), end_us };
+        history.iterate_effects(validator, time).next().is_none()
+            && (round == 1
+                || history.find_report_us(validator, round - 1, 0).is_some_and(|t| t <= start_us))
+    };
+    let current_members: Vec<_> = healthy_members.iter().copied().filter(is_current).collect();
+    let has_current_quorum = current_members.len() >= committee.get_quorum_size();
     for validator in healthy_members {
+        let end_us = if has_current_quorum && current_members.contains(&validator) {
+            end_us.min(settled_us + VIEW_DURATION_US * (faulty_count as u64 + 1))
+        } else {
+            end_us
+        };
         // A validator that never shows the round breaks `Promise::Recovery`.
         if let Some(report_us) = history.find_report_us(validator, round, 0)
             && report_us > end_us

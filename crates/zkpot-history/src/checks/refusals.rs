@@ -1,4 +1,4 @@
-//! A client does not retry a permanent refusal, so a correct gateway gives one only if it is true.
+//! A client does not retry a permanent refusal, so a correct validator gives one only if it is true.
 
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{Header, Submission};
@@ -36,7 +36,7 @@ pub(super) fn check_refusals(facts: &TransactionFacts, violations: &mut Violatio
         {
             let message = format!(
                 "transaction {id:.16} of round {round} wrongly got {code:?} from validator {}",
-                attempt.gateway
+                attempt.validator
             );
             violations.add(Promise::TruthfulRefusals, message);
         }
@@ -102,19 +102,19 @@ impl TransactionFacts<'_> {
         })
     }
 
-    /// Returns whether the gateway had shown a record with the transaction before the attempt.
+    /// Returns whether the validator had shown a record with the transaction before the attempt.
     fn is_known_to_be_recorded(&self, attempt: &AttemptEvent) -> bool {
         let find_report_us =
-            || self.history.find_report_us(attempt.gateway, self.calls[0].header.round, 0);
+            || self.history.find_report_us(attempt.validator, self.calls[0].header.round, 0);
         self.is_recorded && find_report_us().is_some_and(|time| time < attempt.time.start_us)
     }
 
-    /// Returns whether the answer came before the deadline, and no clock can excuse the gateway.
+    /// Returns whether the answer came before the deadline, and no clock can excuse the validator.
     fn is_answered_in_open_round(&self, attempt: &AttemptEvent) -> bool {
         let deadline_us = self.history.get_deadline_us(self.calls[0].header.round);
         // A clock that has passed the deadline closes the round, even if it is then corrected.
         let time = TimeRange { start_us: 0, ..attempt.time };
-        let mut effects = self.history.iterate_effects(attempt.gateway, time);
+        let mut effects = self.history.iterate_effects(attempt.validator, time);
         attempt.time.end_us + self.history.clock_tolerance_us < deadline_us
             && !effects.any(|effect| effect == FaultEffect::ClockSkew)
             && !(has_too_many_faulty_clocks(self.history, &self.committee, attempt.time)

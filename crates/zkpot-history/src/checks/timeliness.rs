@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use zkpot_api::ErrorCode;
 
 use super::admission::has_too_many_faulty_clocks;
-use super::clocks::{has_punctual_quorum, may_close_early};
+use super::clocks::{compute_deadline_advance_us, list_validators, may_close_early};
 use super::{TransactionFacts, Violations};
-use crate::{Promise, SubmissionEvent, TimeRange};
+use crate::{Promise, SubmissionEvent, SubmissionOutcome, TimeRange};
 
 pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violations) {
     if facts.calls.iter().any(|call| is_wrongly_late(facts, call)) {
@@ -17,9 +17,17 @@ pub(super) fn check_timeliness(facts: &TransactionFacts, violations: &mut Violat
             "is on time but ended as late",
         );
     }
-    if facts.is_absent() && has_reached_quorum(facts) && facts.is_admissible(facts.attempts[0]) {
+    let is_delivered = || has_reached_quorum(facts) && facts.is_admissible(facts.attempts[0]);
+    if facts.is_absent() && is_delivered() {
         let finding = "reached a quorum in time but is not recorded";
         facts.report_violation(violations, Promise::DeliveredIsRecorded, finding);
+    }
+    if facts.calls.iter().any(|call| call.has_crashed)
+        && !facts.calls.iter().any(|call| matches!(call.outcome, SubmissionOutcome::Saved(_)))
+        && is_delivered()
+    {
+        let finding = "was sent again after a crash, but has no receipt";
+        facts.report_violation(violations, Promise::RestartGetsReceipt, finding);
     }
 }
 
@@ -33,27 +41,35 @@ fn is_wrongly_late(facts: &TransactionFacts, call: &SubmissionEvent) -> bool {
         }
         _ => may_close_early(history, &facts.committee),
     };
-    call.refusal == Some(ErrorCode::Late)
-        && call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us))
-        && !is_excused()
+    let is_on_time = |start_us: u64| {
+        let validators = list_validators(history);
+        let advance_us = compute_deadline_advance_us(history, &facts.committee, &validators);
+        history.is_on_time(round, start_us + advance_us.unwrap_or(0))
+    };
+    call.refusal == Some(ErrorCode::Late) && call.start_us.is_some_and(is_on_time) && !is_excused()
 }
 
-/// Returns whether on-time calls wrote the transaction to a quorum of validators that kept its round
-/// open until the deadline.
+/// Returns whether on-time calls of a bank that did not crash wrote the transaction to a quorum of
+/// validators that kept its round open until the deadline.
 fn has_reached_quorum(facts: &TransactionFacts) -> bool {
     let (history, round) = (facts.history, facts.committee.get_round());
     let opening_us = history.get_deadline_us(round - 1);
     let margin_us = history.clock_tolerance_us + history.bank_round_trip_us / 2;
-    let write_times = opening_us + history.clock_tolerance_us
-        ..history.get_deadline_us(round).saturating_sub(margin_us);
-    let on_time_calls = facts
-        .calls
-        .iter()
-        .filter(|call| call.start_us.is_some_and(|start_us| history.is_on_time(round, start_us)));
-    let recipients: BTreeSet<_> = on_time_calls
-        .flat_map(|call| &call.attempts)
-        .filter(|attempt| write_times.contains(&attempt.time.start_us))
-        .map(|attempt| attempt.gateway)
-        .collect();
-    has_punctual_quorum(history, &facts.committee, &recipients)
+    let collect_recipients = |advance_us: u64| -> BTreeSet<_> {
+        let write_times = opening_us + history.clock_tolerance_us
+            ..history.get_deadline_us(round).saturating_sub(margin_us + advance_us);
+        let is_on_time = |start_us: u64| history.is_on_time(round, start_us + advance_us);
+        let calls = facts.calls.iter();
+        calls
+            .filter(|call| !call.has_crashed && call.start_us.is_some_and(is_on_time))
+            .flat_map(|call| &call.attempts)
+            .filter(|attempt| write_times.contains(&attempt.time.start_us))
+            .map(|attempt| attempt.validator)
+            .collect()
+    };
+    let compute_advance_us = |advance_us| {
+        compute_deadline_advance_us(history, &facts.committee, &collect_recipients(advance_us))
+    };
+    compute_advance_us(0)
+        .is_some_and(|advance_us| compute_advance_us(advance_us) == Some(advance_us))
 }

@@ -51,7 +51,7 @@ impl TransactionFacts<'_> {
     }
 
     pub fn has_fault(&self, attempt: &AttemptEvent, effect: FaultEffect) -> bool {
-        self.history.iterate_effects(attempt.gateway, attempt.time).any(|other| other == effect)
+        self.history.iterate_effects(attempt.validator, attempt.time).any(|other| other == effect)
     }
 
     pub fn report_violation(&self, violations: &mut Violations, promise: Promise, finding: &str) {

@@ -11,8 +11,8 @@ fn set_answers(call: &mut SubmissionEvent, answers: &[AttemptAnswer]) {
     let time = call.attempts[0].time;
     let answers = answers.iter().enumerate();
     call.attempts = answers
-        .map(|(gateway, &answer)| AttemptEvent {
-            gateway,
+        .map(|(validator, &answer)| AttemptEvent {
+            validator,
             time,
             answer,
             vote_us: (answer == ACCEPTED).then_some(time.start_us),
@@ -39,6 +39,45 @@ fn detects_the_loss_of_a_valid_transaction_that_reached_a_faultless_quorum() {
 }
 
 #[test]
+fn excuses_the_loss_of_a_crashed_banks_transaction_only_until_it_restarts() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    let call = fixture.submit(2, 1, 40, AttemptAnswer::Unanswered);
+    set_answers(call, &[ACCEPTED; 4]);
+    call.has_crashed = true;
+    fixture.assert_broken(&[]);
+    set_answers(fixture.submit(2, 1, 45, AttemptAnswer::Unanswered), &[ACCEPTED; 4]);
+    fixture.assert_broken(&[Promise::DeliveredIsRecorded, Promise::RestartGetsReceipt]);
+}
+
+#[test]
+fn moves_the_deadline_by_the_error_of_the_clocks_only_without_enough_punctual_witnesses() {
+    let violations = [Promise::OnTimeIsNotLate, Promise::DeliveredIsRecorded];
+    for (fast_validators, offset_ms, is_excused) in
+        [(&[1][..], 2_000, false), (&[1, 2], 600, false), (&[1, 2], 601, true)]
+    {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.add_fault(FaultEffect::Byzantine, &[0]);
+        fixture.add_fault(FaultEffect::ClockSkew, fast_validators).clock_offset_ms =
+            Some(offset_ms);
+        let call = fixture.submit(2, 1, 59, AttemptAnswer::Unanswered);
+        set_answers(call, &[AttemptAnswer::Unanswered; 4]);
+        call.refusal = Some(ErrorCode::Late);
+        fixture.assert_broken(if is_excused { &[] } else { &violations });
+    }
+}
+
+#[test]
+fn accepts_a_refusal_despite_votes_only_if_none_was_disclosed() {
+    for (has_disclosed_votes, expected) in [(false, &[][..]), (true, &[Promise::ProvenOutcome])] {
+        let mut fixture = Fixture::with_settings(|_| {}).finalize_rounds();
+        let call = fixture.submit(2, 1, 40, NO_QUORUM);
+        set_answers(call, &[NO_QUORUM, ACCEPTED]);
+        call.has_disclosed_votes = has_disclosed_votes;
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn detects_an_on_time_submission_that_ends_as_late() {
     for (lead_ms, round_trip_ms, is_on_time) in
         [(400, 0, true), (399, 0, false), (1000, 250, true), (999, 250, false)]
@@ -62,7 +101,7 @@ fn excuses_a_lost_submission_only_if_no_quorum_is_within_the_skew_of_a_punctual_
         fixture.add_fault(FaultEffect::Byzantine, &[0]);
         fixture.add_fault(FaultEffect::ClockSkew, fast_validators).clock_offset_ms =
             Some(offset_ms);
-        let call = fixture.submit(2, 1, 59, AttemptAnswer::Unanswered);
+        let call = fixture.submit(2, 1, 57, AttemptAnswer::Unanswered);
         set_answers(call, &[AttemptAnswer::Unanswered; 4]);
         call.refusal = Some(ErrorCode::Late);
         fixture.assert_broken(if is_excused { &[] } else { &violations });
@@ -112,10 +151,10 @@ fn accepts_a_receipt_across_a_split_only_before_its_detection() {
 }
 
 #[test]
-fn detects_a_standby_that_the_minority_never_refuses() {
+fn detects_a_vote_on_the_minority_side_after_the_split_is_detected() {
     let mut fixture = Fixture::new().finalize_rounds();
     fixture.add_fault(FaultEffect::Partitioned, &[1]);
-    fixture.submit(2, 1, 40, ACCEPTED).attempts[0].gateway = 1;
+    fixture.submit(2, 1, 40, ACCEPTED).attempts[0].validator = 1;
     fixture.assert_broken(&[Promise::MinorityIsRefused]);
 }
 

@@ -83,7 +83,7 @@ impl Fixture {
             _ => SubmissionOutcome::Unknown,
         };
         let attempts = vec![AttemptEvent {
-            gateway: 0,
+            validator: 0,
             time: create_time(second, second + 6),
             answer,
             vote_us: None,
@@ -97,6 +97,8 @@ impl Fixture {
             start_us: None,
             notice_us: None,
             certificate_us: None,
+            has_disclosed_votes: false,
+            has_crashed: false,
         })
     }
 

@@ -176,7 +176,7 @@ fn accepts_unregistered_commitment_only_for_another_model() {
 }
 
 #[test]
-fn detects_a_recorded_transaction_refused_by_a_gateway_that_showed_its_round() {
+fn detects_a_recorded_transaction_refused_by_a_validator_that_showed_its_round() {
     for (second, expected) in [(61, &[][..]), (71, &[Promise::TruthfulRefusals])] {
         let mut fixture = Fixture::new().finalize_rounds();
         fixture.submit(0, 1, second, AttemptAnswer::Error(ErrorCode::Late));
@@ -389,17 +389,33 @@ fn accepts_a_late_attempt_only_if_its_notice_can_have_arrived_before_the_deadlin
 }
 
 #[test]
-fn limits_the_lateness_that_a_byzantine_gateway_can_admit() {
-    for (second, expected) in [(63, &[][..]), (65, &[Promise::LateIsRefused])] {
-        let mut fixture = Fixture::new();
-        fixture.add_fault(FaultEffect::Byzantine, &[0]);
-        fixture.submit(2, 1, second, AttemptAnswer::Saved);
-        fixture.finalize_rounds().assert_broken(expected);
+fn detects_a_late_submission_that_a_byzantine_validator_got_recorded() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultEffect::Byzantine, &[0]);
+    fixture.submit(2, 1, 61, AttemptAnswer::Saved);
+    fixture.finalize_rounds().assert_broken(&[Promise::LateIsRefused]);
+}
+
+#[test]
+fn detects_a_refused_submission_that_a_byzantine_validator_got_recorded() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultEffect::Byzantine, &[0]);
+    fixture.submit(2, 1, 40, AttemptAnswer::Error(ErrorCode::NoQuorum));
+    fixture.finalize_rounds().assert_broken(&[Promise::RefusedIsAbsent]);
+}
+
+#[test]
+fn detects_a_record_that_waits_beyond_the_settlement_interval_and_the_faulty_views() {
+    for (second, expected) in [(94, &[][..]), (95, &[Promise::TimelyFinality])] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.add_fault(FaultEffect::Byzantine, &[1]);
+        fixture.history.reads[0].time = create_time(second, second);
+        fixture.assert_broken(expected);
     }
 }
 
 #[test]
-fn detects_a_late_submission_without_an_answer_unless_the_gateway_is_stopped() {
+fn detects_a_late_submission_without_an_answer_unless_the_validator_is_stopped() {
     let mut fixture = Fixture::new().finalize_rounds();
     fixture.submit(2, 1, 61, AttemptAnswer::Unanswered);
     fixture.assert_broken(&[Promise::LateIsRefused]);
