@@ -78,7 +78,7 @@ impl Default for Parameters {
             request_timeout: Duration::from_secs(1),
             write_timeout: Duration::from_secs(10),
             max_verify_first_count: 64,
-            backup_delay: Duration::from_millis(10),
+            backup_delay: Duration::from_millis(20),
             max_transactions_per_sender: 8,
             max_pending_proof_bytes: 512 << 20,
         }

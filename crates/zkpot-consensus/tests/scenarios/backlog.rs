@@ -1,128 +1,191 @@
-//! A backlog costs time, but no on-time submission (rules A12, S4 and S6).
+//! A backlog of proofs costs time, but no on-time submission (rules A4, A5 and S2).
 
 use std::time::Duration;
 
-use zkpot_consensus::{Refusal, RequestId, Response, RoundMessage};
-use zkpot_ledger::DirectRequest;
+use zkpot_consensus::{Event, Refusal, Response};
 use zkpot_ledger::testing::TestConsortium;
 
-use crate::bank::Bank;
-use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, milliseconds, seconds};
+use crate::bank::{Bank, extract_vote};
+use crate::burst::Burst;
+use crate::cluster::{
+    Cluster, INVALID_PROOF, ROUND_DURATION, SETTLEMENT_INTERVAL, milliseconds, seconds,
+};
 
-const BANK_COUNT: usize = 40;
-const SEALED: Response = Response::Refused(Refusal::Sealed { round: 1 });
+const BANK_COUNT: usize = 400;
+const ROUND_TRIP: Duration = milliseconds(20);
+const PROOF_COST: Duration = milliseconds(10);
+/// How long one validator takes for the proofs of all banks.
+const FULL_BACKLOG: Duration = PROOF_COST.saturating_mul(BANK_COUNT as u32);
 
-/// Starts four validators, 80 ms of round trip apart, and runs until 1 s before the deadline.
-fn start_cluster(bank_count: usize) -> Cluster {
-    let mut cluster = Cluster::start_with(TestConsortium::new(1, 4, bank_count), milliseconds(40));
-    cluster.run_to(ROUND_DURATION - seconds(1));
+/// Starts seven validators, of which the last two are down, 3 s before the deadline. Each has
+/// verified a proof, and so knows that it holds the benchmark.
+fn start_cluster(rules_version: u32, proof_cost: Duration) -> Cluster {
+    let mut consortium = TestConsortium::new(1, 7, BANK_COUNT + 2);
+    consortium.settings.rules_version = rules_version;
+    let mut cluster = Cluster::start_with(consortium, ROUND_TRIP / 2);
+    cluster.parameters.max_verify_first_count = 8;
+    (0..7).for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(1));
+    cluster.save(&cluster.sign_submission(BANK_COUNT, 1));
+    (5..7).for_each(|index| cluster.stop(index));
+    cluster.nodes.iter_mut().for_each(|node| node.verification_cost = proof_cost);
+    cluster.run_to(ROUND_DURATION - seconds(3));
     cluster
 }
 
-/// Makes the validators of `indexes` take `backlog` for the proofs of all banks.
-fn set_backlog(cluster: &mut Cluster, indexes: &[usize], backlog: Duration) {
-    for index in indexes {
-        cluster.nodes[*index].verification_cost = backlog / BANK_COUNT as u32;
+/// Starts every bank's submission, evenly within `duration`.
+fn start_burst(cluster: &mut Cluster, recipient_count: usize, duration: Duration) -> Burst {
+    let mut burst = Burst::new(0..recipient_count, ROUND_TRIP);
+    for index in 0..BANK_COUNT {
+        burst.start_submission(cluster, cluster.sign_submission(index, 1));
+        burst.run_to(cluster, cluster.now + duration / BANK_COUNT as u32);
     }
+    burst
 }
 
-fn send_through_one_gateway(cluster: &mut Cluster) -> Vec<RequestId> {
-    (0..BANK_COUNT).map(|index| cluster.send(0, &cluster.sign_submission(index, 1))).collect()
+/// Returns the longest wait for a receipt in a burst of one second, after checking the record.
+fn measure_longest_wait(cluster: &mut Cluster, recipient_count: usize) -> Duration {
+    let mut burst = start_burst(cluster, recipient_count, seconds(1));
+    assert_eq!(burst.wait_for_receipts(cluster, SETTLEMENT_INTERVAL), BANK_COUNT);
+    assert_eq!(cluster.wait_for_report(1, seconds(600)).len(), BANK_COUNT + 1);
+    burst.find_longest_wait()
 }
 
-#[test]
-fn a_backlog_beyond_the_drain_timeout_costs_no_receipt() {
-    for (slow_indexes, stopped_index) in
-        [(&[0, 1, 2, 3][..], None), (&[2], Some(3)), (&[2, 3], None)]
+/// Sends requests on a stream to validator 0 until its queue is long, and then `bank`'s. Returns the
+/// responses to the last one that arrive within `duration`.
+fn request_behind_backlog(cluster: &mut Cluster, bank: &Bank, duration: Duration) -> Vec<Response> {
+    let mut request_id = 0;
+    for other in (0..20)
+        .map(|index| Bank::new(cluster.sign_submission(index, 1)))
+        .chain([bank.clone()])
+        .collect::<Vec<_>>()
     {
-        let mut cluster = start_cluster(BANK_COUNT);
-        stopped_index.into_iter().for_each(|index| cluster.stop(index));
-        set_backlog(&mut cluster, slow_indexes, seconds(25));
-        for request_id in send_through_one_gateway(&mut cluster) {
-            let response = cluster.wait_for_response(request_id);
-            assert!(matches!(response, Response::Saved(_)), "{slow_indexes:?}: {response:?}");
+        request_id = cluster.stream_request(0, 0, other.build_request(cluster, 0), Duration::ZERO);
+    }
+    cluster.run_for(duration);
+    let responses = cluster.take_new_responses().into_iter();
+    responses.filter(|(id, _)| *id == request_id).map(|(_, response)| response).collect()
+}
+
+#[test]
+fn each_validator_verifies_only_its_share_before_the_receipts() {
+    let mut cluster = start_cluster(3, PROOF_COST);
+    // Three of five validators verify each proof, of which the burst's second absorbs some.
+    let least_wait = FULL_BACKLOG * 3 / 5 - seconds(1);
+    let wait = measure_longest_wait(&mut cluster, 5);
+    assert!((least_wait..least_wait * 5 / 4).contains(&wait), "{wait:?}");
+    assert!(
+        cluster.nodes[..5].iter().all(|node| node.verifier.undeferred_count < BANK_COUNT * 7 / 10)
+    );
+}
+
+#[test]
+fn under_rules_version_2_every_vote_follows_its_verdict() {
+    let wait = measure_longest_wait(&mut start_cluster(2, PROOF_COST), 5);
+    assert!(wait >= FULL_BACKLOG - seconds(1), "{wait:?}");
+}
+
+#[test]
+fn the_others_take_over_from_a_slow_validator_that_the_quorum_needs() {
+    let mut cluster = start_cluster(3, PROOF_COST);
+    cluster.nodes[4].verification_cost = 10 * PROOF_COST;
+    let wait = measure_longest_wait(&mut cluster, 5);
+    assert!(wait < (FULL_BACKLOG * 3 / 4 - seconds(1)) * 5 / 4, "{wait:?}");
+}
+
+#[test]
+fn unsuspected_validators_that_never_answer_cost_no_timeout() {
+    let mut cluster = start_cluster(3, PROOF_COST);
+    (5..7).for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(1));
+    let wait = measure_longest_wait(&mut cluster, 5);
+    assert!(wait < (FULL_BACKLOG * 3 / 5 - seconds(1)) * 3 / 2, "{wait:?}");
+}
+
+#[test]
+fn at_light_load_every_vote_is_verified() {
+    let mut cluster = start_cluster(3, milliseconds(1));
+    let burst = start_burst(&mut cluster, 5, seconds(2));
+    let admissions = burst.submissions.iter().flat_map(|submission| &submission.admission);
+    let votes: Vec<_> =
+        admissions.flat_map(|admission| &admission.certificate.signatures).collect();
+    assert!(votes.len() > 4 * BANK_COUNT && votes.iter().all(|vote| !vote.is_unverified));
+}
+
+#[test]
+fn a_backlog_within_the_settlement_interval_costs_no_receipt() {
+    for rules_version in [2, 3] {
+        let mut cluster = start_cluster(rules_version, seconds(25) / BANK_COUNT as u32);
+        measure_longest_wait(&mut cluster, 5);
+    }
+}
+
+#[test]
+fn nothing_extends_the_settlement_interval_and_the_remaining_requests_are_refused() {
+    let mut cluster = start_cluster(3, seconds(1));
+    let mut burst = start_burst(&mut cluster, 5, seconds(1));
+    burst.run_to(&mut cluster, ROUND_DURATION + SETTLEMENT_INTERVAL + 4 * ROUND_TRIP);
+    assert_eq!(cluster.get_status(0).final_round, 1);
+    let (saved, others): (Vec<_>, Vec<_>) =
+        burst.submissions.iter().partition(|s| s.receipt_time.is_some());
+    let sealed = Response::Refused(Refusal::Sealed { round: 1 });
+    assert!(
+        others.len() > BANK_COUNT / 2
+            && others.iter().all(|s| s.failures.contains(&sealed) || s.admission.is_some())
+    );
+    let ids = cluster.wait_for_report(1, seconds(600));
+    assert!(saved.iter().all(|submission| ids.contains(&submission.bank.id)));
+}
+
+#[test]
+fn an_invalid_proof_gets_an_unverified_vote_once_and_then_its_refusal() {
+    let mut cluster = start_cluster(3, PROOF_COST);
+    let sign = |cluster: &Cluster, score| {
+        Bank::new(cluster.consortium.sign_submission(BANK_COUNT + 1, 1, score, INVALID_PROOF))
+    };
+    let (first, second, refusal) =
+        (sign(&cluster, 1), sign(&cluster, 2), Response::Refused(Refusal::InvalidProof));
+    let responses = request_behind_backlog(&mut cluster, &first, seconds(1));
+    assert!(extract_vote(&responses[0]).is_some_and(|vote| vote.is_unverified));
+    assert_eq!(responses[1..], *std::slice::from_ref(&refusal));
+    for index in 20..40 {
+        let request = Bank::new(cluster.sign_submission(index, 1)).build_request(&cluster, 0);
+        cluster.stream_request(0, 0, request, Duration::ZERO);
+    }
+    assert_eq!(request_behind_backlog(&mut cluster, &second, seconds(1)), [refusal]);
+}
+
+#[test]
+fn no_unverified_vote_leaves_without_the_benchmark_or_before_its_write() {
+    for lacks_benchmark in [true, false] {
+        let mut cluster = start_cluster(3, seconds(1));
+        if lacks_benchmark {
+            cluster.nodes[0].has_benchmark = false;
+            cluster.restart(0);
+            cluster.run_for(seconds(1));
+        } else {
+            cluster.nodes[0].is_disk_working = false;
         }
-        assert_eq!(cluster.wait_for_report(1, seconds(1)).len(), BANK_COUNT);
+        let bank = Bank::new(cluster.sign_submission(BANK_COUNT + 1, 1));
+        assert_eq!(request_behind_backlog(&mut cluster, &bank, milliseconds(500)), []);
     }
 }
 
 #[test]
-fn standbys_that_are_forwarded_long_after_the_deadline_are_recorded() {
-    let backlog = seconds(25);
-    for stopped_index in [Some(3), None] {
-        let mut cluster = start_cluster(BANK_COUNT);
-        stopped_index.into_iter().for_each(|index| cluster.stop(index));
-        set_backlog(&mut cluster, &[0], backlog);
-        for index in 0..BANK_COUNT {
-            Bank::new(cluster.sign_submission(index, 1)).send_standbys(&mut cluster, [0]);
-        }
-        assert_eq!(cluster.wait_for_report(1, backlog + seconds(1)).len(), BANK_COUNT);
-    }
-}
-
-#[test]
-fn after_half_a_round_the_remaining_attempts_are_refused_as_sealed() {
-    let mut cluster = start_cluster(BANK_COUNT);
-    set_backlog(&mut cluster, &[0, 1, 2, 3], seconds(40));
-    let request_ids = send_through_one_gateway(&mut cluster);
-    assert_eq!(cluster.wait_for_report(1, seconds(32)).len(), 30);
-    assert!(request_ids[30..].iter().all(|id| cluster.wait_for_response(*id) == SEALED));
-}
-
-#[test]
-fn demoted_proofs_and_a_stuck_verifier_do_not_extend_the_round() {
-    for (is_demoted, backlog) in [(true, seconds(25)), (false, seconds(3_600))] {
-        let mut cluster = start_cluster(BANK_COUNT);
-        for index in (0..BANK_COUNT).filter(|_| is_demoted) {
-            cluster.send(0, &cluster.consortium.sign_submission(index, 1, 99, INVALID_PROOF));
-        }
-        cluster.run_for(milliseconds(100));
-        set_backlog(&mut cluster, &[0, 1, 2, 3], backlog);
-        let request_ids = send_through_one_gateway(&mut cluster);
-        cluster.run_until(seconds(13), |cluster| cluster.get_status(0).final_round == 1);
-        assert_eq!(cluster.wait_for_response(request_ids[BANK_COUNT - 1]), SEALED);
-    }
-}
-
-#[test]
-fn standbys_at_every_validator_are_forwarded_less_than_twice_each() {
-    let bank_count = 500;
-    let mut cluster = start_cluster(bank_count);
-    let message_count =
-        cluster.count_messages(|message| matches!(message, RoundMessage::ShortAttempt(..)));
-    for index in 0..bank_count {
-        Bank::new(cluster.sign_submission(index, 1)).send_standbys(&mut cluster, 0..4);
-    }
-    assert_eq!(cluster.wait_for_report(1, seconds(3)).len(), bank_count);
-    assert!(message_count.get() / 3 < 2 * bank_count, "{message_count:?}");
-}
-
-/// Returns how many standbys five validators forward for 400 banks that send at `start`, if one
-/// validator delays their certificates by up to 2 s.
-fn count_forwards_for_live_banks(start: Duration) -> usize {
-    let bank_count = 400;
-    let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, bank_count), milliseconds(40));
-    (5..7).for_each(|index| cluster.stop(index));
-    cluster.run_to(start);
-    cluster.nodes[4].verification_cost = milliseconds(5);
-    let message_count =
-        cluster.count_messages(|message| matches!(message, RoundMessage::ShortAttempt(..)));
-    let banks: Vec<_> =
-        (0..bank_count).map(|index| Bank::new(cluster.sign_submission(index, 1))).collect();
-    let requests: Vec<_> =
-        banks.iter().map(|bank| bank.send_standbys(&mut cluster, 0..5)).collect();
-    for (bank, request_ids) in banks.iter().zip(requests) {
-        let admission = bank.build_admission(&mut cluster, request_ids);
-        for index in 0..5 {
-            cluster.send_request(index, DirectRequest::Admission(admission.clone()));
-        }
-    }
-    message_count.get() / 4
-}
-
-#[test]
-fn few_standbys_are_forwarded_while_a_slow_validator_delays_every_certificate() {
-    assert_eq!(count_forwards_for_live_banks(seconds(3)), 0);
-    let forward_count = count_forwards_for_live_banks(ROUND_DURATION - milliseconds(500));
-    assert!(forward_count <= 5 * 16, "{forward_count}");
+fn a_restarted_validator_verifies_its_stored_proofs_again_before_it_reports() {
+    let mut cluster = start_cluster(3, milliseconds(1));
+    cluster.nodes[0].verification_cost = seconds(3_600);
+    let mut burst = start_burst(&mut cluster, 5, seconds(1));
+    let saved_count = burst.wait_for_receipts(&mut cluster, seconds(1));
+    assert!(saved_count > BANK_COUNT * 9 / 10);
+    (cluster.nodes[0].verification_cost, cluster.nodes[0].has_benchmark) = (Duration::ZERO, false);
+    cluster.restart(0);
+    cluster.drop_messages(|_, _, message| {
+        matches!(message, zkpot_consensus::Message::Transactions(..))
+    });
+    cluster.run_to(ROUND_DURATION + seconds(10));
+    assert_eq!((cluster.get_status(0).final_round, cluster.nodes[0].reported_round), (1, 0));
+    cluster.nodes[0].has_benchmark = true;
+    cluster.deliver(0, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
+    assert_eq!(cluster.wait_for_report(1, seconds(1)).len(), saved_count + 1);
 }

@@ -1,117 +1,152 @@
-//! A scripted bank that sends the requests of direct admission one step at a time.
+//! A scripted bank that sends the requests of one attempt one step at a time.
 
 use zkpot_consensus::{RequestId, Response};
-use zkpot_ledger::claims::Ack;
+use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
-    Admission, Attempt, Certificate, Claim, Committee, DirectRequest, Ed25519, Goal, Nonce,
-    Progress, QuorumCollector, Signed, Token, Transaction, TransactionId,
+    Admission, AdmissionCertificate, Attempt, Committee, DirectRequest, Intent, Nonce, Progress,
+    SignedIntent, Transaction, TransactionId, VoteRequest, VoteSignature,
 };
 
 use crate::cluster::Cluster;
 
-pub const NONCE: Nonce = Nonce([7; 16]);
-
-/// One transaction, with one token for each validator.
+/// One attempt of one transaction.
+#[derive(Clone)]
 pub struct Bank {
     pub transaction: Transaction,
     pub id: TransactionId,
-    /// Each value gives other tokens.
-    pub retry_count: u8,
+    pub nonce: Nonce,
+    pub witnesses: Vec<VoteSignature>,
 }
 
 impl Bank {
     pub fn new(transaction: Transaction) -> Self {
-        Self { id: transaction.get_header().compute_id(), transaction, retry_count: 0 }
+        let id = transaction.get_header().compute_id();
+        Self { id, transaction, nonce: Nonce([7; 16]), witnesses: Vec::new() }
     }
 
-    pub fn build_attempt(&self, cluster: &Cluster, index: usize, goal: Goal) -> DirectRequest {
-        let (token, transaction) = (self.get_token(index), self.transaction.clone());
-        let attempt = Attempt::new_standby(self.id, cluster.get_key(index), &token, NONCE);
-        let attempt = attempt.sign(cluster.find_sender_key(&transaction));
-        DirectRequest::Attempt { goal, token, attempt, transaction }
+    pub fn get_attempt(&self) -> Attempt {
+        Attempt {
+            transaction_id: self.id,
+            sender: self.transaction.get_header().sender,
+            nonce: self.nonce,
+        }
     }
 
-    /// Sends a standby to each validator of `indexes`.
-    pub fn send_standbys(
+    pub fn get_claim(&self) -> Vote {
+        self.get_attempt().compute_claim()
+    }
+
+    pub fn build_request(&self, cluster: &Cluster, index: usize) -> DirectRequest {
+        let (key, transaction) =
+            (cluster.find_sender_key(&self.transaction), self.transaction.clone());
+        let request = VoteRequest::sign(key, transaction, self.nonce, cluster.get_key(index), None);
+        DirectRequest::Vote(VoteRequest { witnesses: self.witnesses.clone(), ..request })
+    }
+
+    pub fn build_intent(&self, cluster: &Cluster, index: usize, intent: Intent) -> DirectRequest {
+        let (key, round) =
+            (cluster.find_sender_key(&self.transaction), self.transaction.get_header().round);
+        DirectRequest::Intent(SignedIntent::sign(
+            key,
+            round,
+            self.get_attempt(),
+            cluster.get_key(index),
+            intent,
+        ))
+    }
+
+    /// Asks each validator of `indexes` for its vote.
+    pub fn send_requests(
         &self,
         cluster: &mut Cluster,
         indexes: impl IntoIterator<Item = usize>,
     ) -> Vec<RequestId> {
-        let send =
-            |index| cluster.send_request(index, self.build_attempt(cluster, index, Goal::Vote));
-        indexes.into_iter().map(send).collect()
+        indexes
+            .into_iter()
+            .map(|index| cluster.send_request(index, self.build_request(cluster, index)))
+            .collect()
     }
 
-    pub fn request_vote(&self, cluster: &mut Cluster, index: usize) -> Response {
-        cluster.exchange_request(index, self.build_attempt(cluster, index, Goal::Vote))
+    pub fn send_intent(
+        &self,
+        cluster: &mut Cluster,
+        indexes: impl IntoIterator<Item = usize>,
+        intent: Intent,
+    ) {
+        for index in indexes {
+            cluster.send_request(index, self.build_intent(cluster, index, intent));
+        }
     }
 
-    pub fn poll_validator(&self, cluster: &mut Cluster, index: usize, goal: Goal) -> Response {
-        let (token, round) = (self.get_token(index), self.transaction.get_header().round);
-        cluster.exchange_request(
-            index,
-            DirectRequest::Poll { goal, token, round, transaction_id: self.id },
-        )
+    /// Returns the vote that the validator `index` signs if it is faulty.
+    pub fn forge_vote(&self, cluster: &Cluster, index: usize) -> VoteSignature {
+        let committee = cluster.get_committee(self.transaction.get_header().round);
+        let vote = committee
+            .sign_claim(&cluster.nodes[index].key, self.get_claim())
+            .expect("it is a member");
+        VoteSignature::new(vote.signer, false, vote.signature)
     }
 
-    /// Builds an admission from the direct votes of the validators of `indexes`.
+    /// Returns the final responses of the validators of `indexes` that are votes.
+    pub fn request_votes(
+        &self,
+        cluster: &mut Cluster,
+        indexes: impl IntoIterator<Item = usize>,
+    ) -> Vec<VoteSignature> {
+        let request_ids = self.send_requests(cluster, indexes);
+        request_ids
+            .into_iter()
+            .filter_map(|id| extract_vote(&cluster.wait_for_response(id)))
+            .collect()
+    }
+
+    /// Builds an admission from the votes of the validators of `indexes`.
     #[track_caller]
     pub fn collect_votes(
         &self,
         cluster: &mut Cluster,
         indexes: impl IntoIterator<Item = usize>,
     ) -> Admission {
-        let request_ids = self.send_standbys(cluster, indexes);
-        self.build_admission(cluster, request_ids)
+        let votes = self.request_votes(cluster, indexes);
+        self.build_admission(&cluster.get_committee(1), votes).expect("a quorum votes")
     }
 
-    /// Builds an admission from the responses to the standbys `request_ids`.
-    #[track_caller]
-    pub fn build_admission(&self, cluster: &mut Cluster, request_ids: Vec<RequestId>) -> Admission {
-        let certificate = collect_claims(cluster, request_ids, |progress| match progress {
-            Progress::Vote { vote, .. } => Some(vote),
-            _ => None,
-        });
-        let header = self.transaction.get_header().clone();
-        Admission { header, certificate: certificate.expect("a quorum votes") }
-    }
-
-    fn get_token(&self, index: usize) -> Token {
-        let mut token = Token(self.id.0);
-        token.0[..2].copy_from_slice(&[index as u8, self.retry_count]);
-        token
+    pub fn build_admission(
+        &self,
+        committee: &Committee,
+        votes: impl IntoIterator<Item = VoteSignature>,
+    ) -> Option<Admission> {
+        let certificate = AdmissionCertificate::assemble(committee, self.get_claim(), votes)?;
+        Some(Admission { header: self.transaction.get_header().clone(), certificate })
     }
 }
 
-/// Sends `admission` to the validators of `indexes`, and returns the receipt if a quorum acks.
-pub fn collect_acks(
+/// Returns the signature of a response that is a vote of either kind.
+pub fn extract_vote(response: &Response) -> Option<VoteSignature> {
+    match response {
+        Response::Progress(Progress::Vote { vote, .. }) => {
+            Some(VoteSignature::new(vote.signer, false, vote.signature))
+        }
+        Response::Progress(Progress::UnverifiedVote { vote, .. }) => {
+            Some(VoteSignature::new(vote.signer, true, vote.signature))
+        }
+        _ => None,
+    }
+}
+
+/// Sends `admission` about round 1 to the validators of `indexes`, and returns how many ack it.
+pub fn count_acks(
     cluster: &mut Cluster,
     admission: &Admission,
     indexes: impl IntoIterator<Item = usize>,
-) -> Option<Certificate<Ack>> {
+) -> usize {
     let send = |index| cluster.send_request(index, DirectRequest::Admission(admission.clone()));
-    let request_ids = indexes.into_iter().map(send).collect();
-    collect_claims(cluster, request_ids, |progress| match progress {
-        Progress::Ack { ack, .. } => Some(ack),
-        _ => None,
-    })
-}
-
-/// Waits for every response about round 1, and returns the certificate of their claims.
-fn collect_claims<C: Claim>(
-    cluster: &mut Cluster,
-    request_ids: Vec<RequestId>,
-    extract_claim: fn(Progress) -> Option<Signed<C>>,
-) -> Option<Certificate<C>> {
-    let committee = Committee::new(1, cluster.genesis.clone(), &Ed25519);
-    let (mut collector, mut certificate) = (QuorumCollector::default(), None);
-    for request_id in request_ids {
-        if let Response::Progress(progress) = cluster.wait_for_response(request_id)
-            && let Some(signed) = extract_claim(progress)
-        {
-            let signed = committee.verify_signed(signed).expect("the signature is valid");
-            certificate = certificate.or(collector.add_claim(&committee, signed));
+    let request_ids: Vec<_> = indexes.into_iter().map(send).collect();
+    let is_ack = |id: &RequestId| match cluster.wait_for_response(*id) {
+        Response::Progress(Progress::Ack { ack, .. }) => {
+            cluster.get_committee(1).verify_signed(ack).is_ok()
         }
-    }
-    certificate.map(|certificate| certificate.into_inner())
+        _ => false,
+    };
+    request_ids.into_iter().filter(is_ack).count()
 }

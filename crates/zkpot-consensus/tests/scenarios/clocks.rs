@@ -27,7 +27,7 @@ fn a_short_forward_jump_on_any_number_of_validators_closes_and_refuses_nothing()
         cluster.run_for(seconds(10));
         set_offsets(&mut cluster, 0..count, HOUR_MS);
         cluster.run_for(milliseconds(4_900));
-        cluster.save(0, &cluster.sign_submission(0, 1));
+        cluster.save(&cluster.sign_submission(0, 1));
         set_offsets(&mut cluster, 0..count, 0);
         assert_final_on_schedule(&mut cluster, 1);
     }
@@ -41,7 +41,7 @@ fn validators_that_start_during_a_short_jump_close_nothing() {
     cluster.run_for(milliseconds(4_900));
     set_offsets(&mut cluster, 0..4, 0);
     cluster.run_for(seconds(6));
-    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.save(&cluster.sign_submission(0, 1));
     assert_final_on_schedule(&mut cluster, 1);
 }
 
@@ -52,7 +52,7 @@ fn a_lasting_jump_on_fewer_than_a_quorum_closes_nothing_early() {
     (1..=3).for_each(|round| assert_final_on_schedule(&mut cluster, round));
     set_offsets(&mut cluster, 0..4, 0);
     cluster.run_for(seconds(6));
-    cluster.save(0, &cluster.sign_submission(0, 4));
+    cluster.save(&cluster.sign_submission(0, 4));
     assert_final_on_schedule(&mut cluster, 4);
 }
 
@@ -63,7 +63,7 @@ fn a_short_backward_jump_admits_nothing_late() {
     set_offsets(&mut cluster, 0..4, -30_000);
     cluster.run_for(seconds(4));
     let late = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
-    assert_eq!(cluster.submit(0, &cluster.sign_submission(0, 1)), late);
+    assert_eq!(cluster.request_vote(0, &cluster.sign_submission(0, 1)), late);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn a_lasting_jump_on_every_validator_is_adopted() {
     set_offsets(&mut cluster, 0..4, 180_000);
     cluster.run_for(seconds(6));
     assert_eq!(cluster.nodes[0].reported_round, 3);
-    cluster.save(0, &cluster.sign_submission(0, 4));
+    cluster.save(&cluster.sign_submission(0, 4));
 }
 
 #[test]

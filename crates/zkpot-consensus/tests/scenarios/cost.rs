@@ -6,27 +6,24 @@ use std::array;
 use std::time::{Duration, Instant};
 
 use zkpot_consensus::Message;
-use zkpot_ledger::claims::Vote;
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{Admission, Attempt, Committee, DirectRequest, Ed25519, Goal, QuorumCollector};
+use zkpot_ledger::{Admission, DirectRequest, VoteSignature};
 
-use crate::bank::{Bank, NONCE};
+use crate::bank::Bank;
 use crate::cluster::{Cluster, VALID_PROOF, milliseconds};
 
 fn sign_admission(cluster: &Cluster, bank: &Bank) -> Admission {
-    let committee = Committee::new(1, cluster.genesis.clone(), &Ed25519);
-    let header = bank.transaction.get_header().clone();
-    let attempt_id = Attempt::new_direct(bank.id, header.sender, NONCE).compute_id();
-    let mut votes = QuorumCollector::default();
-    let certificate = cluster.nodes.iter().find_map(|node| {
-        let vote = committee.sign_claim(&node.key, Vote { transaction_id: bank.id, attempt_id })?;
-        votes.add_claim(&committee, vote)
-    });
-    Admission { header, certificate: certificate.expect("all validators vote").into_inner() }
+    let committee = cluster.get_committee(1);
+    let votes =
+        cluster.nodes.iter().filter_map(|node| committee.sign_claim(&node.key, bank.get_claim()));
+    let votes = votes
+        .take(committee.get_quorum_size())
+        .map(|vote| VoteSignature::new(vote.signer, false, vote.signature));
+    bank.build_admission(&committee, votes).expect("all validators vote")
 }
 
 /// Returns the time per submission in the checker and in the replica of one of 31 validators, if
-/// every standby arrives before the first certificate.
+/// every transaction arrives before the first certificate.
 fn measure_cost<const BATCH_SIZE: usize>(bank_count: usize) -> [Duration; 2] {
     let mut cluster = Cluster::start_with(TestConsortium::new(1, 31, bank_count), milliseconds(1));
     cluster.drop_messages(|_, _, message| matches!(message, Message::Round(..)));
@@ -35,7 +32,7 @@ fn measure_cost<const BATCH_SIZE: usize>(bank_count: usize) -> [Duration; 2] {
     proof.resize(13_000, 0);
     let sign = |index| cluster.consortium.sign_submission(index, 1, 50, proof.clone().into());
     let banks: Vec<_> = (0..bank_count).map(sign).map(Bank::new).collect();
-    let attempts = banks.iter().map(|bank| bank.build_attempt(&cluster, 0, Goal::Vote));
+    let attempts = banks.iter().map(|bank| bank.build_request(&cluster, 0));
     let admissions = banks.iter().map(|bank| sign_admission(&cluster, bank));
     let requests: Vec<_> = attempts.chain(admissions.map(DirectRequest::Admission)).collect();
     let (mut checker_time, start) = (Duration::ZERO, Instant::now());

@@ -1,84 +1,260 @@
-//! What faulty validators and slow ones can do at the deadline (rules S1, S4 and S6).
+//! What clocks, slow banks and faulty validators can do at the deadline (rules A1, A2 and S1 to S4).
 
-use zkpot_consensus::{Event, Message, RoundMessage};
+use std::time::Duration;
+
+use zkpot_consensus::{Event, Message, Refusal, Response, RoundMessage};
 use zkpot_ledger::claims::Closed;
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{Committee, DirectRequest, Ed25519, Goal};
+use zkpot_ledger::{CertificateError, DirectRequest, Intent, VOTE_TIMEOUT};
 
-use crate::bank::Bank;
-use crate::cluster::{Cluster, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
+use crate::bank::{Bank, count_acks};
+use crate::cluster::{Cluster, ROUND_DURATION, SETTLEMENT_INTERVAL, milliseconds, seconds};
+
+const LATE: Response = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
+/// More than the time from the last `Closed` to the report, at 2 ms of round trip.
+const AGREEMENT_TIME: Duration = milliseconds(50);
+
+/// Starts `validator_count` validators, and returns a bank at `lead` before the deadline.
+fn start_before_deadline(validator_count: usize, lead: Duration) -> (Cluster, Bank) {
+    let mut cluster = Cluster::start(validator_count);
+    cluster.run_to(ROUND_DURATION - lead);
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    (cluster, bank)
+}
+
+/// Checks that round 1 is reported just after `time`, and not before. Returns its entry count.
+#[track_caller]
+fn assert_reported_at(cluster: &mut Cluster, time: Duration) -> usize {
+    cluster.run_to(time - milliseconds(1));
+    assert_eq!(cluster.get_status(0).final_round, 0);
+    cluster.wait_for_report(1, AGREEMENT_TIME).len()
+}
+
+fn start_with_silent_validator(round_duration: Duration) -> Cluster {
+    let mut consortium = TestConsortium::new(1, 7, 40);
+    consortium.settings.timing.round_duration_ms = round_duration.as_millis() as u64;
+    let mut cluster = Cluster::start_with(consortium, milliseconds(1));
+    cluster.drop_messages(|from, _, message| from == 6 && matches!(message, Message::Round(..)));
+    cluster
+}
 
 #[test]
-fn faulty_validators_and_one_fast_clock_make_no_submission_late() {
+fn saves_a_submission_that_arrives_just_before_the_deadline_and_refuses_the_next() {
+    let (mut cluster, bank) = start_before_deadline(4, milliseconds(1));
+    let admission = bank.collect_votes(&mut cluster, 0..4);
+    let late = cluster.sign_submission(1, 1);
+    (0..4).for_each(|index| assert_eq!(cluster.request_vote(index, &late), LATE));
+    cluster.run_for(milliseconds(250));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+    assert_eq!(cluster.wait_for_report(1, AGREEMENT_TIME), [bank.id]);
+}
+
+#[test]
+fn witnesses_overcome_f_fast_clocks_among_exactly_a_quorum() {
     let mut cluster = Cluster::start(31);
-    cluster.nodes[20].clock_offset_ms = 1_500;
+    cluster.nodes[11..21].iter_mut().for_each(|node| node.clock_offset_ms = 1_500);
     cluster.run_to(ROUND_DURATION - milliseconds(1_900));
-    let committee = Committee::new(1, cluster.genesis.clone(), &Ed25519);
+    // The faulty validators close early, and then stop.
     for faulty in 21..31 {
-        let closed =
-            committee.sign_claim(&cluster.nodes[faulty].key, Closed).expect("it is a validator");
-        let message = Message::Round(1, RoundMessage::Closed(closed.into_inner()));
+        let closed = cluster.get_committee(1).sign_claim(&cluster.nodes[faulty].key, Closed);
+        let message = Message::Round(1, RoundMessage::Closed(closed.unwrap().into_inner()));
         let event = Event::Message(cluster.get_key(faulty), message);
         (0..21).for_each(|index| cluster.deliver(index, event.clone()));
         cluster.stop(faulty);
     }
-    cluster.run_to(ROUND_DURATION - seconds(1));
+    cluster.run_to(ROUND_DURATION - milliseconds(10));
     let bank = Bank::new(cluster.sign_submission(0, 1));
-    bank.send_standbys(&mut cluster, 0..21);
-    assert_eq!(cluster.wait_for_report(1, seconds(20)), [bank.id]);
+    let witnesses = bank.request_votes(&mut cluster, 0..21);
+    assert_eq!(witnesses.len(), 11);
+    cluster.run_for(seconds(4));
+    let bank = Bank { witnesses, ..bank };
+    let votes = [bank.request_votes(&mut cluster, 11..21), bank.witnesses.clone()].concat();
+    let admission = bank.build_admission(&cluster.get_committee(1), votes).unwrap();
+    assert_eq!(count_acks(&mut cluster, &admission, 0..21), 21);
+    assert_eq!(cluster.wait_for_report(1, AGREEMENT_TIME), [bank.id]);
 }
 
 #[test]
-fn one_bank_and_faulty_validators_do_not_extend_the_round_with_late_requests() {
+fn f_faulty_validators_get_no_late_submission_a_vote() {
+    let mut cluster = start_with_silent_validator(ROUND_DURATION);
+    cluster.run_to(ROUND_DURATION);
+    let mut bank = Bank::new(cluster.sign_submission(0, 1));
+    let [first, second] = [5, 6].map(|faulty| bank.forge_vote(&cluster, faulty));
+    let forged = zkpot_ledger::VoteSignature { signer: 4, ..first };
+    for (witnesses, expected) in [
+        (vec![first, second], CertificateError::TooFewSignatures { expected: 3, actual: 2 }),
+        (vec![first, first, second], CertificateError::UnorderedSigners),
+        (vec![forged, first, second], CertificateError::InvalidSignature),
+    ] {
+        bank.witnesses = witnesses;
+        let response = cluster.exchange_request(0, bank.build_request(&cluster, 0));
+        assert_eq!(response, Response::Refused(expected.into()));
+    }
+}
+
+#[test]
+fn one_slow_clock_and_f_faulty_validators_admit_nothing_beyond_the_skew() {
     let mut cluster = Cluster::start(4);
+    cluster.nodes[2].clock_offset_ms = -20_000;
     cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
-    let send_faulty = |cluster: &mut Cluster, index, message| {
-        cluster.deliver(index, Event::Message(cluster.get_key(3), Message::Round(1, message)));
-    };
-    let sign =
-        |bank, score| Bank::new(cluster.consortium.sign_submission(bank, 1, score, VALID_PROOF));
-    let (withheld, banks) = (sign(1, 1), [sign(0, 1), sign(0, 2)]);
-    cluster.run_to(ROUND_DURATION - milliseconds(100));
-    let DirectRequest::Attempt { attempt, transaction, .. } =
-        withheld.build_attempt(&cluster, 3, Goal::Vote)
-    else {
+    cluster.run_to(ROUND_DURATION + seconds(2));
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    let witnesses =
+        [bank.request_votes(&mut cluster, [2]), vec![bank.forge_vote(&cluster, 3)]].concat();
+    assert_eq!(witnesses.len(), 2);
+    let bank = Bank { witnesses, ..bank };
+    for index in 0..2 {
+        assert_eq!(cluster.exchange_request(index, bank.build_request(&cluster, index)), LATE);
+    }
+}
+
+#[test]
+fn a_request_that_was_refused_on_time_can_be_repeated_after_the_deadline() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(4));
+    cluster.stop(3);
+    cluster.partition([2]);
+    cluster.run_to(ROUND_DURATION - milliseconds(10));
+    assert_eq!(bank.request_votes(&mut cluster, 0..3), []);
+    cluster.run_for(milliseconds(20));
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Round(..)));
+    cluster.run_for(seconds(3));
+    bank.collect_votes(&mut cluster, 0..3);
+}
+
+#[test]
+fn a_bank_that_restarts_after_the_deadline_gets_votes_for_its_new_attempt() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+    bank.request_votes(&mut cluster, 0..4);
+    cluster.restart(0);
+    cluster.stop(3);
+    cluster.run_to(ROUND_DURATION + seconds(3));
+    let bank = Bank { nonce: [8; 16].into(), ..bank };
+    let admission = bank.collect_votes(&mut cluster, 0..3);
+    assert_eq!(count_acks(&mut cluster, &admission, 0..3), 3);
+    assert_eq!(cluster.wait_for_report(1, AGREEMENT_TIME), [bank.id]);
+}
+
+#[test]
+fn a_silent_bank_delays_the_round_by_the_vote_timeout_and_is_not_recorded() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+    bank.collect_votes(&mut cluster, 0..4);
+    let expiry = cluster.now + VOTE_TIMEOUT;
+    assert_eq!(assert_reported_at(&mut cluster, expiry), 0);
+}
+
+#[test]
+fn a_bank_that_withdraws_delays_nothing() {
+    for verification_cost in [seconds(0), milliseconds(500)] {
+        let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+        cluster.nodes[0].verification_cost = verification_cost;
+        bank.send_requests(&mut cluster, 0..4);
+        cluster.run_for(milliseconds(100));
+        bank.send_intent(&mut cluster, 0..4, Intent::Withdraw);
+        assert_eq!(assert_reported_at(&mut cluster, ROUND_DURATION), 0);
+    }
+}
+
+#[test]
+fn only_the_attempts_own_withdrawal_for_this_validator_ends_a_vote() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+    bank.request_votes(&mut cluster, [0]);
+    let expiry = cluster.now + VOTE_TIMEOUT;
+    Bank { nonce: [8; 16].into(), ..bank.clone() }.send_intent(&mut cluster, [0], Intent::Withdraw);
+    cluster.send_request(0, bank.build_intent(&cluster, 3, Intent::Withdraw));
+    let DirectRequest::Intent(mut forged) = bank.build_intent(&cluster, 0, Intent::Renew) else {
         unreachable!()
     };
-    send_faulty(&mut cluster, 0, RoundMessage::Attempt(attempt, transaction));
-    for index in 0..2 {
-        send_faulty(
-            &mut cluster,
-            index,
-            RoundMessage::Pending(banks.iter().map(|bank| bank.id).collect()),
-        );
-    }
-    for bank in &banks {
-        cluster.run_for(milliseconds(9_900));
-        bank.send_standbys(&mut cluster, [0]);
-    }
-    cluster.run_until(seconds(60), |cluster| cluster.get_status(0).final_round == 1);
-    assert!(cluster.now < ROUND_DURATION + seconds(21), "{:?}", cluster.now - ROUND_DURATION);
+    forged.intent = Intent::Withdraw;
+    cluster.send_request(0, DirectRequest::Intent(forged));
+    assert_reported_at(&mut cluster, expiry);
 }
 
 #[test]
-fn the_only_holders_backlog_costs_no_submission() {
-    let mut cluster = Cluster::start(4);
-    cluster.run_to(ROUND_DURATION - milliseconds(500));
-    cluster.nodes[0].verification_cost = seconds(3);
-    let bank = Bank::new(cluster.sign_submission(0, 1));
-    bank.send_standbys(&mut cluster, [0]);
-    assert_eq!(cluster.wait_for_report(1, seconds(20)), [bank.id]);
+fn renewals_keep_an_old_vote_open_until_the_settlement_interval_ends() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(20));
+    bank.request_votes(&mut cluster, 0..4);
+    cluster.run_to(ROUND_DURATION - seconds(1));
+    for _ in 0..15 {
+        bank.send_intent(&mut cluster, 0..4, Intent::Renew);
+        cluster.run_for(seconds(2));
+    }
+    assert_reported_at(&mut cluster, ROUND_DURATION + SETTLEMENT_INTERVAL);
 }
 
 #[test]
-fn a_gateway_without_progress_delays_a_ten_minute_round_by_ten_seconds() {
+fn a_slow_write_does_not_use_up_the_vote_timeout() {
+    let (mut cluster, bank) = start_before_deadline(4, milliseconds(1));
+    cluster.write_time = seconds(6);
+    let admission = bank.collect_votes(&mut cluster, 0..4);
+    cluster.run_for(seconds(4));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+}
+
+#[test]
+fn an_unread_request_or_admission_delays_closing() {
+    let (mut cluster, bank) = start_before_deadline(4, milliseconds(1));
+    cluster.stop(3);
+    let deliver_slowly = |cluster: &mut Cluster, request| {
+        let (arrival, [(request_id, event)]) = cluster.check_requests(0, [request]);
+        cluster.get_replica(0).set_request_backlog(Some(arrival));
+        cluster.run_for(2 * VOTE_TIMEOUT);
+        cluster.get_replica(0).set_request_backlog(None);
+        cluster.deliver_checked(0, arrival, event);
+        cluster.wait_for_response(request_id)
+    };
+    bank.send_requests(&mut cluster, 1..3);
+    let request = bank.build_request(&cluster, 0);
+    deliver_slowly(&mut cluster, request);
+    let admission = bank.collect_votes(&mut cluster, 0..3);
+    let response = deliver_slowly(&mut cluster, DirectRequest::Admission(admission));
+    assert!(matches!(response, Response::Progress(zkpot_ledger::Progress::Ack { .. })));
+    assert_eq!(cluster.wait_for_report(1, AGREEMENT_TIME), [bank.id]);
+}
+
+#[test]
+fn an_admission_that_reaches_one_voter_is_in_every_manifest_before_the_votes_expire() {
+    let (mut cluster, bank) = start_before_deadline(4, milliseconds(1));
+    cluster.drop_messages(|_, _, message| {
+        matches!(message, Message::Round(_, RoundMessage::Inventory(_) | RoundMessage::Manifest(_)))
+    });
+    let admission = bank.collect_votes(&mut cluster, 0..3);
+    count_acks(&mut cluster, &admission, [0]);
+    cluster.run_for(AGREEMENT_TIME);
+    let is_sealed = |index| {
+        matches!(
+            cluster.get_status(index).open_rounds[0].phase,
+            zkpot_consensus::Phase::CollectingManifests { .. }
+        )
+    };
+    assert!((0..4).all(is_sealed));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+}
+
+#[test]
+fn a_faulty_validator_delays_a_round_by_the_settlement_interval_and_no_longer() {
+    let mut cluster = start_with_silent_validator(seconds(600));
+    cluster.run_to(seconds(600));
+    for index in 0..6 {
+        Bank::new(cluster.sign_submission(index, 1)).send_requests(&mut cluster, 0..6);
+        cluster.run_for(seconds(9));
+    }
+    assert_eq!(assert_reported_at(&mut cluster, seconds(660)), 0);
+}
+
+#[test]
+fn a_faulty_validator_costs_no_submission_in_short_rounds() {
+    let mut cluster = start_with_silent_validator(seconds(4));
+    for round in 2..12 {
+        cluster.run_to(seconds(4) * (round - 1));
+        cluster.save_at(0..6, &cluster.sign_submission(0, round.into()));
+    }
+}
+
+#[test]
+fn the_ledger_sets_the_settlement_interval() {
     let mut consortium = TestConsortium::new(1, 4, 1);
-    consortium.settings.timing.round_duration_ms = 600_000;
+    consortium.settings.settlement_interval_seconds = Some(3);
     let mut cluster = Cluster::start_with(consortium, milliseconds(1));
     cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
-    cluster.run_to(seconds(600) - milliseconds(1));
-    let message = RoundMessage::Pending([[9; 32].into()].into_iter().collect());
-    let event = Event::Message(cluster.get_key(3), Message::Round(1, message));
-    (0..3).for_each(|index| cluster.deliver(index, event.clone()));
-    cluster.wait_for_report(1, seconds(14));
+    assert_reported_at(&mut cluster, ROUND_DURATION + seconds(3));
 }

@@ -4,7 +4,9 @@ use zkpot_consensus::{Event, History, Message, Phase, Refusal, Response, RoundMe
 use zkpot_ledger::LedgerState;
 use zkpot_ledger::testing::TestConsortium;
 
-use crate::cluster::{Cluster, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
+use crate::cluster::{
+    Cluster, ROUND_DURATION, SETTLEMENT_INTERVAL, VALID_PROOF, milliseconds, seconds,
+};
 
 fn list_first_proposers(cluster: &Cluster, count: usize) -> Vec<usize> {
     let state = LedgerState::from_genesis(cluster.genesis.clone());
@@ -15,7 +17,7 @@ fn list_first_proposers(cluster: &Cluster, count: usize) -> Vec<usize> {
 fn a_round_is_reported_three_round_trips_after_its_deadline() {
     let round_trip = milliseconds(250);
     let mut cluster = Cluster::start_with(TestConsortium::new(1, 7, 1), round_trip / 2);
-    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, 3 * round_trip + milliseconds(20)), [id]);
 }
@@ -24,7 +26,7 @@ fn a_round_is_reported_three_round_trips_after_its_deadline() {
 fn the_winners_delegate_proposes_the_next_round() {
     let mut cluster = Cluster::start(4);
     for (bank_index, score) in [(1, 10), (3, 90), (2, 50)] {
-        cluster.save(0, &cluster.consortium.sign_submission(bank_index, 1, score, VALID_PROOF));
+        cluster.save(&cluster.consortium.sign_submission(bank_index, 1, score, VALID_PROOF));
     }
     cluster.wait_for_report(1, ROUND_DURATION);
     cluster.drop_messages(|from, _, message| {
@@ -38,7 +40,7 @@ fn the_winners_delegate_proposes_the_next_round() {
 fn ten_proposers_that_are_long_dead_cost_no_timeout() {
     let mut cluster = Cluster::start(31);
     list_first_proposers(&cluster, 10).into_iter().for_each(|index| cluster.stop(index));
-    let id = cluster.save(30, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, milliseconds(30)), [id]);
 }
@@ -61,15 +63,15 @@ fn a_closed_connection_is_suspected_at_once() {
 }
 
 #[test]
-fn ten_proposers_that_only_send_heartbeats_cost_the_seal_delay() {
+fn ten_proposers_that_only_send_heartbeats_cost_the_settlement_interval_and_no_view_timeout() {
     let mut cluster = Cluster::start(31);
     let proposers = list_first_proposers(&cluster, 10);
     cluster.drop_messages(move |from, _, message| {
         proposers.contains(&from) && matches!(message, Message::Round(..))
     });
-    let id = cluster.save(30, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
-    assert_eq!(cluster.wait_for_report(1, milliseconds(2_100)), [id]);
+    assert_eq!(cluster.wait_for_report(1, SETTLEMENT_INTERVAL + milliseconds(100)), [id]);
 }
 
 #[test]
@@ -86,25 +88,28 @@ fn a_proposer_that_withholds_its_proposal_costs_one_view_timeout() {
 fn fetches_an_admission_and_its_proof_that_only_other_manifests_list() {
     let mut cluster = Cluster::start(4);
     cluster.drop_messages(|_, to, message| {
-        use RoundMessage::{Admission, Attempt};
-        to == 0 && matches!(message, Message::Round(_, Attempt(..) | Admission(_)))
+        to == 0
+            && matches!(
+                message,
+                Message::Round(_, RoundMessage::Inventory(_) | RoundMessage::Announcement(_))
+            )
     });
-    let id = cluster.save(1, &cluster.sign_submission(0, 1));
+    let id = cluster.save_at(1..4, &cluster.sign_submission(0, 1));
     cluster.stop(1);
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), [id]);
-    assert!(cluster.nodes[0].disk.has_transaction(1, id));
+    assert!(cluster.has_transaction(0, 1, id));
 }
 
 #[test]
 fn does_not_report_a_round_before_it_has_verified_the_proofs() {
     let mut cluster = Cluster::start(4);
     cluster.nodes[3].has_benchmark = false;
-    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION + seconds(5));
     assert_eq!((cluster.get_status(3).final_round, cluster.nodes[3].reported_round), (1, 0));
     let late = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
-    assert_eq!(cluster.submit(3, &cluster.sign_submission(1, 1)), late);
+    assert_eq!(cluster.request_vote(3, &cluster.sign_submission(1, 1)), late);
     cluster.nodes[3].has_benchmark = true;
     cluster.deliver(3, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
     cluster.wait_for_report(1, milliseconds(20));
@@ -114,7 +119,7 @@ fn does_not_report_a_round_before_it_has_verified_the_proofs() {
 fn does_not_report_a_round_before_its_rewards_are_confirmed() {
     let mut cluster = Cluster::start(4);
     cluster.nodes[3].confirms_rewards = false;
-    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION + seconds(5));
     assert_eq!((cluster.get_status(3).final_round, cluster.nodes[3].reported_round), (1, 0));
     cluster.deliver(3, Event::RewardsConfirmed(1));
@@ -124,7 +129,7 @@ fn does_not_report_a_round_before_its_rewards_are_confirmed() {
 #[test]
 fn a_disputed_proof_stops_reporting_across_later_rounds_and_a_restart() {
     let mut cluster = Cluster::start(4);
-    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.deliver(3, Event::ProofDisputed(1, id));
     cluster.run_to(3 * ROUND_DURATION + seconds(5));
     cluster.restart(3);
@@ -147,7 +152,7 @@ fn does_not_report_a_round_before_a_quorum_has_stored_it() {
 #[test]
 fn stalls_without_a_quorum_and_says_why() {
     let mut cluster = Cluster::start(4);
-    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.partition([0, 1]);
     cluster.run_to(4 * ROUND_DURATION - seconds(1));
     let phase = cluster.get_status(0).open_rounds[0].phase;
@@ -172,7 +177,7 @@ fn a_week_of_missed_rounds_takes_under_600_seconds_at_a_250_ms_round_trip() {
 fn slow_disks_do_not_make_views_time_out() {
     let mut cluster = Cluster::start(31);
     cluster.write_time = milliseconds(600);
-    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
     cluster.wait_for_report(1, 5 * cluster.write_time + milliseconds(10));
     let record = cluster.nodes[0].disk.read_record(1).expect("round 1 is final");
@@ -186,5 +191,5 @@ fn validators_that_miss_each_others_closed_do_not_nullify_every_view() {
         to != 0 && matches!(message, Message::Round(_, RoundMessage::Closed(_)))
     });
     cluster.run_to(ROUND_DURATION);
-    assert_eq!(cluster.wait_for_report(1, seconds(3)), []);
+    assert_eq!(cluster.wait_for_report(1, SETTLEMENT_INTERVAL + seconds(1)), []);
 }

@@ -10,6 +10,7 @@ use zkpot_consensus::{
 };
 use zkpot_ledger::{BootId, FinalRecord, Signature, TransactionId};
 
+use crate::bank::{Bank, count_acks};
 use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
 
 fn wait_for_recovery(cluster: &mut Cluster, index: usize) {
@@ -23,17 +24,17 @@ fn refuses_clients_until_a_quorum_has_answered() {
     cluster.restart(0);
     cluster.run_for(seconds(5));
     let transaction = cluster.sign_submission(0, 1);
-    assert_eq!(cluster.submit(0, &transaction), Response::Refused(Refusal::Recovering));
+    assert_eq!(cluster.request_vote(0, &transaction), Response::Refused(Refusal::Recovering));
     cluster.heal();
     wait_for_recovery(&mut cluster, 0);
-    cluster.save(0, &transaction);
+    cluster.save(&transaction);
 }
 
 #[test]
 fn a_restart_of_all_validators_at_any_moment_after_the_deadline_loses_nothing() {
     for delay_ms in 0..20 {
         let mut cluster = Cluster::start(4);
-        let id = cluster.save(0, &cluster.sign_submission(0, 1));
+        let id = cluster.save(&cluster.sign_submission(0, 1));
         cluster.run_to(ROUND_DURATION + milliseconds(delay_ms));
         (0..4).for_each(|index| cluster.stop(index));
         (1..4).for_each(|index| cluster.restart(index));
@@ -44,13 +45,13 @@ fn a_restart_of_all_validators_at_any_moment_after_the_deadline_loses_nothing() 
 #[test]
 fn wiping_every_validator_in_turn_loses_nothing() {
     let mut cluster = Cluster::start(4);
-    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     for index in 0..4 {
         cluster.wipe(index);
         wait_for_recovery(&mut cluster, index);
     }
     assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
-    assert!(cluster.nodes.iter().all(|node| node.disk.has_transaction(1, id)));
+    assert!(cluster.nodes.iter().all(|node| node.disk.read_transaction(1, id).is_some()));
 }
 
 #[test]
@@ -83,9 +84,10 @@ fn recovers_through_a_relay_when_exactly_a_quorum_is_up_and_a_link_is_down() {
     let mut cluster = Cluster::start(4);
     // Only validator 1 will hold this admission.
     cluster.drop_messages(|_, _, message| {
-        matches!(message, Message::Round(_, RoundMessage::Admission(_)))
+        matches!(message, Message::Round(_, RoundMessage::Inventory(_)))
     });
-    assert_eq!(cluster.submit(1, &cluster.sign_submission(0, 1)), Response::Unknown);
+    let admission = Bank::new(cluster.sign_submission(0, 1)).collect_votes(&mut cluster, 0..4);
+    assert_eq!(count_acks(&mut cluster, &admission, [1]), 1);
     cluster.stop(3);
     cluster.drop_messages(|from, to, _| from + to == 1);
     cluster.wipe(0);
@@ -99,7 +101,7 @@ fn an_empty_validator_catches_up_and_backfills_every_proof() {
     let mut proofs = Vec::new();
     for round in 1..=6 {
         for bank_index in 0..[40, 0, 1][round as usize % 3] {
-            proofs.push((round, cluster.save(0, &cluster.sign_submission(bank_index, round))));
+            proofs.push((round, cluster.save(&cluster.sign_submission(bank_index, round))));
         }
         cluster.wait_for_report(round, ROUND_DURATION + seconds(1));
     }
@@ -107,7 +109,7 @@ fn an_empty_validator_catches_up_and_backfills_every_proof() {
     wait_for_recovery(&mut cluster, 3);
     assert_eq!(cluster.nodes[3].reported_round, 6);
     cluster.run_until(seconds(1), |cluster| cluster.get_status(3).backfilled_round == 6);
-    assert!(proofs.into_iter().all(|(round, id)| cluster.nodes[3].disk.has_transaction(round, id)));
+    assert!(proofs.into_iter().all(|(round, id)| cluster.has_transaction(3, round, id)));
 }
 
 #[test]
@@ -115,9 +117,9 @@ fn a_validator_that_rejoins_obtains_the_open_rounds_proofs_before_the_deadline()
     let mut cluster = Cluster::start(4);
     cluster.partition([3]);
     cluster.run_for(seconds(2));
-    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    let id = cluster.save_at(0..3, &cluster.sign_submission(0, 1));
     cluster.heal();
-    cluster.run_until(seconds(1), |cluster| cluster.nodes[3].disk.has_transaction(1, id));
+    cluster.run_until(seconds(1), |cluster| cluster.has_transaction(3, 1, id));
 }
 
 #[test]
@@ -135,7 +137,7 @@ fn a_peer_that_announces_a_false_round_does_not_block_catch_up() {
         is_recovering: false,
         is_receiving: true,
         sent_at_us: u64::MAX,
-        echo: Some((cluster.get_status(3).boot_id, u64::MAX)),
+        echo: Some((cluster.get_boot_id(3), u64::MAX)),
     };
     cluster.deliver(3, Event::Message(cluster.get_key(0), Message::Heartbeat(heartbeat)));
     cluster.heal();
@@ -146,7 +148,7 @@ fn a_peer_that_announces_a_false_round_does_not_block_catch_up() {
 fn rejects_a_fetched_record_that_was_altered() {
     let mut cluster = Cluster::start(4);
     cluster.partition([3]);
-    cluster.save(0, &cluster.sign_submission(0, 1));
+    cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION + seconds(1));
     let genuine = FinalRecord::clone(&cluster.nodes[0].disk.read_record(1).expect("it is final"));
     let alterations: [fn(&mut FinalRecord); 5] = [
@@ -169,7 +171,7 @@ fn rejects_a_fetched_record_that_was_altered() {
 #[test]
 fn a_validator_that_misses_the_proposal_and_the_ballots_fetches_the_record() {
     let mut cluster = Cluster::start(4);
-    let id = cluster.save(0, &cluster.sign_submission(0, 1));
+    let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.drop_messages(|_, to, message| match message {
         Message::Round(_, RoundMessage::BallotCertificate(BallotCertificate::Finalize(_))) => false,
         message => to == 3 && matches!(message, Message::Round(..)),
@@ -181,7 +183,7 @@ fn a_validator_that_misses_the_proposal_and_the_ballots_fetches_the_record() {
 #[test]
 fn a_faulty_relay_that_replays_answers_does_not_block_recovery() {
     let mut cluster = Cluster::start(4);
-    cluster.save(1, &cluster.sign_submission(0, 1));
+    cluster.save(&cluster.sign_submission(0, 1));
     let answers = Rc::new(RefCell::new(Vec::new()));
     let observed_answers = Rc::clone(&answers);
     // Validator 3 serves nothing but copies of the others' answers, and its first copies arrive first.
@@ -218,7 +220,7 @@ fn relays_no_answer_that_is_longer_than_a_correct_one() {
     });
     let request = RecoveryRequest {
         requester: cluster.get_key(0),
-        boot_id: cluster.get_status(0).boot_id,
+        boot_id: cluster.get_boot_id(0),
         responder: cluster.get_key(3),
     };
     let relay_counts = [1, 1_000_000u32].map(|id_count| {

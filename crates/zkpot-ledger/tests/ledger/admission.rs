@@ -2,8 +2,8 @@
 
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Attempt, Body, BootId, Commitment, Ed25519, Edit, Header, HeaderError, Nonce, Registration,
-    Signer, Submission, Timing, Transaction, TransactionId,
+    Body, Commitment, Ed25519, Edit, Header, HeaderError, Registration, Signer, Submission, Timing,
+    Transaction,
 };
 use zkpot_model::{Architecture, MAX_PROOF_LENGTH};
 
@@ -124,28 +124,6 @@ fn the_statement_comes_from_the_signed_header() {
     );
     let digest = configuration.schedule[0].digest;
     assert_eq!(Transaction::sign_submission(key, digest, &statement, PROOF), transaction);
-}
-
-#[test]
-fn an_attempt_is_bound_to_its_sender_transaction_gateway_and_boot() {
-    let (sender, other) = (derive_key(1, "bank", 0), derive_key(1, "bank", 1).get_public_key());
-    let (id, other_id) = (TransactionId([1; 32]), TransactionId([2; 32]));
-    let attempt = Attempt {
-        transaction_id: id,
-        gateway: other,
-        boot_id: BootId([1; 16]),
-        nonce: Nonce([1; 16]),
-    };
-    let (mut signed, sender) = (attempt.sign(&sender), sender.get_public_key());
-    assert!(signed.verify(id, &sender, &Ed25519).is_ok());
-    assert!(signed.verify(other_id, &sender, &Ed25519).is_err());
-    assert!(signed.verify(id, &other, &Ed25519).is_err());
-    for edited in
-        [Attempt { gateway: sender, ..attempt }, Attempt { boot_id: BootId([2; 16]), ..attempt }]
-    {
-        signed.attempt = edited;
-        assert!(signed.verify(id, &sender, &Ed25519).is_err());
-    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
     Attempt, Body, Claim, Digest, Domain, Edit, FinalRecord, Nonce, RecordError, Registration,
-    SecretKey, Signer, Token, Transaction, compute_hash,
+    SecretKey, Signer, Transaction, compute_hash,
 };
 
 use crate::support::TestLedger;
@@ -23,7 +23,8 @@ fn the_manual_has_the_right_test_vectors() {
     let transaction = Transaction::sign(&key, [2; 32].into(), 7, body, Default::default());
     let (id, signature) =
         (transaction.get_header().compute_id(), transaction.signed_header.signature);
-    let attempt = Attempt::new_standby(id, key.get_public_key(), &Token([4; 32]), Nonce([5; 16]));
+    let attempt =
+        Attempt { transaction_id: id, sender: key.get_public_key(), nonce: Nonce([5; 16]) };
     let ack: Digest = compute_hash(Ack::DOMAIN, &([6u8; 32], 7u64, Ack { transaction_id: id }));
     let mut ledger = TestLedger::new(4, 1);
     let committee = ledger.get_committee();
@@ -36,7 +37,7 @@ fn the_manual_has_the_right_test_vectors() {
     let table = format!(
         "| transaction id | `{id}` |\n| its signature | `{signature}` |\n| attempt id | `{}` |\n\
          | hash of the `Ack` | `{ack}` |\n| root of no entries | `{empty_root}` |\n",
-        attempt.compute_id()
+        attempt.compute_claim().attempt_id
     );
     assert!(include_str!("../../../../docs/encoding.md").ends_with(&table), "expected\n{table}");
 }

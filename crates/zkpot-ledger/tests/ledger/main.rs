@@ -12,3 +12,4 @@ mod rewards;
 mod rolling;
 mod support;
 mod versions;
+mod votes;

@@ -49,8 +49,10 @@ pub(super) fn plan_verification(
     match (compute_rank(id, scope, context) + 1).saturating_sub(assigned_count) {
         0 => Plan { is_vote_first: urgent_count >= limit, delay: Duration::ZERO },
         backup_number => {
+            // Two steps exceed the time from an assigned validator's verdict to the admission, so even
+            // the first backup repeats no work.
             let step = context.parameters.backup_delay + context.peers.get_quorum_round_trip() / 2;
-            Plan { is_vote_first: true, delay: step * backup_number as u32 }
+            Plan { is_vote_first: true, delay: step * (backup_number as u32 + 1) }
         }
     }
 }

@@ -1,0 +1,145 @@
+//! Requests for votes, admission certificates, and their encodings.
+
+use zkpot_ledger::claims::{UnverifiedVote, Vote};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{
+    AdmissionCertificate, CertificateError, Committee, DirectRequest, Ed25519, Nonce,
+    SignatureScheme, Signer, Token, VoteRequest, VoteSignature,
+};
+
+use crate::support::TestLedger;
+
+const CLAIM: Vote = Vote {
+    transaction_id: zkpot_ledger::TransactionId([1; 32]),
+    attempt_id: zkpot_ledger::AttemptId([2; 32]),
+};
+
+fn build_committee(rules_version: u32) -> (TestConsortium, Committee) {
+    let mut consortium = TestConsortium::new(1, 31, 1);
+    consortium.settings.rules_version = rules_version;
+    let committee = Committee::new(1, consortium.build_genesis(), &Ed25519);
+    (consortium, committee)
+}
+
+/// Returns a certificate of 21 votes, of which the first `verified_count` are verified.
+fn sign_certificate(
+    consortium: &TestConsortium,
+    committee: &Committee,
+    verified_count: usize,
+) -> AdmissionCertificate {
+    let sign = |index: usize| {
+        let (key, is_unverified) = (&consortium.validator_keys[index], index >= verified_count);
+        let signature = match is_unverified {
+            true => committee.sign_claim(key, UnverifiedVote(CLAIM)).unwrap().signature,
+            false => committee.sign_claim(key, CLAIM).unwrap().signature,
+        };
+        VoteSignature::new(index as u16, is_unverified, signature)
+    };
+    let configuration_hash = committee.get_configuration_hash();
+    AdmissionCertificate {
+        round: 1,
+        configuration_hash,
+        claim: CLAIM,
+        signatures: (0..21).map(sign).collect(),
+    }
+}
+
+fn sign_request(token: Option<Token>) -> VoteRequest {
+    let ledger = TestLedger::new(4, 1);
+    let validator = ledger.consortium.validator_keys[0].get_public_key();
+    VoteRequest::sign(
+        &ledger.consortium.bank_keys[0],
+        ledger.sign_submission(0, 50),
+        Nonce([5; 16]),
+        validator,
+        token,
+    )
+}
+
+#[test]
+fn a_certificate_needs_f_plus_1_verified_votes_and_all_under_rules_version_2() {
+    for (rules_version, expected) in [(3, 11), (2, 21)] {
+        let (consortium, committee) = build_committee(rules_version);
+        let [enough, too_few] =
+            [expected, expected - 1].map(|count| sign_certificate(&consortium, &committee, count));
+        assert_eq!(
+            AdmissionCertificate::assemble(&committee, CLAIM, enough.signatures.clone()).as_ref(),
+            Some(&enough)
+        );
+        assert_eq!(
+            AdmissionCertificate::assemble(&committee, CLAIM, too_few.signatures.clone()),
+            None
+        );
+        assert!(enough.verify(&committee, &Ed25519).is_ok());
+        let error = CertificateError::TooFewVerifiedVotes { expected, actual: expected - 1 };
+        assert_eq!(too_few.verify(&committee, &Ed25519), Err(error));
+    }
+}
+
+#[test]
+fn an_unverified_vote_passes_neither_as_a_verified_one_nor_beside_it() {
+    let (consortium, committee) = build_committee(3);
+    let mut relabelled = sign_certificate(&consortium, &committee, 10);
+    relabelled.signatures[10].is_unverified = false;
+    assert_eq!(relabelled.verify(&committee, &Ed25519), Err(CertificateError::InvalidSignature));
+    let mut repeated = sign_certificate(&consortium, &committee, 11);
+    repeated.signatures[11] = sign_certificate(&consortium, &committee, 0).signatures[10];
+    assert_eq!(
+        AdmissionCertificate::assemble(&committee, CLAIM, repeated.signatures.clone()),
+        None
+    );
+    assert_eq!(repeated.verify(&committee, &Ed25519), Err(CertificateError::UnorderedSigners));
+}
+
+#[test]
+fn a_certificate_of_verified_votes_has_the_encoding_of_any_other_certificate() {
+    let (consortium, committee) = build_committee(2);
+    let expected = borsh::to_vec(&consortium.certify_claim(&committee, CLAIM)).unwrap();
+    assert_eq!(borsh::to_vec(&sign_certificate(&consortium, &committee, 21)).unwrap(), expected);
+}
+
+#[test]
+fn a_request_is_bound_to_its_validator_nonce_token_and_transaction() {
+    let is_valid = |request: &VoteRequest| Ed25519.are_all_valid(&[request.extract_signature()]);
+    let request = sign_request(None);
+    let mut edited = [(); 4].map(|()| request.clone());
+    edited[0].validator = request.compute_attempt().sender;
+    edited[1].nonce.0[0] ^= 1;
+    edited[2].token = Some(Token([0; 32]));
+    edited[3].transaction.signed_header.header.round += 1;
+    assert!(is_valid(&request) && !edited.iter().any(is_valid));
+}
+
+#[test]
+fn both_encodings_of_a_request_decode_to_it() {
+    let mut witnessed = sign_request(None);
+    witnessed.witnesses.push(VoteSignature::new(255, true, witnessed.signature));
+    for request in [witnessed, sign_request(Some(Token([4; 32])))].map(DirectRequest::Vote) {
+        assert_eq!(
+            borsh::from_slice::<DirectRequest>(&borsh::to_vec(&request).unwrap()).unwrap(),
+            request
+        );
+    }
+}
+
+#[test]
+fn the_settlement_interval_needs_rules_version_3_and_is_at_most_half_a_round() {
+    let build = |rules_version, round_seconds: u64, seconds| {
+        let mut settings = TestConsortium::new(1, 4, 1).settings;
+        (settings.rules_version, settings.settlement_interval_seconds) = (rules_version, seconds);
+        settings.timing.round_duration_ms = 1_000 * round_seconds;
+        let configuration = zkpot_ledger::Configuration::try_from(settings).ok()?;
+        let decoded: zkpot_ledger::Configuration =
+            borsh::from_slice(&borsh::to_vec(&configuration).unwrap()).unwrap();
+        assert_eq!(decoded, configuration);
+        Some(configuration.get_settlement_interval_ms())
+    };
+    let actual = [
+        build(3, 600, None),
+        build(2, 5, None),
+        build(3, 600, Some(300)),
+        build(3, 600, Some(301)),
+        build(2, 600, Some(9)),
+    ];
+    assert_eq!(actual, [Some(60_000), Some(2_500), Some(300_000), None, None]);
+}
