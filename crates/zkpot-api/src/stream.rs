@@ -3,7 +3,7 @@
 //! A frame is its length as a little-endian `u32`, and then its Borsh encoding.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_ledger::{DirectRequest, DirectResponse, Notice};
+use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse, Notice};
 
 use crate::ApiError;
 
@@ -18,6 +18,8 @@ pub enum ClientFrame {
     Notice(Notice),
     /// A request, with a number of the client's choice that its responses repeat.
     Request(u32, DirectRequest),
+    /// Asks for a [`ServerFrame::Configuration`], which shows that the connection works.
+    Ping,
 }
 
 /// What a validator sends on a stream.
@@ -26,4 +28,6 @@ pub enum ClientFrame {
 pub enum ServerFrame {
     /// A response to the request with this number. A request can have none, one or two.
     Response(u32, Result<DirectResponse, ApiError>),
+    /// The newest configuration that the validator knows. It precedes each error, and answers a ping.
+    Configuration(ConfigurationHash),
 }

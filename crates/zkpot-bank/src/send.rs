@@ -3,20 +3,18 @@
 use std::time::Duration;
 
 use zkpot_client::{Session, SessionError, SubmitOptions};
-use zkpot_ledger::{Body, Transaction, ValidatorIndex};
+use zkpot_ledger::{Body, Transaction};
 
 use crate::SendReport;
 
 /// How long after `retry_timeout` the last retry's answer is awaited.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// Even without retries, a validator needs its `quorum_grace_period` of 2 s to answer `no_quorum`.
+/// Even without retries, busy validators get this long for a receipt.
 const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Which validators to use, and for how long. The default suits an unattended sender.
+/// How long to try. The default suits an unattended sender.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SendOptions {
-    /// The only validators to use. Empty means all.
-    pub gateways: Vec<ValidatorIndex>,
     /// How long to retry. The call ends at most a second later, but may always take 5 s. `None`
     /// retries until the round's deadline, and awaits answers for one more round.
     pub retry_timeout: Option<Duration>,
@@ -30,7 +28,7 @@ impl SendOptions {
         transaction: &Transaction,
     ) -> Result<SendReport, SessionError> {
         let header = transaction.get_header();
-        let options = self.to_submit_options(session);
+        let options = self.to_submit_options();
         let outcome = session.get_send_log().send_transaction(transaction, &options).await?;
         Ok(SendReport::new(session, header.clone(), outcome))
     }
@@ -54,11 +52,8 @@ impl SendOptions {
         Ok(report)
     }
 
-    pub(crate) fn to_submit_options(&self, session: &Session) -> SubmitOptions {
+    fn to_submit_options(&self) -> SubmitOptions {
         SubmitOptions {
-            allowed_gateways: self.gateways.clone(),
-            route: None,
-            uplink_mbit_s: session.get_config().uplink_mbit_s,
             retry_timeout: self.retry_timeout,
             timeout: self
                 .retry_timeout

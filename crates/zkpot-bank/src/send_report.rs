@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
-use zkpot_client::admission::ON_TIME_MARGIN;
-use zkpot_client::{Session, SubmitOutcome, get_time_ms};
+use zkpot_client::{ON_TIME_MARGIN, Session, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{Header, Round, TransactionId};
 
 use crate::BankError;
@@ -19,7 +18,7 @@ use crate::BankError;
 pub enum OutcomeName {
     /// It has a verified receipt, and is in its round's record.
     Saved,
-    /// It is not in the record, if the validators that refused it are correct.
+    /// It is not in the record.
     Refused,
     /// It may be in the record.
     Unknown,
@@ -85,10 +84,10 @@ impl SendReport {
                 (OutcomeName::Refused, None, Some((FailureCode::Unreachable, message)))
             }
             SubmitOutcome::Unknown { refusal } => {
-                let others = refusal.map(|error| format!("; other attempts got {error}"));
+                let others = refusal.map(|error| format!("; some validators answered {error}"));
                 let message = format!(
-                    "an attempt is unanswered; submit the stored file again, or read the final \
-                     record{}",
+                    "it has no receipt, but may be recorded; submit the stored file again, or read \
+                     the final record{}",
                     others.unwrap_or_default()
                 );
                 let code = FailureCode::Refusal(ErrorCode::OutcomeUnknown);

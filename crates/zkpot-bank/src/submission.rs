@@ -25,7 +25,7 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         let (mut first_round, mut remaining_count) = (1, MAX_SUBMISSION_COUNT);
         loop {
-            let transaction = self.prepare_submission(first_round, model, options).await?;
+            let transaction = self.prepare_submission(first_round, model).await?;
             let round = transaction.get_header().round;
             let get_configuration_hash = || self.get_client().get_configuration(round).get_hash();
             let configuration_hash = get_configuration_hash();
@@ -52,7 +52,6 @@ impl Bank {
         &self,
         first_round: Round,
         model: &PrivateModel,
-        options: &SendOptions,
     ) -> Result<Transaction, BankError> {
         let client = self.get_client();
         let stored = Arc::clone(client.get_chain().get_newest());
@@ -68,7 +67,7 @@ impl Bank {
             result = proof.as_mut().then(|()| pending()) => result,
         };
         let round = first_round.max(self.session.get_next_round());
-        client.open_connections(round, &options.to_submit_options(&self.session));
+        client.open_connections(round);
         if client.get_chain().get_newest().get_hash() != stored.get_hash() {
             proof.set(maybe_done(prove()));
         }

@@ -26,7 +26,7 @@ pub fn get_time_ms() -> u64 {
 pub struct Client {
     identity: Option<Identity>,
     connector: Arc<dyn Connector>,
-    /// Has one receiver for each certificate that is still being delivered.
+    /// Has one receiver for each submission that still informs validators of its outcome.
     pub(crate) deliveries: tokio::sync::watch::Sender<()>,
     state: Arc<Mutex<State>>,
     pub(crate) links: Arc<Links>,
@@ -123,6 +123,11 @@ impl Client {
         configuration.validators.iter().map(|validator| self.get_endpoint(validator)).collect()
     }
 
+    /// Returns every endpoint that has been created, including those of retired validators.
+    pub(crate) fn list_used_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        self.lock_state().endpoints.values().cloned().collect()
+    }
+
     /// Adds the proxy to an `error` of a connection that was abandoned before it could fail.
     pub(crate) fn name_proxy(&self, mut error: RequestError) -> RequestError {
         let configuration = self.get_configuration(self.get_open_round());
@@ -167,7 +172,7 @@ impl Client {
             return Err(RequestError::InvalidAnswer(cause));
         }
         self.lock_state().announced_hashes.insert(actual, status.newest_configuration_hash);
-        // A validator that withholds the transitions can still act as a gateway.
+        // A validator that withholds the transitions can still serve other reads.
         let _ = self.follow_configurations(endpoint, status.newest_configuration_hash).await;
         Ok(status)
     }

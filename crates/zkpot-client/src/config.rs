@@ -31,7 +31,7 @@ pub struct ClientConfig {
     /// The domains, IP addresses and CIDR blocks that are reached without a proxy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub no_proxy: Vec<String>,
-    /// The rate at which this machine can send. A slow one selects the route that uploads less.
+    /// Ignored. Files of release 0.2 may state the rate of the uplink.
     pub uplink_mbit_s: Option<NonZeroU32>,
     /// Ignored. Files of release 0.1 may name a first-choice gateway.
     pub gateway: Option<String>,

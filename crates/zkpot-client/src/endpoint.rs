@@ -4,7 +4,7 @@ mod direct;
 
 use std::fmt::{self, Display};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -14,9 +14,9 @@ use hyper::{Method, Request};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
-    AdmissionProof, ApiError, AttemptRequest, BalancesResponse, BenchmarkRelease,
-    CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode, GatewayStatus, PageQuery, Status,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
+    BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
+    GatewayStatus, PageQuery, Status, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -24,14 +24,15 @@ use zkpot_ledger::{
     Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
+use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
-use crate::connection::{Connection, ConnectionPool};
-use crate::{Connector, TcpConnector};
+pub(crate) use self::direct::ChannelLease;
+use crate::connection::{Channel, Connection, ConnectionPool};
+use crate::{Connector, RequestError, TcpConnector};
 
 /// Bounds the sockets that one paused validator can occupy.
 const MAX_CONCURRENT_REQUESTS: usize = 512;
-const MAX_MESSAGE_LENGTH: usize = 500;
 
 /// The limits on one response.
 #[derive(Clone, Copy)]
@@ -56,40 +57,6 @@ const PAGE_RESPONSE: Limits = Limits { max_length: 8 << 20, ..MEDIUM_RESPONSE };
 const LARGE_RESPONSE: Limits =
     Limits { timeout: Duration::from_secs(300), max_length: Benchmark::MAX_LENGTH as usize };
 
-/// Why one request to one validator failed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    /// There was no connection, so the validator did not receive the request.
-    #[error("cannot connect: {0}")]
-    NotSent(String),
-    /// The TLS server does not hold the validator's key, so no request was sent.
-    #[error("the server does not hold the validator's key: {0}")]
-    WrongKey(String),
-    /// The validator may have received the request.
-    #[error("no answer: {0}")]
-    Unanswered(String),
-    /// The validator answered with an error.
-    #[error(transparent)]
-    Api(#[from] ApiError),
-    /// The answer is malformed or not authentic.
-    #[error("invalid answer: {0}")]
-    InvalidAnswer(String),
-}
-
-impl RequestError {
-    /// Returns the validator's error code, if it answered with one.
-    pub fn get_code(&self) -> Option<ErrorCode> {
-        match self {
-            Self::Api(error) => Some(error.code),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn from_invalid(cause: impl Display) -> Self {
-        Self::InvalidAnswer(sanitize_text(&cause.to_string()))
-    }
-}
-
 /// Which record to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RoundSelector {
@@ -111,16 +78,11 @@ impl Display for RoundSelector {
 /// A pool of connections to one validator. An `https` URL is pinned to the validator's key.
 #[derive(Debug)]
 pub struct Endpoint {
-    pool: ConnectionPool,
+    pool: Arc<ConnectionPool>,
     request_permits: Semaphore,
     response_time: Mutex<Option<Duration>>,
-    /// When the validator last answered, unless a request has failed since.
-    answer_time: Mutex<Option<tokio::time::Instant>>,
-    /// Held while a connection is prepared, so that a submission waits for it instead of opening a
-    /// second one.
-    preparation_lock: tokio::sync::Mutex<()>,
-    /// Cancels that preparation.
-    preparation_abandoned: tokio::sync::Notify,
+    /// `None` before its first use, and while a submission has it.
+    channel: Mutex<Option<Channel>>,
 }
 
 impl Endpoint {
@@ -136,12 +98,10 @@ impl Endpoint {
         connector: Arc<dyn Connector>,
     ) -> Self {
         Self {
-            pool: ConnectionPool::new(validator, identity, connector),
+            pool: Arc::new(ConnectionPool::new(validator, identity, connector)),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             response_time: Mutex::new(None),
-            answer_time: Mutex::new(None),
-            preparation_lock: Default::default(),
-            preparation_abandoned: Default::default(),
+            channel: Mutex::new(None),
         }
     }
 
@@ -167,17 +127,6 @@ impl Endpoint {
             *text = sanitize_text(text);
         }
         Ok(status)
-    }
-
-    /// Sends one attempt, and waits for its answer for at most `timeout`.
-    pub async fn send_attempt(
-        &self,
-        attempt: &AttemptRequest,
-        timeout: Duration,
-    ) -> Result<AdmissionProof, RequestError> {
-        let body = borsh::to_vec(attempt).expect("an attempt has a total Borsh encoding");
-        let request = self.build_request(Method::POST, paths::ATTEMPTS, &[]).body(body.into());
-        self.fetch_value(request, Limits { timeout, ..SMALL_RESPONSE }).await
     }
 
     /// Returns a record. The validator waits for at most `wait` until it is final.
@@ -393,16 +342,10 @@ impl Endpoint {
     }
 
     /// Keeps `connection` for the next request, if `result` is a complete answer.
-    fn finish_request(&self, connection: Connection, result: &Result<Vec<u8>, RequestError>) {
-        let is_answered = matches!(result, Ok(_) | Err(RequestError::Api(_)));
-        if is_answered {
+    fn finish_request<T>(&self, connection: Connection, result: &Result<T, RequestError>) {
+        if matches!(result, Ok(_) | Err(RequestError::Api(_))) {
             self.pool.release_connection(connection);
         }
-        *self.lock_answer_time() = is_answered.then(tokio::time::Instant::now);
-    }
-
-    fn lock_answer_time(&self) -> MutexGuard<'_, Option<tokio::time::Instant>> {
-        self.answer_time.lock().expect("the lock is never held across a panic")
     }
 }
 
@@ -438,10 +381,4 @@ impl Drop for Measurement<'_> {
             *response_time = self.response_time;
         }
     }
-}
-
-/// Makes a validator's text safe to print in a terminal.
-pub(crate) fn sanitize_text(text: &str) -> String {
-    let characters = text.chars().take(MAX_MESSAGE_LENGTH);
-    characters.map(|character| if character.is_control() { ' ' } else { character }).collect()
 }

@@ -10,7 +10,6 @@
 //! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
 //! [`Endpoint`] is the unverified API of one validator.
 
-pub mod admission;
 pub mod audit;
 mod client;
 mod config;
@@ -32,11 +31,10 @@ mod submit;
 mod transitions;
 pub mod treasury;
 
-pub use admission::{Answer, AttemptRecord, Route, SubmitOptions};
 pub use client::{Client, get_time_ms};
 pub use config::ClientConfig;
 pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector};
-pub use endpoint::{Endpoint, RequestError, RoundSelector};
+pub use endpoint::{Endpoint, RoundSelector};
 pub use files::prepare_output_path;
 pub use proving::{SubmissionError, prove_submission, verify_submission};
 pub use query::{QuorumRead, ReadError};
@@ -45,4 +43,8 @@ pub use record_hashes::RecordReference;
 pub use release::{ReleaseError, ReleaseReport};
 pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
-pub use submit::{SubmitError, SubmitOutcome, SubmitReport};
+pub use submit::SubmitReport;
+pub use zkpot_submission::{
+    Answer, ON_TIME_MARGIN, RequestError, RequestRecord, SubmissionMachine, SubmitOptions,
+    SubmitOutcome, is_invalid,
+};

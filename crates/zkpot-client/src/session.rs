@@ -15,15 +15,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists};
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, ConfigurationHistory, ConfigurationTransition, PublicKey,
-    Round, Signer,
+    BenchmarkDigest, ChainError, Configuration, ConfigurationHistory, ConfigurationTransition,
+    PublicKey, Round, Signer,
 };
 use zkpot_model::Benchmark;
 use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
-use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog, SubmitError};
+use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog};
 
 /// Rolling holdouts bring a benchmark in every round. Validators keep them all.
 const CACHED_BENCHMARK_COUNT: usize = 8;
@@ -41,7 +41,7 @@ pub enum SessionError {
     #[error(transparent)]
     Read(#[from] ReadError),
     #[error(transparent)]
-    Submit(#[from] SubmitError),
+    Chain(#[from] ChainError),
     #[error(transparent)]
     Token(#[from] TokenError),
 }

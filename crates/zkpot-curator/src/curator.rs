@@ -260,7 +260,7 @@ impl Curator {
             }
             SubmitOutcome::Refused(error) => error.to_string(),
             SubmitOutcome::Unreachable(error) => error.to_string(),
-            SubmitOutcome::Unknown { .. } => "an attempt is unanswered".to_owned(),
+            SubmitOutcome::Unknown { .. } => "it has no receipt, but may be recorded".to_owned(),
         };
         Err(CuratorError::NotSaved { file_name: holdout.file_name.clone(), action, cause })
     }

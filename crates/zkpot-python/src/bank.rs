@@ -38,7 +38,7 @@ impl Bank {
         retry_seconds: u32,
     ) -> PyResult<Self> {
         let retry_timeout = Some(Duration::from_secs(retry_seconds.into()));
-        let options = SendOptions { retry_timeout, ..SendOptions::default() };
+        let options = SendOptions { retry_timeout };
         // The files that it names must stay the same after a change of the working directory.
         let config = std::path::absolute(config).map_err(Error::from_input)?;
         run_blocking(py, move || {

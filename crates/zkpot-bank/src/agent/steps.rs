@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::Mutex;
 use zkpot_api::ErrorCode;
-use zkpot_client::{SubmitOptions, TransactionKind};
+use zkpot_client::TransactionKind;
 use zkpot_ledger::{Round, ScheduledBenchmark, TransactionId};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
@@ -81,7 +81,7 @@ impl StepContext {
         }
         let benchmark = bank.fetch_round_benchmark(round).await?;
         let model = self.select_model(round, &benchmark.scheduled).await?;
-        bank.get_client().open_connections(round, &SubmitOptions::default());
+        bank.get_client().open_connections(round);
         let transaction = bank.load_submission(round, benchmark, &model).await?;
         drop(preparation);
         if reported_ids.contains(&transaction.get_header().compute_id()) {

@@ -1,10 +1,13 @@
-//! HTTP/1.1 connections. They follow no redirect, and each is driven by the task that uses it.
+//! The connections to validators: a channel for submissions, and a pool of HTTP/1.1 connections for
+//! everything else. Those follow no redirect, and each is driven by the task that uses it.
 
+mod channel;
 mod connector;
 mod corked;
 mod pool;
 mod proxy;
 mod socket;
+mod transport;
 
 use std::error::Error;
 use std::time::Duration;
@@ -20,14 +23,15 @@ use hyper_util::rt::TokioIo;
 use tokio::time::Instant;
 use zkpot_api::{ApiError, CONFIGURATION_HEADER};
 use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
+use zkpot_submission::sanitize_text;
 
+pub(crate) use self::channel::{Attachment, Channel, Message, Status};
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;
 pub use self::proxy::ProxyUrl;
+pub(crate) use self::transport::post_request;
 use crate::RequestError;
-use crate::admission::MAX_REQUEST_INTERVAL;
-use crate::endpoint::sanitize_text;
 
 /// A validator closes a connection that is idle for 120 s.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
@@ -42,20 +46,18 @@ pub(crate) struct Connection {
     driver: Fuse<Box<Driver>>,
     /// When it was opened, or its last response ended.
     idle_start_time: Instant,
-    /// Whether the end of the TLS handshake has been written.
-    is_flushed: bool,
     /// The newest configuration that the validator knew at the last response.
     configuration_hash: Option<ConfigurationHash>,
 }
 
 impl Connection {
-    async fn new(stream: Box<dyn ByteStream>) -> hyper::Result<Self> {
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+    async fn new(stream: Box<dyn ByteStream>) -> Result<Self, RequestError> {
+        let (sender, driver) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(describe_interruption)?;
         Ok(Self {
             sender,
             driver: Box::new(driver).fuse(),
             idle_start_time: Instant::now(),
-            is_flushed: false,
             configuration_hash: None,
         })
     }
@@ -64,20 +66,15 @@ impl Connection {
         self.configuration_hash
     }
 
-    /// Writes the end of the TLS handshake, and notices if the validator has closed the connection.
-    pub(crate) fn flush(&mut self) {
-        self.is_flushed = true;
-        (&mut self.driver).now_or_never();
+    async fn wait_until_closed(&mut self) {
+        if !self.driver.is_terminated() {
+            let _ = (&mut self.driver).await;
+        }
     }
 
-    /// Returns whether the validator has left it open. Before the first request it is not polled,
-    /// because that would flush the end of the TLS handshake.
     fn is_reusable(&mut self) -> bool {
-        if !self.is_flushed {
-            return self.idle_start_time.elapsed() < MAX_REQUEST_INTERVAL;
-        }
-        self.flush();
-        !self.driver.is_terminated() && self.idle_start_time.elapsed() < MAX_IDLE_DURATION
+        self.wait_until_closed().now_or_never().is_none()
+            && self.idle_start_time.elapsed() < MAX_IDLE_DURATION
     }
 
     /// Returns the body of a successful response, if it has at most `max_length` bytes. The
@@ -87,12 +84,11 @@ impl Connection {
         request: Request<Bytes>,
         max_length: usize,
     ) -> Result<Vec<u8>, RequestError> {
-        self.is_flushed = true;
         let Self { sender, driver, configuration_hash, .. } = self;
         // The request is queued before the driver flushes the end of the TLS handshake.
         let response = sender.send_request(request.map(Full::new));
         let mut exchange = std::pin::pin!(async {
-            let (parts, body) = response.await?.into_parts();
+            let (parts, body) = response.await.map_err(describe_interruption)?.into_parts();
             let hash = parts.headers.get(CONFIGURATION_HEADER);
             *configuration_hash = hash.and_then(|hash| hash.to_str().ok()?.parse().ok());
             let max_length = if parts.status.is_success() { max_length } else { MAX_ERROR_LENGTH };
@@ -114,10 +110,8 @@ impl Connection {
     }
 }
 
-impl From<hyper::Error> for RequestError {
-    fn from(error: hyper::Error) -> Self {
-        Self::Unanswered(describe_root_cause(&error))
-    }
+fn describe_interruption(error: impl Error) -> RequestError {
+    RequestError::Unanswered(describe_root_cause(&error))
 }
 
 async fn read_body(mut body: Incoming, max_length: usize) -> Result<Vec<u8>, RequestError> {
@@ -130,7 +124,7 @@ async fn read_body(mut body: Incoming, max_length: usize) -> Result<Vec<u8>, Req
     check_length(body.size_hint().lower())?;
     let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
-        let chunk = frame?.into_data().unwrap_or_default();
+        let chunk = frame.map_err(describe_interruption)?.into_data().unwrap_or_default();
         check_length((bytes.len() + chunk.len()) as u64)?;
         bytes.extend_from_slice(&chunk);
     }

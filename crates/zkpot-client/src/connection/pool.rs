@@ -6,20 +6,29 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use hyper::header::{ACCEPT, CONTENT_TYPE, HOST};
 use hyper::{Method, Request};
+use rustix::io::Errno;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX};
+use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
 use zkpot_ledger::{Notice, Validator};
+use zkpot_submission::REQUEST_TIMEOUT;
 use zkpot_tls::rustls::pki_types::ServerName;
 use zkpot_tls::{Identity, create_client_config, get_server_name, rustls};
 
 use super::corked::CorkedStream;
 use super::{ByteStream, Connection, Connector, describe_root_cause};
 use crate::RequestError;
-use crate::admission::REQUEST_TIMEOUT;
 
 const MAX_IDLE_CONNECTIONS: usize = 64;
+
+pub(super) type TlsStream = tokio_rustls::client::TlsStream<CorkedStream<Box<dyn ByteStream>>>;
+
+/// A new connection, by the protocol that the validator has selected.
+pub(super) enum Socket {
+    Http(Box<dyn ByteStream>),
+    Stream(Box<TlsStream>),
+}
 
 pub(crate) struct ConnectionPool {
     validator: Validator,
@@ -88,34 +97,52 @@ impl ConnectionPool {
         }
     }
 
-    /// The name look-up, in which each unresponsive name server takes 5 s, gets as long as a request.
     pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
+        match self.limit_connect_time(self.open_socket(false, None)).await? {
+            Socket::Http(socket) => Connection::new(socket).await,
+            Socket::Stream(_) => unreachable!("rustls rejects a protocol that was not offered"),
+        }
+    }
+
+    /// The name look-up, in which each unresponsive name server takes 5 s, gets as long as a request.
+    pub(super) async fn limit_connect_time<T>(
+        &self,
+        connect: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
         let duration = 2 * REQUEST_TIMEOUT;
         let report_timeout =
             |_| RequestError::NotSent(self.append_proxy(format!("timeout of {duration:?}")));
-        timeout(duration, self.connect_with_notice(None)).await.map_err(report_timeout)?
+        timeout(duration, connect).await.map_err(report_timeout)?
     }
 
-    /// Opens a connection without a timeout. The ClientHello, if there is one, carries `notice`.
-    pub(crate) async fn connect_with_notice(
+    /// Connects without a timeout. The ClientHello, if there is one, carries `notice`.
+    pub(super) async fn open_socket(
         &self,
+        offers_stream: bool,
         notice: Option<Notice>,
-    ) -> Result<Connection, RequestError> {
+    ) -> Result<Socket, RequestError> {
         let url = self.get_url()?;
         let connect = async {
             let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
             let address = format!("{host}:{}", port.unwrap_or_default());
-            let mut stream = self.connector.connect(&self.validator, &address).await?;
-            if self.is_encrypted() {
-                stream = self.complete_handshake(url, stream, notice).await?;
+            let stream = self.connector.connect(&self.validator, &address).await?;
+            if !self.is_encrypted() {
+                return Ok(Socket::Http(stream));
             }
-            Connection::new(stream).await.map_err(std::io::Error::other)
+            let protocols = (offers_stream.then(|| STREAM_PROTOCOL.to_vec()).into_iter())
+                .chain([b"http/1.1".to_vec()])
+                .chain(notice.map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()));
+            self.complete_handshake(url, stream, protocols.collect()).await
         };
         // The TLS state would otherwise enlarge the future of every request.
         Box::pin(connect).await.map_err(|error| {
             let cause = self.append_proxy(describe_root_cause(&error));
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(_)) => RequestError::WrongKey(cause),
+                _ if Errno::from_io_error(&error) == Some(Errno::MFILE) => RequestError::NotSent(format!(
+                    "{cause}: a submission needs one file descriptor for each validator, and this \
+                     process has used all that `ulimit -n` allows"
+                )),
                 _ => RequestError::NotSent(cause),
             }
         })
@@ -133,17 +160,19 @@ impl ConnectionPool {
         &self,
         url: &Url,
         stream: Box<dyn ByteStream>,
-        notice: Option<Notice>,
-    ) -> std::io::Result<Box<dyn ByteStream>> {
+        protocols: Vec<Vec<u8>>,
+    ) -> std::io::Result<Socket> {
         let name = url.domain().and_then(|domain| ServerName::try_from(domain.to_owned()).ok());
         let name = name.unwrap_or_else(get_server_name);
-        let entries =
-            notice.map(|notice| ["http/1.1".into(), format!("{NOTICE_ALPN_PREFIX}{notice}")]);
-        let entries = entries.into_iter().flatten().map(String::into_bytes).collect();
-        let connector = self.tls_connector.with_alpn(entries);
+        let connector = self.tls_connector.with_alpn(protocols);
         let mut stream = connector.connect(name, CorkedStream::new(stream)).await?;
         stream.get_mut().0.uncork();
-        Ok(Box::new(stream))
+        let is_stream = stream.get_ref().1.alpn_protocol() == Some(STREAM_PROTOCOL);
+        Ok(if is_stream {
+            Socket::Stream(Box::new(stream))
+        } else {
+            Socket::Http(Box::new(stream))
+        })
     }
 
     fn get_url(&self) -> Result<&Url, RequestError> {

@@ -1,134 +1,106 @@
-//! The requests of direct admission.
+//! The requests of admission, and the channel that carries them.
 
-use bytes::Bytes;
-use hyper::{Method, Request};
-use tokio::time::{Instant, timeout_at};
-use zkpot_api::{NOTICE_HEADER, paths};
-use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse, Notice};
+use std::sync::{Arc, MutexGuard};
 
-use super::{Endpoint, RequestError, SMALL_RESPONSE};
-use crate::admission::MAX_REQUEST_INTERVAL;
-use crate::connection::Connection;
+use zkpot_ledger::{DirectRequest, DirectResponse};
+
+use super::{Endpoint, RequestError};
+use crate::connection::{Attachment, Channel, Status, post_request};
+
+/// One submission's exclusive use of a channel. Dropping it returns the channel to its endpoint.
+#[derive(Debug)]
+pub(crate) struct ChannelLease {
+    endpoint: Arc<Endpoint>,
+    /// `None` once it has been returned.
+    channel: Option<Channel>,
+    /// Whether the connection may serve another submission. It may not if it has timed out, or if the
+    /// validator would wait for the request of a notice.
+    is_reusable: bool,
+}
 
 impl Endpoint {
-    /// Sends `request`, and waits for its answer without a timeout. Also returns the newest
-    /// configuration that the validator knows, if it answered.
+    /// Sends `request` by `POST /v1/direct`, and waits for its response without a timeout.
     pub async fn send_direct_request(
         &self,
         request: &DirectRequest,
-    ) -> (Result<DirectResponse, RequestError>, Option<ConfigurationHash>) {
-        self.send_after_probe(request, None).await
-    }
-
-    /// Like [`Self::send_direct_request`], on `probed_connection` if there is one.
-    pub(crate) async fn send_after_probe(
-        &self,
-        request: &DirectRequest,
-        probed_connection: Option<Connection>,
-    ) -> (Result<DirectResponse, RequestError>, Option<ConfigurationHash>) {
-        let mut configuration_hash = None;
-        let exchange = async {
-            // A long body arrives only as fast as the validator reads, so its header has the notice.
-            let notice = match request {
-                DirectRequest::Attempt { attempt, .. } => Some(attempt.attempt.compute_notice()),
-                _ => None,
-            };
-            let body = borsh::to_vec(request).expect("a request has a total Borsh encoding");
-            let request =
-                self.build_with_notice(Method::POST, paths::DIRECT, body.into(), notice)?;
-            let mut connection = match probed_connection {
-                Some(connection) => connection,
-                None => self.obtain_connection().await?,
-            };
-            let result = connection.send_request(request, SMALL_RESPONSE.max_length).await;
-            configuration_hash = connection.get_configuration_hash();
-            self.finish_request(connection, &result);
-            borsh::from_slice(&result?).map_err(RequestError::from_invalid)
+    ) -> Result<DirectResponse, RequestError> {
+        let mut connection = match self.pool.take_idle_connection() {
+            Some(connection) => connection,
+            None => self.pool.open_connection().await?,
         };
-        (exchange.await, configuration_hash)
+        let result = post_request(&self.pool, &mut connection, request).await;
+        self.finish_request(connection, &result);
+        result
     }
 
-    /// Opens a connection and completes its handshake, unless there is an idle one.
-    pub(crate) async fn prepare_connection(&self) -> Result<(), RequestError> {
-        let _guard = self.preparation_lock.lock().await;
-        let mut connection = tokio::select! {
-            result = self.obtain_connection() => result?,
-            () = self.preparation_abandoned.notified() => return Ok(()),
-        };
-        connection.flush();
-        self.pool.release_connection(connection);
-        Ok(())
+    /// Connects the channel now, unless it is connected. It stays so until [`Self::close_channel`].
+    pub(crate) fn open_channel(&self) {
+        let mut slot = self.lock_channel();
+        let channel = slot
+            .take()
+            .filter(|channel| matches!(channel.get_status(), Status::Idle | Status::Connecting));
+        slot.insert(channel.unwrap_or_else(|| self.spawn_channel())).open_connection();
     }
 
-    /// Returns the connection for the next attempt, once the validator has answered within
-    /// [`MAX_REQUEST_INTERVAL`] (rule B1). A TLS handshake is an answer. A TCP handshake is not, because
-    /// the kernel completes it for a paused process.
-    ///
-    /// Whatever it waits for carries `notice`, so the wait has no timeout and makes nothing late.
-    pub(crate) async fn probe_connection(
-        &self,
-        notice: Notice,
-        deadline: Instant,
-    ) -> Result<Connection, RequestError> {
-        // The ClientHello of a preparation has no notice, so it is not awaited near the deadline.
-        let end_time = deadline.checked_sub(MAX_REQUEST_INTERVAL).unwrap_or_else(Instant::now);
-        if timeout_at(end_time, self.preparation_lock.lock()).await.is_err() {
-            self.preparation_abandoned.notify_waiters();
-        }
-        match self.pool.take_idle_connection() {
-            Some(connection) if self.has_answered_recently() => return Ok(connection),
-            Some(connection) => match self.check_health(connection, notice).await {
-                // The validator may have closed the idle connection while the request was in flight.
-                Err(RequestError::Unanswered(_)) => {}
-                result => return result,
-            },
-            None => {}
-        }
-        let connection = self.pool.connect_with_notice(Some(notice)).await?;
-        if self.pool.is_encrypted() {
-            return Ok(connection);
-        }
-        self.check_health(connection, notice).await
+    pub(crate) fn close_channel(&self) {
+        self.lock_channel().take();
     }
 
-    async fn check_health(
-        &self,
-        mut connection: Connection,
-        notice: Notice,
-    ) -> Result<Connection, RequestError> {
-        let request =
-            self.build_with_notice(Method::GET, paths::HEALTH, Bytes::new(), Some(notice));
-        connection.send_request(request?, SMALL_RESPONSE.max_length).await.map(|_| connection)
+    /// Attaches a submission to the idle channel, or else to a new one. A handshake in progress has no
+    /// notice, so it is awaited only if `is_deadline_distant`.
+    pub(crate) fn lease_channel(
+        self: Arc<Self>,
+        attachment: Attachment,
+        is_deadline_distant: bool,
+    ) -> ChannelLease {
+        let channel = self.lock_channel().take().filter(|channel| match channel.get_status() {
+            Status::Idle => true,
+            Status::Connecting => is_deadline_distant,
+            Status::Closed | Status::Busy => false,
+        });
+        let (channel, is_reusable) =
+            (channel.unwrap_or_else(|| self.spawn_channel()), attachment.notice.is_none());
+        channel.attach_submission(attachment);
+        ChannelLease { endpoint: self, channel: Some(channel), is_reusable }
     }
 
-    fn build_with_notice(
-        &self,
-        method: Method,
-        path: &str,
-        body: Bytes,
-        notice: Option<Notice>,
-    ) -> Result<Request<Bytes>, RequestError> {
-        let mut request = self.pool.build_request(method, path, body)?;
-        if let Some(notice) = notice {
-            let value =
-                notice.to_string().try_into().expect("hexadecimal digits are a valid value");
-            request.headers_mut().insert(NOTICE_HEADER, value);
-        }
-        Ok(request)
+    fn spawn_channel(&self) -> Channel {
+        Channel::spawn(Arc::clone(&self.pool))
     }
 
-    async fn obtain_connection(&self) -> Result<Connection, RequestError> {
-        if let Some(connection) = self.pool.take_idle_connection() {
-            return Ok(connection);
-        }
-        let connection = self.pool.open_connection().await?;
-        if self.pool.is_encrypted() {
-            *self.lock_answer_time() = Some(Instant::now());
-        }
-        Ok(connection)
+    fn lock_channel(&self) -> MutexGuard<'_, Option<Channel>> {
+        self.channel.lock().expect("the lock is never held across a panic")
+    }
+}
+
+impl ChannelLease {
+    pub fn get_endpoint(&self) -> Arc<Endpoint> {
+        Arc::clone(&self.endpoint)
     }
 
-    fn has_answered_recently(&self) -> bool {
-        self.lock_answer_time().is_some_and(|time| time.elapsed() < MAX_REQUEST_INTERVAL)
+    pub fn send_request(&mut self, request: DirectRequest) {
+        self.is_reusable = true;
+        self.channel.as_ref().inspect(|channel| channel.send_request(request));
+    }
+
+    pub async fn flush_requests(&self) {
+        if let Some(channel) = &self.channel {
+            channel.flush_requests().await;
+        }
+    }
+
+    pub fn close_connection(mut self) {
+        self.is_reusable = false;
+    }
+}
+
+impl Drop for ChannelLease {
+    fn drop(&mut self) {
+        let (channel, mut slot) = (self.channel.take(), self.endpoint.lock_channel());
+        if self.is_reusable {
+            *slot = channel;
+        } else if slot.is_none() && tokio::runtime::Handle::try_current().is_ok() {
+            *slot = Some(self.endpoint.spawn_channel());
+        }
     }
 }

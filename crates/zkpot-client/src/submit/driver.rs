@@ -1,170 +1,238 @@
-//! Performs the actions of a [`SubmissionMachine`] over HTTP, each in a task of its own.
+//! Performs the actions of a [`SubmissionMachine`] on the channels to the validators.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep_until};
+use futures::future::join_all;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_ledger::{
-    ConfigurationHash, DirectRequest, DirectResponse, InclusionProof, Progress, PublicKey, Round,
-    Signer, TransactionId,
+    ConfigurationHash, DirectRequest, DirectResponse, InclusionProof, Notice, Progress, PublicKey,
+    Round, Signer, TransactionId,
 };
+use zkpot_submission::{Action, Event, RequestKind, SubmissionMachine, is_invalid};
 
-use crate::admission::{Action, POLL_INTERVAL, Reply, Request, SubmissionMachine, is_invalid};
-use crate::connection::Connection;
-use crate::{Answer, Client, Endpoint, RequestError, SubmitOutcome, SubmitReport};
+use crate::connection::{Attachment, Message};
+use crate::endpoint::ChannelLease;
+use crate::{Client, SubmitOutcome, SubmitReport};
 
-/// The result of one task.
-#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+/// With less time than this until the deadline, a handshake that has no notice is not awaited.
+const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
+/// The uploads of a longer proof could delay the last validators' notices, so all notices go first.
+const MAX_SHORT_PROOF_LENGTH: usize = 16 << 10;
+/// The limit on writing a withdrawal.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+const RECORD_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The result of a task.
 enum Completion {
-    /// A successful probe also yields its connection.
-    Reply(PublicKey, Result<Reply, RequestError>, Option<Connection>),
+    /// A message whose configuration has been fetched, if its validator served that.
+    Message(Box<Message>),
     Record(Option<Box<InclusionProof>>),
 }
 
-/// One submission. Dropping it closes the connections of the requests in flight.
+/// The submission's connection to one validator.
+struct Link {
+    lease: ChannelLease,
+    connection_number: u64,
+    has_answered_admission: bool,
+    has_intent: bool,
+}
+
+/// One submission. Dropping it sends nothing more.
 pub(super) struct Driver {
     client: Client,
     machine: SubmissionMachine,
-    transaction_id: TransactionId,
+    is_proof_long: bool,
     /// The client's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
+    links: HashMap<PublicKey, Link>,
+    connection_count: u64,
+    message_sender: mpsc::UnboundedSender<Box<Message>>,
+    messages: mpsc::UnboundedReceiver<Box<Message>>,
     tasks: JoinSet<Completion>,
-    /// The task of each validator's request in flight.
-    requests: HashMap<PublicKey, AbortHandle>,
-    /// The connection that has each validator's notice, until the next request. It is never pooled
-    /// with an unused notice, for whose attempt the validator would wait.
-    probed_connections: HashMap<PublicKey, Connection>,
     is_settled_by_record: bool,
 }
 
 impl Driver {
-    pub(super) fn new(
-        client: Client,
-        machine: SubmissionMachine,
-        transaction_id: TransactionId,
-    ) -> Self {
+    pub(super) fn new(client: Client, machine: SubmissionMachine, proof_length: usize) -> Self {
+        let (message_sender, messages) = mpsc::unbounded_channel();
         Self {
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
             client,
             machine,
-            transaction_id,
+            is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
+            links: HashMap::new(),
+            connection_count: 0,
+            message_sender,
+            messages,
             tasks: JoinSet::new(),
-            requests: HashMap::new(),
-            probed_connections: HashMap::new(),
             is_settled_by_record: false,
         }
     }
 
-    /// Runs the machine until it finishes or `should_stop` holds.
+    /// Runs the machine until it has an outcome, or returns `None` as soon as `should_stop` holds.
     pub(super) async fn obtain_outcome(
         &mut self,
         sender: &dyn Signer,
         should_stop: impl Fn(&SubmissionMachine) -> bool,
-    ) -> SubmitOutcome {
+    ) -> Option<SubmitOutcome> {
         while !should_stop(&self.machine) {
             match self.machine.poll_action(sender, self.start_time.elapsed()) {
-                Action::Finish(outcome) => return outcome,
+                Action::Finish(outcome) => {
+                    self.release_finished_links();
+                    return Some(outcome);
+                }
                 action => self.perform_action(action).await,
             }
         }
-        SubmitOutcome::Unknown { refusal: None }
+        None
     }
 
-    /// Sends the certificate to the validators that were slower than the quorum.
-    pub(super) async fn deliver_certificate(mut self) {
+    /// Gets the certificate to the validators that were slower than the quorum, or the withdrawal to all.
+    pub(super) async fn finish_deliveries(mut self) {
         while let Some(action) = self.machine.poll_delivery(self.start_time.elapsed()) {
             self.perform_action(action).await;
+            self.release_finished_links();
         }
+        self.links.retain(|_, link| link.has_intent);
+        let flushes = self.links.values().map(|link| link.lease.flush_requests());
+        let _ = timeout(FLUSH_TIMEOUT, join_all(flushes)).await;
     }
 
     pub(super) fn build_report(&self, outcome: SubmitOutcome) -> SubmitReport {
-        let (end_time, mut attempts) =
-            (self.start_time.elapsed(), self.machine.get_attempts().to_vec());
-        for attempt in attempts.iter_mut().filter(|attempt| attempt.answer == Answer::Cancelled) {
-            attempt.end_time = end_time;
-        }
         SubmitReport {
             outcome,
             is_settled_by_record: self.is_settled_by_record,
             start_time: self.start_time.into_std(),
             certificate_time: self.machine.get_certificate_time(),
-            end_time,
-            attempts,
+            end_time: self.start_time.elapsed(),
+            requests: self.machine.get_requests().to_vec(),
         }
+    }
+
+    fn release_finished_links(&mut self) {
+        self.links.retain(|_, link| !link.has_answered_admission);
     }
 
     async fn perform_action(&mut self, action: Action) {
         match action {
-            Action::Send { validator, request } => self.start_request(validator, request),
-            Action::Cancel { validator } => {
-                self.requests.remove(&validator).inspect(AbortHandle::abort);
+            Action::Connect { validator, notice } => self.open_link(validator, notice),
+            Action::Send { validator, request } => {
+                if let Some(link) = self.links.get_mut(&validator) {
+                    link.has_intent = matches!(request, DirectRequest::Intent(_));
+                    link.has_answered_admission = false;
+                    link.lease.send_request(request);
+                }
+            }
+            Action::Disconnect { validator } => {
+                if let Some(link) = self.links.remove(&validator) {
+                    link.lease.close_connection();
+                }
             }
             Action::ReadRecord => {
-                let (client, round, id) =
-                    (self.client.clone(), self.get_round(), self.transaction_id);
+                let (client, round, id) = (
+                    self.client.clone(),
+                    self.get_round(),
+                    self.machine.get_attempt().transaction_id,
+                );
                 self.tasks.spawn(async move {
                     Completion::Record(wait_for_entry(&client, round, id).await)
                 });
             }
-            Action::Wait(time) => self.wait_for_completion(time).await,
+            Action::Wait(time) => self.wait_for_input(time).await,
             Action::Finish(_) => {}
         }
     }
 
-    fn start_request(&mut self, validator: PublicKey, request: Request) {
+    fn open_link(&mut self, validator: PublicKey, notice: Option<Notice>) {
         let committee = self.machine.get_committee();
-        let index = committee.find_index(&validator).expect("requests go to members");
+        let index = committee.find_index(&validator).expect("connections go to members");
         let endpoint =
             self.client.get_endpoint(&committee.get_configuration().validators[usize::from(index)]);
-        let connection = self.probed_connections.remove(&validator);
-        let deadline = self.start_time + self.machine.get_deadline();
-        let task = match request {
-            Request::Probe(notice) => self.tasks.spawn(async move {
-                match endpoint.probe_connection(notice, deadline).await {
-                    Ok(connection) => {
-                        Completion::Reply(validator, Ok(Reply::Reachable), Some(connection))
-                    }
-                    Err(error) => Completion::Reply(validator, Err(error), None),
-                }
-            }),
-            Request::Direct(request) => {
-                let client = self.client.clone();
-                self.tasks.spawn(async move {
-                    let result = send_request(&client, &endpoint, &request, connection).await;
-                    Completion::Reply(validator, result.map(Reply::Direct), None)
-                })
-            }
-        };
-        self.requests.insert(validator, task);
+        self.connection_count += 1;
+        let (messages, connection_number) = (self.message_sender.clone(), self.connection_count);
+        let attachment =
+            Attachment { messages, connection_number, notice, is_notice_early: self.is_proof_long };
+        let is_distant = self.start_time.elapsed() + DEADLINE_MARGIN < self.machine.get_deadline();
+        let lease = endpoint.lease_channel(attachment, is_distant);
+        let link =
+            Link { lease, connection_number, has_answered_admission: false, has_intent: false };
+        self.links.insert(validator, link);
     }
 
-    async fn wait_for_completion(&mut self, time: Duration) {
-        let result = tokio::select! {
+    async fn wait_for_input(&mut self, time: Duration) {
+        tokio::select! {
             biased;
-            Some(result) = self.tasks.join_next_with_id() => result,
-            () = sleep_until(self.start_time + time) => return,
+            Some(result) = self.tasks.join_next() => match result {
+                Ok(Completion::Message(message)) => self.handle_message(*message),
+                Ok(Completion::Record(entry)) => {
+                    self.is_settled_by_record = true;
+                    self.machine.handle_record(entry.map(|entry| *entry), self.start_time.elapsed());
+                }
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                Err(_) => {}
+            },
+            Some(message) = self.messages.recv() => self.receive_message(message),
+            () = sleep_until(self.start_time + time) => {}
+        }
+    }
+
+    /// If the message suggests that another configuration governs the round, that is first fetched from
+    /// the same validator. So a false hash delays only that validator's answer.
+    fn receive_message(&mut self, message: Box<Message>) {
+        let hash = match &message.event {
+            Event::Response(_, Ok(response)) => find_signed_configuration(response),
+            _ => message.newest_hash,
         };
-        let now = self.start_time.elapsed();
-        match result {
-            // A task can complete just before it is cancelled.
-            Ok((id, Completion::Reply(validator, ..)))
-                if self.requests.get(&validator).is_none_or(|task| task.id() != id) => {}
-            Ok((_, Completion::Reply(validator, result, connection))) => {
-                self.probed_connections.extend(connection.map(|value| (validator, value)));
-                self.requests.remove(&validator);
-                self.update_committee();
-                self.machine.handle_reply(validator, result, now);
+        let unknown_hash = hash.filter(|hash| {
+            *hash != self.newest_configuration_hash && !self.client.is_known_configuration(*hash)
+        });
+        match unknown_hash.zip(self.links.get(&message.validator)) {
+            Some((hash, link)) => {
+                let (client, endpoint) = (self.client.clone(), link.lease.get_endpoint());
+                self.tasks.spawn(async move {
+                    // Without the configuration, the machine rejects what is signed under it.
+                    let _ = Box::pin(client.follow_configurations(&endpoint, hash)).await;
+                    Completion::Message(message)
+                });
             }
-            Ok((_, Completion::Record(entry))) => {
-                self.is_settled_by_record = true;
-                self.machine.handle_record(entry.map(|entry| *entry), now);
-            }
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_) => {}
+            None => self.handle_message(*message),
+        }
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        let Message { validator, connection_number, mut event, newest_hash } = message;
+        let link = self.links.get_mut(&validator);
+        let Some(link) = link.filter(|link| link.connection_number == connection_number) else {
+            return;
+        };
+        match &mut event {
+            Event::Closed(_) => drop(self.links.remove(&validator)),
+            Event::Response(RequestKind::Admission, Ok(_)) => link.has_answered_admission = true,
+            Event::Response(_, Err(error)) => self.translate_refusal(error, newest_hash),
+            _ => {}
+        }
+        self.update_committee();
+        self.machine.handle_event(validator, event, self.start_time.elapsed());
+    }
+
+    fn translate_refusal(&self, error: &mut ApiError, newest_hash: Option<ConfigurationHash>) {
+        // The connection has the sender's key.
+        if error.code == ErrorCode::Unauthorized {
+            error.code = ErrorCode::UnknownBank;
+        }
+        // Such a validator may be correct, and yet not know the sender or the benchmark.
+        let round = self.get_round();
+        if (is_invalid(error.code) || error.code == ErrorCode::UnknownBank)
+            && newest_hash.is_some_and(|hash| is_outdated(&self.client, hash, round))
+        {
+            let message = format!("the validator lacks the configuration of round {round}");
+            *error = ApiError::new(ErrorCode::Recovering, message);
         }
     }
 
@@ -184,46 +252,13 @@ impl Driver {
     }
 }
 
-/// Sends `request`. If the answer suggests that another configuration governs the round, it first
-/// learns that from the same validator, so a false hash delays only that validator's answer.
-async fn send_request(
-    client: &Client,
-    endpoint: &Endpoint,
-    request: &DirectRequest,
-    connection: Option<Connection>,
-) -> Result<DirectResponse, RequestError> {
-    let (result, newest_hash) = endpoint.send_after_probe(request, connection).await;
-    let round = request.get_round();
-    if let Some(hash) = result.as_ref().map_or(newest_hash, find_signed_configuration)
-        && !client.is_known_configuration(hash)
-    {
-        // Without the configuration, the machine rejects what is signed under it.
-        let _ = Box::pin(client.follow_configurations(endpoint, hash)).await;
-    }
-    match result {
-        // Such a validator may be correct, and yet not know the sender or the benchmark.
-        Err(RequestError::Api(error))
-            if is_invalid(error.code)
-                && newest_hash.is_some_and(|hash| is_outdated(client, hash, round)) =>
-        {
-            let message = format!("the validator lacks the configuration of round {round}");
-            Err(ApiError::new(ErrorCode::Recovering, message).into())
-        }
-        Err(RequestError::Api(error))
-            if error.code == ErrorCode::NotFound && newest_hash.is_none() =>
-        {
-            let message = "the validator runs release 0.1; use that release until one is upgraded";
-            Err(ApiError::new(error.code, message).into())
-        }
-        result => result,
-    }
-}
-
 fn find_signed_configuration(response: &DirectResponse) -> Option<ConfigurationHash> {
     Some(match response {
         DirectResponse::Progress(Progress::Pending) => return None,
         DirectResponse::Progress(
-            Progress::Vote { configuration_hash, .. } | Progress::Ack { configuration_hash, .. },
+            Progress::Vote { configuration_hash, .. }
+            | Progress::UnverifiedVote { configuration_hash, .. }
+            | Progress::Ack { configuration_hash, .. },
         ) => *configuration_hash,
         DirectResponse::Progress(Progress::Admitted(certificate)) => certificate.configuration_hash,
         DirectResponse::Saved(certificate) => certificate.configuration_hash,
@@ -252,6 +287,6 @@ async fn wait_for_entry(
         {
             return entry.map(|entry| entry.into_inner().into());
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(RECORD_RETRY_DELAY).await;
     }
 }

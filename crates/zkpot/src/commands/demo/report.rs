@@ -92,11 +92,9 @@ impl RoundReport {
             let is_recorded = record.find_entry_index(header.compute_id()).is_some();
             match (request.cheat, outcome) {
                 (None, SubmitOutcome::Saved(_)) if is_recorded => receipt_durations.push(*duration),
-                // The outcome is unknown if one of the gateways was killed before it answered.
-                (
-                    Some(cheat),
-                    SubmitOutcome::Refused(error) | SubmitOutcome::Unknown { refusal: Some(error) },
-                ) if !is_recorded && error.code == cheat.get_expected_code(is_holdout) => {
+                (Some(cheat), SubmitOutcome::Refused(error))
+                    if !is_recorded && error.code == cheat.get_expected_code(is_holdout) =>
+                {
                     let score = header
                         .get_submission()
                         .map(|submission| ScoreReport::new(metric, submission.score));

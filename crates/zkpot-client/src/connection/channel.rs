@@ -1,0 +1,228 @@
+//! The lasting connection that carries submissions to one validator.
+//!
+//! A task owns it. While no submission is attached, the task pings the validator, and replaces a
+//! connection that has ended at a random time, so that a restarted validator meets no burst of
+//! handshakes. An attached submission gets a connection at once, and applies its own timeouts.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use zkpot_ledger::{ConfigurationHash, DirectRequest, Notice, PublicKey};
+use zkpot_submission::{Event, REQUEST_TIMEOUT};
+
+use super::ConnectionPool;
+use super::transport::{Response, Transport};
+use crate::RequestError;
+
+/// A connection is pinged after a silence of at most this long, and at least half as long.
+const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
+/// A connection is replaced at most this long after its end, and at least a twentieth as long.
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(20);
+
+/// An event of one connection of a submission.
+#[derive(Debug)]
+pub(crate) struct Message {
+    pub validator: PublicKey,
+    /// Distinguishes the submission's connections to one validator.
+    pub connection_number: u64,
+    pub event: Event,
+    /// With an error response, the newest configuration that the validator knows.
+    pub newest_hash: Option<ConfigurationHash>,
+}
+
+/// A submission's use of a channel, until the first [`Event::Closed`].
+#[derive(Debug)]
+pub(crate) struct Attachment {
+    pub messages: mpsc::UnboundedSender<Box<Message>>,
+    pub connection_number: u64,
+    /// The notice of the vote request that follows.
+    pub notice: Option<Notice>,
+    /// Whether an open stream sends the notice at once, and not with the request.
+    pub is_notice_early: bool,
+}
+
+#[derive(Debug)]
+enum Command {
+    Open,
+    Attach(Attachment),
+    Send(Box<DirectRequest>),
+    /// Dropped once the earlier commands are done.
+    Flush(#[allow(dead_code, reason = "its drop is the signal")] oneshot::Sender<()>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Status {
+    Closed,
+    Connecting,
+    Idle,
+    /// A write is blocked, or an HTTP response is outstanding.
+    Busy,
+}
+
+/// Dropping it closes the connection.
+#[derive(Debug)]
+pub(crate) struct Channel {
+    commands: mpsc::UnboundedSender<Command>,
+    status: Arc<Mutex<Status>>,
+    task: AbortOnDropHandle<Infallible>,
+}
+
+impl Channel {
+    /// Creates a channel that connects on demand, or else at a random time.
+    pub fn spawn(pool: Arc<ConnectionPool>) -> Self {
+        let ((commands, receiver), status) =
+            (mpsc::unbounded_channel(), Arc::new(Mutex::new(Status::Closed)));
+        let task = Task { pool, commands: receiver, status: Arc::clone(&status), attachment: None };
+        Self { commands, status, task: AbortOnDropHandle::new(tokio::spawn(task.run())) }
+    }
+
+    pub fn get_status(&self) -> Status {
+        // The task ends with its runtime.
+        if self.task.is_finished() {
+            return Status::Closed;
+        }
+        *self.status.lock().expect("the lock is never held across a panic")
+    }
+
+    /// Connects now, unless there is a connection.
+    pub fn open_connection(&self) {
+        self.send_command(Command::Open);
+    }
+
+    pub fn attach_submission(&self, attachment: Attachment) {
+        self.send_command(Command::Attach(attachment));
+    }
+
+    pub fn send_request(&self, request: DirectRequest) {
+        self.send_command(Command::Send(Box::new(request)));
+    }
+
+    /// Waits until the earlier requests have been written, or the connection has ended.
+    pub async fn flush_requests(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(Command::Flush(sender));
+        let _ = receiver.await;
+    }
+
+    fn send_command(&self, command: Command) {
+        // Only a runtime that shuts down has dropped the receiver.
+        let _ = self.commands.send(command);
+    }
+}
+
+struct Task {
+    pool: Arc<ConnectionPool>,
+    commands: mpsc::UnboundedReceiver<Command>,
+    status: Arc<Mutex<Status>>,
+    attachment: Option<Attachment>,
+}
+
+impl Task {
+    async fn run(mut self) -> Infallible {
+        loop {
+            self.wait_for_demand().await;
+            let Err(error) = self.serve_connection().await;
+            self.set_status(Status::Closed);
+            self.report_event(Event::Closed(error), None);
+            self.attachment = None;
+        }
+    }
+
+    async fn wait_for_demand(&mut self) {
+        let reconnect_time = draw_time(MAX_RECONNECT_DELAY, 0.05);
+        loop {
+            tokio::select! {
+                biased;
+                Some(command) = self.commands.recv() => match command {
+                    Command::Open => return,
+                    Command::Attach(attachment) => return self.attachment = Some(attachment),
+                    // These were meant for the connection that has ended.
+                    Command::Send(_) | Command::Flush(_) => {}
+                },
+                () = sleep_until(reconnect_time) => return,
+            }
+        }
+    }
+
+    async fn serve_connection(&mut self) -> Result<Infallible, RequestError> {
+        self.set_status(Status::Connecting);
+        let notice = self.attachment.as_ref().and_then(|attachment| attachment.notice);
+        let pool = Arc::clone(&self.pool);
+        // The handshake's state would otherwise enlarge the task of every idle connection.
+        let mut transport = Box::pin(Transport::connect(&pool, notice)).await?;
+        self.report_event(Event::Connected, None);
+        let (mut timer, mut is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
+        loop {
+            self.set_status(Status::Idle);
+            let response = tokio::select! {
+                biased;
+                result = transport.receive_response() => Some(result?),
+                Some(command) = self.commands.recv() => {
+                    self.set_status(Status::Busy);
+                    self.execute_command(&mut transport, command).await?
+                }
+                () = sleep_until(timer) => {
+                    self.set_status(Status::Busy);
+                    if self.attachment.as_ref().is_some_and(|a| !a.messages.is_closed()) {
+                        (timer, is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
+                        continue;
+                    }
+                    let describe_silence = || RequestError::Unanswered("a ping timed out".to_owned());
+                    if is_pinged {
+                        return Err(describe_silence());
+                    }
+                    (timer, is_pinged) = (Instant::now() + REQUEST_TIMEOUT, true);
+                    let ping = timeout(REQUEST_TIMEOUT, transport.send_ping());
+                    ping.await.map_err(|_| describe_silence())??
+                }
+            };
+            if let Some(Response { answer, newest_hash }) = response {
+                (timer, is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
+                if let Some((kind, result)) = answer {
+                    self.report_event(Event::Response(kind, result), newest_hash);
+                }
+            }
+        }
+    }
+
+    async fn execute_command(
+        &mut self,
+        transport: &mut Transport<'_>,
+        command: Command,
+    ) -> Result<Option<Response>, RequestError> {
+        match command {
+            Command::Attach(attachment) => {
+                let notice = attachment.notice.filter(|_| attachment.is_notice_early);
+                self.attachment = Some(attachment);
+                transport.start_submission(notice).await?;
+                self.report_event(Event::Connected, None);
+            }
+            Command::Send(request) => return transport.send_request(*request).await,
+            Command::Open | Command::Flush(_) => {}
+        }
+        Ok(None)
+    }
+
+    fn report_event(&self, event: Event, newest_hash: Option<ConfigurationHash>) {
+        if let Some(Attachment { messages, connection_number, .. }) = &self.attachment {
+            let (validator, connection_number) =
+                (self.pool.get_validator().public_key, *connection_number);
+            // The submission may have ended.
+            let _ =
+                messages.send(Message { validator, connection_number, event, newest_hash }.into());
+        }
+    }
+
+    fn set_status(&self, status: Status) {
+        *self.status.lock().expect("the lock is never held across a panic") = status;
+    }
+}
+
+/// Returns a random time between `min_fraction` of `max_delay` and all of it from now.
+fn draw_time(max_delay: Duration, min_fraction: f64) -> Instant {
+    Instant::now() + max_delay.mul_f64(rand::random_range(min_fraction..1.0))
+}

@@ -1,0 +1,120 @@
+//! Every time limit of a submission. None of them delays a receipt while a quorum answers.
+
+use std::time::Duration;
+
+use zkpot_ledger::{Committee, Transaction};
+
+/// A submission that starts this long before the deadline is on time.
+pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
+/// When an unanswered request is repeated on a new connection. It doubles each time. Nothing
+/// is retried if the round opens later than this by the local clock.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The interval between two renewals of the votes (rule B5).
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// Postpones a retry while a quorum of the other validators may still answer.
+pub(crate) const SPARE_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The validators' default `max_clock_skew`.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
+
+/// The limits on one submission.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SubmitOptions {
+    /// How long failures are retried. `None` means for as long as a retry can succeed.
+    pub retry_timeout: Option<Duration>,
+    /// The limit on the whole submission. `None` means until the following round's deadline, and
+    /// at least 20 s.
+    pub timeout: Option<Duration>,
+}
+
+/// The times of one submission, by the local clock. A time that has already passed is zero.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Schedule {
+    pub deadline: Duration,
+    /// From when witnesses no longer help at a validator that has received nothing (rule A2).
+    pub first_contact_end_time: Duration,
+    /// When every validator has sealed the round, so that no further vote is worth waiting for.
+    pub settlement_time: Duration,
+    /// From when the record is read, if the transaction may be in it.
+    pub record_time: Duration,
+    /// From when no failure is retried.
+    pub retry_end_time: Duration,
+    /// When the submission ends, whatever is in flight.
+    pub end_time: Duration,
+    /// [`REQUEST_TIMEOUT`], plus the time to upload the proof to all validators at 1 MB/s.
+    pub request_timeout: Duration,
+}
+
+impl Schedule {
+    pub fn new(
+        transaction: &Transaction,
+        committee: &Committee,
+        options: &SubmitOptions,
+        wall_time_ms: u64,
+    ) -> Self {
+        let (settings, round) = (committee.get_configuration(), committee.get_round());
+        let get_time = |round, offset_ms| {
+            let time_ms = settings.timing.get_deadline_ms(round).saturating_add(offset_ms);
+            Duration::from_millis(time_ms.saturating_sub(wall_time_ms))
+        };
+        let (retry_end_time, default_timeout) =
+            if get_time(round.saturating_sub(1), 0) > REQUEST_TIMEOUT {
+                (Duration::ZERO, Duration::ZERO)
+            } else {
+                let next_deadline = get_time(round.saturating_add(1), 0);
+                (options.retry_timeout.unwrap_or(Duration::MAX), next_deadline)
+            };
+        let (deadline, skew_ms) = (get_time(round, 0), MAX_CLOCK_SKEW.as_millis() as u64);
+        let upload_length = transaction.proof.len() * committee.get_validator_count();
+        Self {
+            deadline,
+            first_contact_end_time: get_time(round, skew_ms),
+            settlement_time: get_time(round, settings.get_settlement_interval_ms() + skew_ms)
+                .max(REQUEST_TIMEOUT),
+            record_time: deadline + REQUEST_TIMEOUT,
+            retry_end_time,
+            end_time: options.timeout.unwrap_or(default_timeout.max(2 * REQUEST_TIMEOUT)),
+            request_timeout: REQUEST_TIMEOUT + Duration::from_micros(upload_length as u64),
+        }
+    }
+
+    /// Returns the times at which a decision can change without an event.
+    pub fn list_times(&self) -> [Duration; 6] {
+        [
+            self.deadline,
+            self.first_contact_end_time,
+            self.settlement_time,
+            self.record_time,
+            self.retry_end_time,
+            self.end_time,
+        ]
+    }
+
+    pub fn is_on_time(&self) -> bool {
+        self.is_on_time_at(Duration::ZERO)
+    }
+
+    pub fn is_on_time_at(&self, time: Duration) -> bool {
+        time + ON_TIME_MARGIN <= self.deadline
+    }
+
+    /// Returns when a handshake is abandoned that would otherwise time out at `timeout_time`.
+    pub fn get_handshake_end_time(&self, timeout_time: Duration) -> Duration {
+        // Rule B1 [M]: a queued handshake holds the arrival time, which no repetition could obtain.
+        if self.is_on_time_at(timeout_time + MAX_RETRY_DELAY) {
+            timeout_time
+        } else {
+            timeout_time.max(self.settlement_time)
+        }
+    }
+
+    /// Returns when to contact a validator again after its failure number `failure_count`, from 1.
+    /// The delay is at most half the time left, so that a last retry precedes the deadline.
+    pub fn get_retry_time(&self, failure_count: u32, now: Duration) -> Duration {
+        let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(failure_count - 1);
+        let mut limits = [self.deadline, self.first_contact_end_time].into_iter();
+        let remaining = limits.find_map(|time| time.checked_sub(now)).unwrap_or(Duration::MAX);
+        now + backoff.min(remaining / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+    }
+}
