@@ -1,142 +1,195 @@
 //! Files that a release wrote must open in every later one.
 //!
-//! `tests/fixtures/format-1.tar.gz` is the directory of a one-validator consortium that was killed
-//! in an open round. Never replace it: a new format version adds an archive beside it.
+//! Each archive in `tests/fixtures` is the directory of a consortium that was stopped in an open
+//! round. Never replace one: `scripts/create_format_fixture.py` adds that of a new release.
 
 use std::fs;
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use serde_json::{Value, json};
-use zkpot_client::{Endpoint, RoundSelector};
+use serde_json::{Map, Value};
+use zkpot_client::{Endpoint, RoundSelector, Session, StoredReceipt, verify_admission};
 use zkpot_devnet::PortLease;
 use zkpot_files::FileFormat;
-use zkpot_ledger::{Configuration, ConfigurationChain, Ed25519, Transaction};
+use zkpot_ledger::{Configuration, ConfigurationChain, Transaction};
 
-use crate::cluster::{AUDITOR, Cluster, Workspace, select_bank, wait_until};
-use crate::governance::approve_change;
+use crate::cluster::{Process, Workspace, wait_until};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
-const EXPECTED_FILE: &str = "expected.json";
-/// Commands that need no validator. Their output when the archive was made is in `expected.json`.
-const OFFLINE_COMMANDS: [&str; 7] = [
-    "genesis show genesis.zkc",
-    "key show bank-0/bank.key",
-    "model evaluate model-0 --benchmark public",
-    "model evaluate model-1 --benchmark holdout",
-    "verify final.submission --config bank-0/bank.toml",
-    "change inspect change --config operator-0/operator.toml",
-    "audit --config auditor/auditor.toml --export export",
-];
-
-fn run_tar(mode: &str, archive: &Path, workspace: &Workspace) {
-    let mut command = Command::new("tar");
-    command.args([mode, "--gzip", "--no-same-owner", "--file"]).arg(archive);
-    assert!(
-        command.arg("--directory").arg(workspace.get_path("")).arg(".").status().unwrap().success()
-    );
+struct Fixture {
+    archive_name: &'static str,
+    bank_config_path: &'static str,
+    /// `{}` stands for the validator's index.
+    validator_config_path: &'static str,
+    /// The transactions that have a receipt in a state directory.
+    saved_count: usize,
 }
 
-fn extract_archive() -> (Workspace, Value) {
-    let workspace = Workspace::new();
-    run_tar("--extract", ARCHIVE.as_ref(), &workspace);
-    let expected = serde_json::from_slice(&fs::read(workspace.get_path(EXPECTED_FILE)).unwrap());
-    (workspace, expected.unwrap())
+/// One validator of release 0.1.
+const FORMAT_1: Fixture = Fixture {
+    archive_name: "format-1.tar.gz",
+    bank_config_path: "bank-0/bank.toml",
+    validator_config_path: "validator-{}/validator.toml",
+    saved_count: 4,
+};
+
+/// Four validators of release 0.2, with a curator and an agent.
+const FORMAT_2: Fixture = Fixture {
+    archive_name: "format-2.tar.gz",
+    bank_config_path: "bank-0.toml",
+    validator_config_path: "validator-{}.toml",
+    saved_count: 21,
+};
+
+impl Fixture {
+    fn extract_archive(&self) -> Workspace {
+        let workspace = Workspace::new();
+        let status = Command::new("tar")
+            .args(["--extract", "--gzip", "--no-same-owner", "--file"])
+            .arg(format!("{}/tests/fixtures/{}", env!("CARGO_MANIFEST_DIR"), self.archive_name))
+            .arg("--directory")
+            .arg(workspace.get_path(""))
+            .status();
+        assert!(status.unwrap().success());
+        workspace
+    }
+
+    /// `expected.json` has the old release's output of each command that needs no validator.
+    fn check_offline_commands(&self) {
+        let workspace = self.extract_archive();
+        let text = fs::read(workspace.get_path("expected.json")).unwrap();
+        let mut reports: Map<String, Value> = serde_json::from_slice(&text).unwrap();
+        let expected_receipt = reports.remove("receipt").unwrap();
+        for (command, expected) in reports {
+            assert_contains(&workspace.run_command(&command).unwrap(), &expected, &command);
+        }
+        // The stored receipt answers a resend, and the stored model still opens its commitment.
+        let bank = format!("--config {}", self.bank_config_path);
+        let resent = workspace.run_command(format!("submit {bank} --submission final.submission"));
+        assert_eq!(resent.unwrap()["receipt"], expected_receipt);
+        let command = format!("prove {bank} --model model-0 --round 1 --output new.submission");
+        workspace.run_command(command).unwrap();
+        let [old, new] = ["final.submission", "new.submission"].map(|name| {
+            let transaction = Transaction::read_file(&workspace.get_path(name)).unwrap();
+            transaction.get_header().get_submission().unwrap().commitment
+        });
+        assert_eq!(new, old);
+    }
+
+    /// Starts the validators on their data directories and on free ports.
+    fn start_validators(
+        &self,
+        workspace: &Workspace,
+        genesis: &Configuration,
+    ) -> Vec<(Endpoint, Process, [PortLease; 2])> {
+        let mut validators = genesis.validators.clone();
+        let mut configs = Vec::new();
+        for (index, validator) in validators.iter_mut().enumerate() {
+            let path = self.validator_config_path.replace("{}", &index.to_string());
+            let text = fs::read_to_string(workspace.get_path(&path)).unwrap();
+            let mut text = text.replace("api_access", "# api_access");
+            let leases = [(); 2].map(|()| PortLease::acquire_any().unwrap());
+            for (address, lease) in
+                [&mut validator.peer_address, &mut validator.api_url].into_iter().zip(&leases)
+            {
+                let old_address = address.trim_start_matches("https://").to_owned();
+                let new_address = format!("127.0.0.1:{}", lease.get_port());
+                text = text.replace(&old_address, &new_address);
+                *address = address.replace(&old_address, &new_address);
+            }
+            configs.push((path, text, leases));
+        }
+        let peers = String::from_iter(validators.iter().map(|validator| {
+            let (key, address) = (validator.public_key, &validator.peer_address);
+            format!("{{ public_key = '{key}', peer_address = '{address}' }},")
+        }));
+        let started =
+            validators.into_iter().zip(configs).map(|(validator, (path, text, leases))| {
+                let additions = format!("api_access = 'public'\nbootstrap_peers = [{peers}]");
+                workspace.write_text(&path, format!("{additions}\n{text}"));
+                let process = workspace.spawn_command(format!("validator --config {path}"));
+                (Endpoint::new(validator, None), process, leases)
+            });
+        started.collect()
+    }
+
+    /// Every validator must serve each saved transaction, also those of the interrupted round.
+    fn check_validators(&self) {
+        let workspace = self.extract_archive();
+        let genesis = Configuration::read_file(&workspace.get_path("genesis.zkc")).unwrap();
+        let validators = self.start_validators(&workspace, &genesis);
+        // The bank's state directory has the configurations that follow the genesis.
+        let session = Session::open(&workspace.get_path(self.bank_config_path)).unwrap();
+        let chain = session.get_client().get_chain();
+        let transactions = list_saved_transactions(workspace.get_path(""), &chain);
+        assert_eq!(transactions.len(), self.saved_count);
+
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for (endpoint, ..) in &validators {
+            for expected in &transactions {
+                let (round, id) = (expected.get_header().round, expected.get_header().compute_id());
+                let selector = RoundSelector::Number(round);
+                let fetch_record =
+                    || runtime.block_on(endpoint.fetch_record(selector, Duration::ZERO));
+                wait_until("the validator serves the record", || fetch_record().is_ok());
+                let record = chain.verify_record(fetch_record().unwrap()).unwrap();
+                assert!(record.record.find_entry_index(id).is_some(), "{id} of round {round}");
+                let actual = runtime.block_on(endpoint.fetch_transaction(round, id)).unwrap();
+                assert_eq!(&actual, expected);
+                if let Some(submission) = expected.get_header().get_submission() {
+                    let digest = submission.benchmark_digest;
+                    let benchmark = runtime.block_on(endpoint.fetch_benchmark(digest)).unwrap();
+                    assert_eq!(benchmark.get_digest(), digest.0);
+                }
+            }
+        }
+    }
+}
+
+/// Returns each transaction under `path` that has a receipt, after verifying that receipt.
+fn list_saved_transactions(path: PathBuf, chain: &ConfigurationChain) -> Vec<Transaction> {
+    if path.is_dir() {
+        let entries = fs::read_dir(path).unwrap();
+        entries.flat_map(|entry| list_saved_transactions(entry.unwrap().path(), chain)).collect()
+    } else if path.extension().is_some_and(|extension| extension == "receipt") {
+        let transaction = Transaction::read_file(&path.with_extension("transaction")).unwrap();
+        let receipt = StoredReceipt::read_file(&path).unwrap();
+        assert_eq!(verify_admission(chain, &receipt.0).unwrap(), transaction.get_header());
+        vec![transaction]
+    } else {
+        Vec::new()
+    }
+}
+
+/// A later release may add fields to any object.
+fn assert_contains(actual: &Value, expected: &Value, context: &str) {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => fields.iter().for_each(|(name, expected)| {
+            assert_contains(&actual[name], expected, &format!("{context}: {name}"));
+        }),
+        (Value::Array(items), Value::Array(expected)) if items.len() == expected.len() => {
+            items.iter().zip(expected).for_each(|(a, b)| assert_contains(a, b, context));
+        }
+        _ => assert_eq!(actual, expected, "{context}"),
+    }
 }
 
 #[test]
 fn offline_commands_read_the_files_of_format_1() {
-    let (workspace, expected) = extract_archive();
-    for command in OFFLINE_COMMANDS {
-        let actual = workspace.run_command(command).unwrap();
-        // A later release may add fields.
-        for (field, expected_value) in expected[command].as_object().unwrap() {
-            assert_eq!(&actual[field], expected_value, "field {field} of `{command}`");
-        }
-    }
-    // The stored receipt answers a resend, and the stored model still opens its commitment.
-    let bank = select_bank(0);
-    let resent = workspace.run_command(format!("submit {bank} --submission final.submission"));
-    assert_eq!(resent.unwrap()["receipt"], expected["receipt"]);
-    let command = format!("prove {bank} --model model-0 --round 1 --output new.submission");
-    workspace.run_command(command).unwrap();
-    let [old, new] = ["final.submission", "new.submission"].map(|name| {
-        let transaction = Transaction::read_file(&workspace.get_path(name)).unwrap();
-        transaction.get_header().get_submission().unwrap().commitment
-    });
-    assert_eq!(new, old);
+    FORMAT_1.check_offline_commands();
+}
+
+#[test]
+fn offline_commands_read_the_files_of_format_2() {
+    FORMAT_2.check_offline_commands();
 }
 
 #[test]
 fn a_validator_continues_on_a_database_of_format_1() {
-    let (workspace, _) = extract_archive();
-    let genesis = Configuration::read_file(&workspace.get_path("genesis.zkc")).unwrap();
-    let mut validator = genesis.validators[0].clone();
-    let mut config = fs::read_to_string(workspace.get_path("validator-0/validator.toml")).unwrap();
-    let leases = [(); 2].map(|()| PortLease::acquire_any().unwrap());
-    for (address, lease) in
-        [&mut validator.peer_address, &mut validator.api_url].into_iter().zip(&leases)
-    {
-        let old_port = address[address.rfind(':').unwrap()..].to_owned();
-        let new_port = format!(":{}", lease.get_port());
-        (config, *address) =
-            (config.replace(&old_port, &new_port), address.replace(&old_port, &new_port));
-    }
-    workspace.write_text("validator-0/validator.toml", config.replace("'members'", "'public'"));
-    let _process = workspace.spawn_command("validator --config validator-0/validator.toml");
-
-    let (endpoint, runtime) =
-        (Endpoint::new(validator, None), tokio::runtime::Runtime::new().unwrap());
-    let chain = ConfigurationChain::new(genesis.into(), &Ed25519);
-    for name in ["final.submission", "open.submission"] {
-        let expected = Transaction::read_file(&workspace.get_path(name)).unwrap();
-        let (round, id) = (expected.get_header().round, expected.get_header().compute_id());
-        let fetch_record = || {
-            runtime.block_on(endpoint.fetch_record(RoundSelector::Number(round), Duration::ZERO))
-        };
-        wait_until("the validator serves the record", || fetch_record().is_ok());
-        let record = chain.verify_record(fetch_record().unwrap()).unwrap();
-        assert!(record.record.find_entry_index(id).is_some(), "{name}");
-        assert_eq!(runtime.block_on(endpoint.fetch_transaction(round, id)).unwrap(), expected);
-    }
+    FORMAT_1.check_validators();
 }
 
-/// Writes the archive for the current formats to `ZKPOT_FIXTURE_OUTPUT`, if that is set.
 #[test]
-#[ignore = "creates a fixture for a release with new formats"]
-fn creates_an_archive_of_the_current_formats() {
-    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |consortium| {
-        consortium.settings.timing.round_duration_ms = 10_000;
-    });
-    let (bank, round) = (select_bank(0), cluster.get_open_round() + 1);
-    approve_change(&cluster, "change", "[[edits]]\nset_max_hidden_units = 64", 1);
-    for (name, round) in [("final", round), ("open", round + 1)] {
-        let command =
-            format!("prove {bank} --model model-0 --round {round} --output {name}.submission");
-        cluster.run_command(command).unwrap();
-    }
-    cluster.wait_until_open(round);
-    let submitted =
-        cluster.run_command(format!("submit {bank} --submission final.submission")).unwrap();
-    for command in [
-        format!("model register model-1 {bank}"),
-        "change submit change --config operator-0/operator.toml".to_owned(),
-        format!("ledger show {AUDITOR} --round {round} --wait"),
-        format!("ledger export {AUDITOR} --output export"),
-        format!("submit {bank} --submission open.submission"),
-    ] {
-        cluster.run_command(command).unwrap();
-    }
-    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
-
-    let mut expected = json!({ "receipt": submitted["receipt"] });
-    for command in OFFLINE_COMMANDS {
-        expected[command] = cluster.run_command(command).unwrap();
-        expected[command].as_object_mut().unwrap().retain(|field, _| !field.ends_with("seconds"));
-    }
-    cluster.write_text(EXPECTED_FILE, format!("{expected:#}"));
-    if let Some(path) = std::env::var_os("ZKPOT_FIXTURE_OUTPUT") {
-        run_tar("--create", path.as_ref(), &cluster);
-    }
+fn validators_continue_on_databases_of_format_2() {
+    FORMAT_2.check_validators();
 }
