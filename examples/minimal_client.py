@@ -1,6 +1,6 @@
 """Submits a transaction by the direct route of docs/api.md, and verifies its receipt.
 
-    pip install cryptography
+    pip install cryptography py-ed25519-zebra-bindings
     zkpot genesis show genesis.zkc --json > configuration.json
     zkpot key export-pem bank.key --output bank.pem
     zkpot prove --config bank.toml --model model.zkm --output proof.submission
@@ -29,9 +29,9 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from ed25519_zebra import ed_verify
 
 Json = dict[str, Any]
 HEADER_DOMAIN, ATTEMPT_DOMAIN, TOKEN_DOMAIN, VOTE_DOMAIN, ACK_DOMAIN = 2, 4, 31, 32, 33
@@ -44,12 +44,8 @@ def compute_hash(domain: int, encoding: bytes) -> bytes:
 
 
 def is_valid_signature(public_key: bytes, signature: bytes, digest: bytes) -> bool:
-    """OpenSSL is stricter than ZIP 215, but accepts every signature of a correct signer."""
-    try:
-        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, digest)
-    except InvalidSignature:
-        return False
-    return True
+    """Follows ZIP 215. OpenSSL and libsodium reject some signatures of valid receipts."""
+    return bool(ed_verify(signature, digest, public_key))
 
 
 @dataclass(frozen=True)

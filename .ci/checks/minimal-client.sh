@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs examples/minimal_client.py over TLS against three of four validators, and checks that it
-# refuses wrong TLS keys and invalid receipts.
+# refuses wrong TLS keys and invalid receipts, and verifies signatures by ZIP 215.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -11,7 +11,8 @@ trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 cd "$directory"
 
 python3 -m venv environment
-environment/bin/pip install --quiet --no-compile cryptography
+environment/bin/pip install --quiet --no-compile cryptography py-ed25519-zebra-bindings pynacl pytest
+environment/bin/pytest --quiet "$repository/examples/test_minimal_client.py"
 run_client() { environment/bin/python "$repository/examples/minimal_client.py" "$@"; }
 generate_key() { zkpot key generate --output "$1.key"; }
 # Prints the JSON file $1, whose content is `value`, after the Python statement $2.
