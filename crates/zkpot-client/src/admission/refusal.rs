@@ -11,13 +11,14 @@ use super::{Answer, AttemptRecord};
 
 /// Returns whether a correct validator answers `code` only to a transaction for which no correct
 /// validator votes. Such an answer from f + 1 validators rules out a certificate (rule B3).
+///
+/// `unknown_bank` is no such code: it also describes a connection whose key has lost its access.
 pub fn is_invalid(code: ErrorCode) -> bool {
     use ErrorCode::*;
     matches!(
         code,
         InvalidProof
             | InvalidSignature
-            | UnknownBank
             | UnknownOperator
             | TooLarge
             | WrongChain

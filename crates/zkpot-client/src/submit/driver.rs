@@ -200,10 +200,16 @@ async fn send_request(
         // Without the configuration, the machine rejects what is signed under it.
         let _ = Box::pin(client.follow_configurations(endpoint, hash)).await;
     }
+    let result = result.map_err(|error| match error {
+        RequestError::Api(error) if error.code == ErrorCode::Unauthorized => {
+            ApiError { code: ErrorCode::UnknownBank, ..error }.into()
+        }
+        error => error,
+    });
     match result {
         // Such a validator may be correct, and yet not know the sender or the benchmark.
         Err(RequestError::Api(error))
-            if is_invalid(error.code)
+            if (is_invalid(error.code) || error.code == ErrorCode::UnknownBank)
                 && newest_hash.is_some_and(|hash| is_outdated(client, hash, round)) =>
         {
             let message = format!("the validator lacks the configuration of round {round}");

@@ -100,7 +100,7 @@ pub(super) async fn post_direct(
 }
 
 async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<AdmissionProof> {
-    api.check_member(client, ErrorCode::UnknownBank)?;
+    api.check_member(client, ErrorCode::Unauthorized)?;
     let (AttemptRequest { attempt, transaction }, reception) =
         read_request(api, client, body).await?;
     // A refusal before the body is read would close the connection, and a new one costs more.
@@ -122,7 +122,7 @@ async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult
 
 async fn receive_direct(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<DirectResponse> {
     // The body may be a poll, whose sender would take `recovering` for its attempt's refusal.
-    api.check_member(client, ErrorCode::UnknownBank).map_err(|error| match error.code {
+    api.check_member(client, ErrorCode::Unauthorized).map_err(|error| match error.code {
         ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
         _ => error,
     })?;

@@ -42,8 +42,8 @@ fn serves_the_ledger_only_to_members() {
         assert_eq!(codes, [ErrorCode::Unauthorized; 7]);
         // A resend would reveal the entry's rank and reward.
         let resend = cluster.sign_attempt(0, &transaction);
-        let expected = if key.is_some() { ErrorCode::UnknownBank } else { ErrorCode::Unauthorized };
-        assert_eq!(cluster.expect_code(endpoint.send_attempt(&resend, TIMEOUT)), expected);
+        let code = cluster.expect_code(endpoint.send_attempt(&resend, TIMEOUT));
+        assert_eq!(code, ErrorCode::Unauthorized);
         assert!(cluster.runtime.block_on(endpoint.fetch_gateway_status()).is_ok());
     }
 }
@@ -55,7 +55,7 @@ fn a_validator_that_lacks_the_open_rounds_configuration_calls_no_key_unknown() {
     let request = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
     (1..4).for_each(|index| cluster.stop_node(index));
     let endpoint = cluster.connect_as(0, Some(&derive_key(0, "new member", 0)));
-    for (round, expected) in [(1, ErrorCode::UnknownBank), (2, ErrorCode::Recovering)] {
+    for (round, expected) in [(1, ErrorCode::Unauthorized), (2, ErrorCode::Recovering)] {
         cluster.pass_deadline(round);
         assert_eq!(cluster.expect_code(endpoint.send_attempt(&request, TIMEOUT)), expected);
     }

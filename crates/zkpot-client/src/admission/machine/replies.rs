@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_api::AdmissionProof;
+use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_ledger::claims::{Ack, Vote};
 use zkpot_ledger::{
     Certificate, ConfigurationChain, ConfigurationHash, DirectResponse, Goal, Progress, PublicKey,
@@ -174,6 +174,12 @@ impl SubmissionMachine {
             (RequestKind::Probe, _) => Answer::NotSent(error),
             // The attempt was sent, even though its poll was not.
             (RequestKind::Poll(_), Answer::NotSent(_)) => Answer::Unknown(error),
+            // The API gives these codes before the replica sees the poll, so they refuse no attempt.
+            (RequestKind::Poll(_), Answer::Refused(ApiError { code, .. }))
+                if matches!(code, ErrorCode::UnknownBank | ErrorCode::MalformedRequest) =>
+            {
+                Answer::Unknown(error)
+            }
             (_, answer) => answer,
         };
         if matches!((kind, &answer), (RequestKind::Poll(_), Answer::Refused(_))) {

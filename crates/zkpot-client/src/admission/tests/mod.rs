@@ -279,6 +279,16 @@ fn a_validator_that_restarts_and_then_refuses_leaves_the_outcome_unknown() {
 }
 
 #[test]
+fn the_loss_of_access_refuses_no_accepted_attempt() {
+    let network = Network { remaining_ms: 400, ..Network::new(PROOF_LENGTH) };
+    let run = network.run_submission(|call| match call.index {
+        0 if call.time <= 2 * ROUND_TRIP => call.answer_correctly(),
+        _ => call.answer_with(return_error(ErrorCode::UnknownBank)),
+    });
+    assert_eq!(run.get_outcome_name(), "unknown");
+}
+
+#[test]
 fn a_certificate_rules_out_a_refusal() {
     for code in [ErrorCode::Late, ErrorCode::InvalidSignature] {
         let run = Network::new(PROOF_LENGTH).run_submission(|call| {
