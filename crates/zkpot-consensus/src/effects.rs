@@ -41,6 +41,7 @@ pub(crate) struct EffectQueue {
     held_for_current_batch: Option<Vec<Output>>,
     current_batch_started_at: Duration,
     write_latency: LatencyEstimate,
+    last_batch_duration: Duration,
     next_batch: Vec<Write>,
     held_for_next_batch: Vec<Output>,
 }
@@ -54,6 +55,7 @@ impl EffectQueue {
             held_for_current_batch: None,
             current_batch_started_at: Duration::ZERO,
             write_latency: LatencyEstimate::default(),
+            last_batch_duration: Duration::ZERO,
             next_batch: Vec::new(),
             held_for_next_batch: Vec::new(),
         }
@@ -123,8 +125,15 @@ impl EffectQueue {
         self.write_latency.get().unwrap_or_default()
     }
 
+    /// Returns the duration of the last batch, or the age of the current one if that is longer.
+    pub fn measure_recent_write_latency(&self, now: Duration) -> Duration {
+        let age = self.get_write_start().map_or(Duration::ZERO, |start| now - start);
+        age.max(self.last_batch_duration)
+    }
+
     pub fn handle_write_completed(&mut self, now: Duration) {
-        self.write_latency.add_sample(now - self.current_batch_started_at);
+        self.last_batch_duration = now - self.current_batch_started_at;
+        self.write_latency.add_sample(self.last_batch_duration);
         for output in self.held_for_current_batch.take().into_iter().flatten() {
             self.release_output(output);
         }

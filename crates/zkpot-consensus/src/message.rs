@@ -12,7 +12,7 @@ use crate::IdSet;
 /// The version of the encoding of [`Message`] that every peer must support.
 pub const WIRE_VERSION: u32 = 2;
 /// The highest version that the hosts of a link may negotiate.
-pub const NEWEST_WIRE_VERSION: u32 = 3;
+pub const NEWEST_WIRE_VERSION: u32 = 4;
 
 /// The connection that a message travels on. Each class is delivered in order, and never waits
 /// behind a later class.
@@ -63,6 +63,9 @@ pub enum Message {
     RecoveryAnswer(Box<RecoveryAnswer>, Signature),
     /// The newest wire version of the sender's boot. It is sent whenever a link is reset.
     WireVersion(BootId, u32),
+    /// How many milliseconds the sender's writes take. It follows each heartbeat while that is
+    /// noticeable, and once more when it no longer is.
+    WriteLatency(u32),
 }
 
 impl Message {
@@ -78,6 +81,7 @@ impl Message {
                 | RoundMessage::AttemptRequest(..)
                 | RoundMessage::Reopened,
             ) => 3,
+            Self::WriteLatency(_) => 4,
             _ => WIRE_VERSION,
         }
     }
@@ -88,6 +92,7 @@ impl Message {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
             | Self::WireVersion(..)
+            | Self::WriteLatency(_)
             | Self::RecordRequest(_)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,

@@ -1,4 +1,4 @@
-//! Heartbeats, the failure detector and the round-trip estimate (rules F1 to F3).
+//! Heartbeats, the failure detector and the peers' latencies (rules F1 to F4).
 //!
 //! Suspicion only decides whom a validator waits for. A wrong suspicion never affects safety.
 
@@ -17,6 +17,8 @@ const FULL_RATE_PEER_COUNT: u32 = 50;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const REQUEST_BURST: u32 = 64;
 const MAX_PENDING_READS: usize = 4;
+/// The constant part of a view's timeout covers faster writes, so they are announced as zero.
+const MIN_ANNOUNCED_WRITE_LATENCY: Duration = Duration::from_millis(100);
 
 /// The part of a heartbeat that is the same for every peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +36,8 @@ pub(crate) struct Peer {
     heartbeat: Option<(Heartbeat, Duration)>,
     suspected_since: Option<Duration>,
     round_trip: LatencyEstimate,
+    /// Its last `WriteLatency` message, unless a later one may have been lost.
+    write_latency: Duration,
     link_epoch: u64,
     /// Its last `WireVersion` message.
     wire_version: Option<(BootId, u32)>,
@@ -81,6 +85,7 @@ pub(crate) struct Peers {
     /// The source of both sequence numbers and link epochs, so that neither ever repeats.
     counter: u64,
     last_sent_state: Option<OwnState>,
+    last_sent_write_latency: Duration,
     next_heartbeat_at: Duration,
     quorum_round_trip: Duration,
 }
@@ -95,6 +100,7 @@ impl Peers {
             peers: BTreeMap::new(),
             counter: 0,
             last_sent_state: None,
+            last_sent_write_latency: Duration::ZERO,
             next_heartbeat_at: Duration::ZERO,
             quorum_round_trip: Duration::ZERO,
         }
@@ -128,6 +134,15 @@ impl Peers {
 
     pub fn set_wire_version(&mut self, key: PublicKey, boot_id: BootId, wire_version: u32) {
         self.peers.entry(key).and_modify(|peer| peer.wire_version = Some((boot_id, wire_version)));
+    }
+
+    /// Returns what `key`, a peer or this validator, has announced by rule F4.
+    pub fn get_write_latency(&self, key: &PublicKey) -> Duration {
+        self.get(key).map_or(self.last_sent_write_latency, |peer| peer.write_latency)
+    }
+
+    pub fn set_write_latency(&mut self, key: PublicKey, latency: Duration) {
+        self.peers.entry(key).and_modify(|peer| peer.write_latency = latency);
     }
 
     pub fn is_reachable(&self, key: &PublicKey) -> bool {
@@ -179,6 +194,7 @@ impl Peers {
         let link_epoch = self.counter;
         let peer = self.get_or_insert(key, now);
         peer.link_epoch = link_epoch;
+        peer.write_latency = Duration::ZERO;
         peer.is_heartbeat_due = true;
         peer.needs_resend = true;
     }
@@ -221,7 +237,9 @@ impl Peers {
             peer.round_trip.add_sample(now.saturating_sub(Duration::from_micros(echo_us)));
         }
         let is_link_reset = previous.is_none_or(|last| last.link_epoch != heartbeat.link_epoch);
-        peer.needs_resend |= is_link_reset;
+        if is_link_reset {
+            (peer.needs_resend, peer.write_latency) = (true, Duration::ZERO);
+        }
         peer.update_suspicion(now);
         is_link_reset
     }
@@ -328,6 +346,20 @@ impl Peers {
                 }),
             };
             effects.send_message([*key], Message::Heartbeat(heartbeat));
+        }
+        if is_due_for_all {
+            self.send_write_latency(now, effects);
+        }
+    }
+
+    /// Rule F4.
+    fn send_write_latency(&mut self, now: Duration, effects: &mut EffectQueue) {
+        let latency = effects.measure_recent_write_latency(now);
+        let latency = if latency < MIN_ANNOUNCED_WRITE_LATENCY { Duration::ZERO } else { latency };
+        let previous = std::mem::replace(&mut self.last_sent_write_latency, latency);
+        if !latency.max(previous).is_zero() {
+            let latency_ms = latency.as_millis().try_into().unwrap_or(u32::MAX);
+            effects.send_message(self.peers.keys().copied(), Message::WriteLatency(latency_ms));
         }
     }
 

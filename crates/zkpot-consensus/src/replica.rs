@@ -250,6 +250,9 @@ impl Replica {
             Message::WireVersion(boot_id, version) => {
                 context.peers.set_wire_version(peer, boot_id, version)
             }
+            Message::WriteLatency(latency_ms) => {
+                context.peers.set_write_latency(peer, Duration::from_millis(latency_ms.into()));
+            }
             Message::RecordRequest(first_round) => {
                 self.start_read(peer, Query::Records { peer, first_round });
             }

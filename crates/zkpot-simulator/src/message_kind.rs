@@ -43,7 +43,9 @@ impl MessageKind {
 
     pub(crate) fn from_message(message: &Message) -> Self {
         match message {
-            Message::Heartbeat(_) | Message::WireVersion(..) => Self::Heartbeat,
+            Message::Heartbeat(_) | Message::WireVersion(..) | Message::WriteLatency(_) => {
+                Self::Heartbeat
+            }
             Message::Round(_, message) => Self::classify_round_message(message),
             Message::RecordRequest(_) | Message::Records(_) => Self::Records,
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,

@@ -1,6 +1,6 @@
 //! Standbys admit what the bank does not (rules A3, A4, A12, S2 and S4).
 
-use zkpot_consensus::{Event, Message, NEWEST_WIRE_VERSION, Refusal, Response, RoundMessage};
+use zkpot_consensus::{Event, Message, Refusal, Response, RoundMessage, WIRE_VERSION};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
     Admission, Committee, DirectRequest, Ed25519, Goal, Progress, QuorumCollector, Signer,
@@ -11,7 +11,7 @@ use crate::bank::{Bank, collect_acks};
 use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
 
 fn restart_with_oldest_wire_version(cluster: &mut Cluster) {
-    cluster.drop_messages(|_, _, message| message.get_wire_version() == NEWEST_WIRE_VERSION);
+    cluster.drop_messages(|_, _, message| message.get_wire_version() > WIRE_VERSION);
     (0..cluster.nodes.len()).for_each(|index| cluster.restart(index));
     cluster.run_for(seconds(1));
 }

@@ -4,6 +4,7 @@
 mod ballots;
 mod candidates;
 mod proposals;
+mod timer;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use zkpot_ledger::{FinalRecord, LedgerState, PublicKey};
 use self::ballots::Ballots;
 use self::candidates::Candidates;
 use self::proposals::{Proposals, Review};
+use self::timer::ViewTimer;
 use super::id_sets::Purpose;
 use super::scope::RoundScope;
 use super::sealing::Sealer;
@@ -27,8 +29,7 @@ pub(super) struct Decider {
     pub candidates: Candidates,
     proposals: Proposals,
     own_proposal: Option<(View, Proposal)>,
-    /// The view whose timer runs, and when it started.
-    timer: Option<(View, Duration)>,
+    timer: Option<ViewTimer>,
 }
 
 impl Decider {
@@ -90,12 +91,13 @@ impl Decider {
         self.vote_on_proposal(ledger, store, scope, context);
         if sealer.is_sealed() {
             let view = self.ballots.get_current_view();
-            self.timer.take_if(|(timed_view, _)| *timed_view != view);
-            let (_, entered_at) = *self.timer.get_or_insert((view, context.clock.get_time()));
+            self.timer.take_if(|timer| timer.view != view);
+            let timer = self.timer.get_or_insert(ViewTimer::new(view, context.clock.get_time()));
+            let (entered_at, has_timed_out) = (timer.started_at, timer.poll_expiry(scope, context));
             if get_proposer(view, ledger, scope) == context.own_key {
                 self.try_propose(entered_at, sealer, store, scope, context);
             }
-            self.nullify_views(entered_at, ledger, sealer, scope, context);
+            self.nullify_views(has_timed_out, ledger, sealer, scope, context);
         }
     }
 
@@ -182,15 +184,14 @@ impl Decider {
     /// Rule C6.
     fn nullify_views(
         &mut self,
-        entered_at: Duration,
+        has_timed_out: bool,
         ledger: &LedgerState,
         sealer: &Sealer,
         scope: &RoundScope,
         context: &mut Context,
     ) {
         let current_view = self.ballots.get_current_view();
-        let timeout_at = entered_at + compute_view_timeout(current_view, scope, context);
-        let timed_out_count = usize::from(context.clock.has_reached(timeout_at));
+        let timed_out_count = usize::from(has_timed_out);
         let may_propose =
             |key: &PublicKey| scope.is_active(key, context) && !sealer.is_straggler(key, context);
         let is_inactive = |view: &View| !may_propose(&get_proposer(*view, ledger, scope));
@@ -213,12 +214,4 @@ impl Decider {
 pub(super) fn get_proposer(view: View, ledger: &LedgerState, scope: &RoundScope) -> PublicKey {
     let order = ledger.get_proposer_order();
     scope.validators[usize::from(order[view as usize % order.len()])]
-}
-
-/// Any f + 1 consecutive views have a correct proposer, so only that many failures show that the
-/// timeout is too short. Faulty proposers alone cannot make it grow.
-fn compute_view_timeout(view: View, scope: &RoundScope, context: &Context) -> Duration {
-    let doubling_count = view as usize / (scope.get_committee().get_fault_limit() + 1);
-    let timeout = context.parameters.view_timeout * (1 << doubling_count.min(16));
-    timeout.min(context.parameters.max_view_timeout) + 8 * context.get_step_latency()
 }
