@@ -61,7 +61,7 @@ pub(crate) trait BenchmarkSums {
     }
 }
 
-/// The implementation of the prover and of the reference backend. It has no secret.
+/// The implementation of the prover. It has no secret.
 impl BenchmarkSums for Benchmark {
     fn sum_features(&self, options: InputOptions, point: &[Field]) -> Vec<Field> {
         let inputs = NetworkInputs::new(self.get_schema(), options);

@@ -1,13 +1,13 @@
 //! Freivalds' check of the sums of a network's inputs. Section 8.4 of the specification.
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, OnceLock};
 
 use zkpot_model::{Benchmark, InputGroup, InputOptions, NetworkInputs, WIDE_INPUT_SCALE};
 use zkpot_simd::{Backend, ColumnProjection};
 
 use crate::benchmark_sums::{INPUT_LIMB_BITS, compute_input_limbs};
 use crate::field::{Field, invert_challenge};
-use crate::verifier::secret::{Renewable, declassify_verdict, fill_secret};
+use crate::verifier::secret::{BenchmarkKey, declassify_verdict, fill_secret};
 
 /// The secret with which the feature sums of a proof are checked. Anyone who learns it can forge
 /// proofs for this verifier, so it has no `Debug` implementation.
@@ -28,44 +28,24 @@ struct Strip {
     projections: OnceLock<Vec<ColumnProjection>>,
 }
 
-/// The key of each verifier of the process.
-static PROCESS_KEYS: Mutex<Vec<Weak<Renewable<FeatureKey>>>> = Mutex::new(Vec::new());
-
-impl FeatureKey {
-    /// Returns a new key, which [`Self::renew_process_keys`] replaces.
-    pub(super) fn create_renewable(benchmark: Arc<Benchmark>) -> Arc<Renewable<Self>> {
-        let key = Arc::new(Renewable::new(Self::generate(benchmark)));
-        let mut keys = PROCESS_KEYS.lock().unwrap_or_else(PoisonError::into_inner);
-        keys.retain(|key| key.strong_count() > 0);
-        keys.push(Arc::downgrade(&key));
-        key
-    }
-
-    /// Replaces the key of each verifier by a new one, once that has the same projections. They take
-    /// up to a second for 50,000 rows, for which no verification should wait.
-    pub fn renew_process_keys() {
-        let keys = PROCESS_KEYS.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        for key in keys.iter().filter_map(Weak::upgrade) {
-            key.store(key.load().generate_successor());
-        }
-    }
-
-    /// Returns a key with a new secret and the same projections.
-    pub fn generate_successor(&self) -> Self {
+impl BenchmarkKey for FeatureKey {
+    fn generate_successor(&self) -> Self {
         let successor = Self::generate(Arc::clone(&self.benchmark));
         for index in self.list_built_strips() {
             successor.load_projections(&successor.strips[index]);
         }
         successor
     }
+}
 
+impl FeatureKey {
     /// Returns the indexes of the strips that have their projections.
     pub fn list_built_strips(&self) -> Vec<usize> {
         let is_built = |&index: &usize| self.strips[index].projections.get().is_some();
         (0..self.strips.len()).filter(is_built).collect()
     }
 
-    fn generate(benchmark: Arc<Benchmark>) -> Self {
+    pub(super) fn generate(benchmark: Arc<Benchmark>) -> Self {
         let schema = benchmark.get_schema();
         let has_options = schema.get_format_version() > 1;
         let options = InputOptions {

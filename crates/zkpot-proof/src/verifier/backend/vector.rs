@@ -20,6 +20,7 @@ use crate::benchmark_sums::BenchmarkSums;
 use crate::field::Field;
 use crate::forest::code_sums::{CodeSums, pack_code_bits};
 use crate::format::ProofFormat;
+use crate::verifier::secret::BenchmarkKey;
 
 /// The vector kernels and the reference libraries disagree on this machine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,7 +100,7 @@ pub(in crate::verifier) struct PackedBenchmark {
 
 impl PackedBenchmark {
     pub fn new(benchmark: Arc<Benchmark>) -> Self {
-        let feature_key = FeatureKey::create_renewable(Arc::clone(&benchmark));
+        let feature_key = FeatureKey::generate(Arc::clone(&benchmark)).register_key();
         Self {
             benchmark,
             features: OnceLock::new(),

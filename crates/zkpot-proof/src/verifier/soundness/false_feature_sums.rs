@@ -11,6 +11,7 @@ use crate::field::{Field, ONE, ZERO};
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
+use crate::verifier::secret::BenchmarkKey;
 use crate::{Statement, Verifier, VerifyError};
 
 /// Has three input groups, the last with one feature.

@@ -3,10 +3,16 @@
 //! these tests. Valgrind has no AVX-512, so they cover the AVX2 kernels and curve25519-dalek.
 
 use std::hint::black_box;
+use std::sync::Arc;
+
+use zkpot_model::InputOptions;
 
 use super::stored_vectors::load_vector;
 use crate::ProofVersion;
-use crate::verifier::backend::{DalekBackend, GroupBackend, VectorBackend};
+use crate::benchmark_sums::BenchmarkSums;
+use crate::field::Field;
+use crate::testing::{ValueDistribution, generate_table};
+use crate::verifier::backend::{DalekBackend, GroupBackend, ProjectedBenchmark, VectorBackend};
 
 /// Request codes of `memcheck.h`.
 const MAKE_MEM_UNDEFINED: usize = 0x4d43_0001;
@@ -55,6 +61,15 @@ fn verifies_without_a_secret_branch_or_address() {
         assert_eq!(results.iter().rposition(Result::is_err), Some(0));
         assert_eq!(verifier.verify_batch_with_dalek(&batch[..2]), results[..2]);
     }
+    check_feature_sums_on_dalek();
+}
+
+/// The stored vectors have plain inputs, which the reference backend sums without a secret.
+fn check_feature_sums_on_dalek() {
+    let benchmark = Arc::new(generate_table(9, 3, ValueDistribution::Uniform, 1));
+    let (options, point) = (InputOptions::from_bits(7), [Field::from(3); 9]);
+    let sums = benchmark.sum_features(options, &point);
+    assert!(ProjectedBenchmark::new(benchmark).are_feature_sums_correct(options, &point, &sums));
 }
 
 /// The check requires memcheck to report this test, and likewise the next two.
