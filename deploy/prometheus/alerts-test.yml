@@ -79,6 +79,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_unconfirmed_reports_total{job="zkpot-validator", instance="a"}', values: 0 9x3 10+1x9}
+    alert_rule_test:
+      - {alertname: ZkpotRewardsUnconfirmed, eval_time: 5m}
+      - alertname: ZkpotRewardsUnconfirmed
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator repeatedly reports rewards before their second verification. Give it more cores.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_final_round{job="zkpot-validator", instance="a"}', values: 900x4 0+50x9}
     alert_rule_test:
       - {alertname: ZkpotLedgerShrank, eval_time: 4m}

@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: A quorum admitted an invalid proof, or the two verifiers disagree. Run zkpot audit elsewhere.
 
+      - alert: ZkpotRewardsUnconfirmed
+        expr: changes(zkpot_unconfirmed_reports_total[1h]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: The validator repeatedly reports rewards before their second verification. Give it more cores.
+
       - alert: ZkpotLedgerShrank
         expr: zkpot_final_round < max_over_time(zkpot_final_round[1h])
         labels: {severity: critical}

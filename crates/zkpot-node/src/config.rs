@@ -46,7 +46,7 @@ pub struct ValidatorConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_threads: Option<NonZeroUsize>,
     /// The number of threads that verify proofs and clients' signatures. By default it is the core
-    /// count, from 2 to 8.
+    /// count, at most 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verifier_threads: Option<NonZeroUsize>,
     /// What those threads add to the nice value of the process. By default it is 10.
@@ -142,10 +142,10 @@ impl ValidatorConfig {
     }
 
     pub(crate) fn get_worker_settings(&self) -> WorkerSettings {
-        // Even on one core, a second thread lets a receipt preempt a background job.
-        let default_count = get_default_thread_count().max(2);
         WorkerSettings {
-            thread_count: self.verifier_threads.map_or(default_count, NonZeroUsize::get),
+            thread_count: self
+                .verifier_threads
+                .map_or_else(get_default_thread_count, NonZeroUsize::get),
             niceness: self.verifier_niceness.unwrap_or(DEFAULT_VERIFIER_NICENESS),
             prefaults_heap: self.is_machine_dedicated(),
         }

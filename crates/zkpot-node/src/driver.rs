@@ -2,7 +2,7 @@
 //!
 //! Nothing here blocks except the wait for the next event.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
-use zkpot_ledger::{Balances, PublicKey, Round, UnsupportedRules, Validator};
+use zkpot_ledger::{Balances, Outcome, PublicKey, Round, UnsupportedRules, Validator};
 
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
@@ -62,6 +62,8 @@ pub(crate) struct Driver {
     unreported_balances: VecDeque<(Round, Arc<Balances>)>,
     /// The submissions in the current write that may earn a reward.
     candidates: Vec<Candidate>,
+    /// The unreported rounds whose rewards have not been verified again (rule P4).
+    unconfirmed_rounds: BTreeSet<Round>,
     last_publication: Instant,
     /// When the oldest effect that has not been performed can have arisen.
     batch_start_time: Instant,
@@ -71,10 +73,11 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn new(replica: Replica, inbox: Inbox, services: Services) -> Self {
-        let ledger = replica.get_ledger();
+        let (ledger, reported_round) = (replica.get_ledger(), replica.get_status().reported_round);
         Self {
+            unconfirmed_rounds: (reported_round + 1..=ledger.get_round()).collect(),
             unreported_balances: [(ledger.get_round(), Arc::clone(ledger.get_balances()))].into(),
-            reported_round: replica.get_status().reported_round,
+            reported_round,
             replica,
             inbox,
             services,
@@ -205,6 +208,7 @@ impl Driver {
                     Event::WriteCompleted => {
                         workers.add_candidates(mem::take(&mut self.candidates))
                     }
+                    Event::RewardsConfirmed(round) => _ = self.unconfirmed_rounds.remove(&round),
                     _ => {}
                 }
                 self.replica.handle_event(arrival_time, event);
@@ -277,9 +281,24 @@ impl Driver {
             }
             Effect::Report(round) => {
                 self.reported_round = round;
+                self.log_unconfirmed_reports();
                 self.publish_state();
             }
             Effect::SetPeers(validators) => self.set_peers(validators),
+        }
+    }
+
+    /// Rule P4 lets a validator that has missed a round report it without the second verification.
+    fn log_unconfirmed_reports(&mut self) {
+        let later_rounds = self.unconfirmed_rounds.split_off(&(self.reported_round + 1));
+        let rounds = mem::replace(&mut self.unconfirmed_rounds, later_rounds);
+        if let (Some(first_round), Some(last_round)) = (rounds.first(), rounds.last()) {
+            tracing::warn!(
+                first_round,
+                last_round,
+                "reported rewards before their second verification"
+            );
+            self.services.metrics.unconfirmed_reports.inc_by(rounds.len() as u64);
         }
     }
 
@@ -312,13 +331,17 @@ impl Driver {
     fn observe_write(&mut self, write: &Write) {
         let ledger = self.replica.get_ledger();
         match write {
-            Write::Record { state, .. } => {
+            Write::Record { record, state, .. } => {
+                let mut outcomes = record.record.entries.iter().map(|entry| entry.outcome);
+                if outcomes.any(|outcome| matches!(outcome, Outcome::Scored { reward: 1.., .. })) {
+                    self.unconfirmed_rounds.insert(state.get_round());
+                }
                 if self.unreported_balances.len() == MAX_UNREPORTED_BALANCE_COUNT {
                     self.unreported_balances.pop_front();
                 }
                 let balances = Arc::clone(state.get_balances());
                 self.unreported_balances.push_back((state.get_round(), balances));
-                self.services.workers.discard_confirmations(state.get_round());
+                self.services.workers.handle_final_round(state.get_round());
             }
             Write::Transaction(round, id, transaction) if *round > ledger.get_round() => {
                 let configuration = match *round - ledger.get_round() {

@@ -90,6 +90,10 @@ define_metrics! {
     invalid_proofs: Counter = Counter::default(),
     /// The proofs of leaders and rewarded banks that were verified again on curve25519-dalek.
     confirmed_proofs: Counter = Counter::default(),
+    /// The rounds that were reported before their rewarded proofs were verified again.
+    unconfirmed_reports: Counter = Counter::default(),
+    /// The CPU time of the verifications for which no ordinary receipt waits.
+    background_verification_seconds: Counter<f64, AtomicU64> = Counter::default(),
     /// The renewals of the verifier's secrets.
     secret_renewals: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.

@@ -7,12 +7,17 @@ use zkpot_ledger::{
     BankId, Configuration, Header, MetricValue, Outcome, Record, Round, TransactionId,
 };
 
+/// The rewards of a round are still confirmed while this many later rounds are final.
+const MAX_LAG_ROUND_COUNT: Round = 2;
+
 /// A stored submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ConfirmationJob {
     pub round: Round,
     pub id: TransactionId,
     pub bank_id: BankId,
+    /// Whether a record rewards it, which implies that the first verifier has accepted it.
+    pub is_rewarded: bool,
 }
 
 /// A valid submission of an open round that may earn a reward.
@@ -33,7 +38,7 @@ impl Candidate {
         let (rule, score) = (&configuration.reward_rule, &header.get_submission()?.score);
         let bank_id = configuration.find_bank_id(&header.sender)?;
         rule.metric.beats_constant_classifier(score).then(|| Self {
-            job: ConfirmationJob { round: header.round, id, bank_id },
+            job: ConfirmationJob { round: header.round, id, bank_id, is_rewarded: false },
             value: rule.metric.compute_value(score),
             rewarded_position_count: rule.count_positions(configuration.get_member_count()),
             member_count: configuration.get_member_count(),
@@ -44,7 +49,7 @@ impl Candidate {
 /// The leaders with one score.
 #[derive(Default)]
 struct Tie {
-    size: usize,
+    banks: HashSet<BankId>,
     queued_jobs: Vec<ConfirmationJob>,
 }
 
@@ -52,28 +57,40 @@ struct Tie {
 struct RoundState {
     leaders: BTreeMap<MetricValue, Tie>,
     leader_count: usize,
-    candidate_count: usize,
+    /// The best score of each bank that has submitted. Only that one can be rewarded.
+    best_values: HashMap<BankId, MetricValue>,
+    /// The banks of which a leader has started. Each gets one such job.
+    started_banks: HashSet<BankId>,
     /// The positions that are likely to stay rewarded once every member has submitted.
     stable_position_count: usize,
     /// The jobs that have started, and whether each has confirmed its proof.
     started_jobs: HashMap<TransactionId, bool>,
     queued_rewards: Vec<ConfirmationJob>,
-    unconfirmed_rewards: HashSet<TransactionId>,
+    unconfirmed_rewards: HashMap<TransactionId, ConfirmationJob>,
 }
 
 impl RoundState {
+    /// Removes the submission of `bank_id` with `value`, if it is still a leader.
+    fn remove_leader(&mut self, bank_id: BankId, value: MetricValue) {
+        let Some(tie) = self.leaders.get_mut(&value) else { return };
+        if tie.banks.remove(&bank_id) {
+            tie.queued_jobs.retain(|job| job.bank_id != bank_id);
+            self.leader_count -= 1;
+        }
+    }
+
     /// Returns the best score that has a queued job and a stable position.
     fn find_queued_tie(&self) -> Option<MetricValue> {
         let mut position = 0;
         let mut stable_ties = self.leaders.iter().rev().take_while(|(_, tie)| {
-            position += tie.size;
-            position - tie.size < self.stable_position_count
+            position += tie.banks.len();
+            position - tie.banks.len() < self.stable_position_count
         });
         stable_ties.find(|(_, tie)| !tie.queued_jobs.is_empty()).map(|(value, _)| *value)
     }
 }
 
-/// The state of the two open rounds and the last final one.
+/// The state of the two open rounds and the last final ones.
 #[derive(Default)]
 pub(super) struct Confirmations(BTreeMap<Round, RoundState>);
 
@@ -81,23 +98,40 @@ impl Confirmations {
     /// Queues the proof of `candidate` for as long as its score would earn a reward.
     pub fn add_candidate(&mut self, candidate: Candidate) {
         let state = self.0.entry(candidate.job.round).or_default();
+        let bank_id = candidate.job.bank_id;
+        if let Some(&value) = state.best_values.get(&bank_id) {
+            if value >= candidate.value {
+                return;
+            }
+            state.remove_leader(bank_id, value);
+        }
+        state.best_values.insert(bank_id, candidate.value);
         let tie = state.leaders.entry(candidate.value).or_default();
-        tie.size += 1;
-        tie.queued_jobs.push(candidate.job);
+        tie.banks.insert(bank_id);
+        tie.queued_jobs.extend((!state.started_banks.contains(&bank_id)).then_some(candidate.job));
         state.leader_count += 1;
-        state.candidate_count += 1;
-        state.stable_position_count = (candidate.rewarded_position_count * state.candidate_count)
+        state.stable_position_count = (candidate.rewarded_position_count * state.best_values.len())
             .div_ceil(candidate.member_count);
         while let Some(last_tie) = state.leaders.first_entry()
-            && state.leader_count - last_tie.get().size >= candidate.rewarded_position_count
+            && state.leader_count - last_tie.get().banks.len() >= candidate.rewarded_position_count
         {
-            state.leader_count -= last_tie.remove().size;
+            state.leader_count -= last_tie.remove().banks.len();
         }
     }
 
-    /// Forgets the rounds before `final_round`, for which no report waits any more.
-    pub fn discard_older_rounds(&mut self, final_round: Round) {
-        self.0 = self.0.split_off(&final_round);
+    /// Abandons the rounds that lag too far behind `final_round`, and repeats the others' failed jobs.
+    pub fn handle_final_round(&mut self, final_round: Round) {
+        self.0.retain(|&round, state| {
+            let proof_count = state.unconfirmed_rewards.len();
+            let is_kept = round + MAX_LAG_ROUND_COUNT >= final_round;
+            if !is_kept && proof_count > 0 {
+                tracing::error!(round, proof_count, "abandoned the second verification of rewards");
+            }
+            let jobs = state.unconfirmed_rewards.values().copied();
+            state.queued_rewards =
+                jobs.filter(|job| !state.started_jobs.contains_key(&job.id)).collect();
+            is_kept && (round >= final_round || proof_count > 0)
+        });
     }
 
     /// Queues the rewarded proofs of `record`, and returns whether all are confirmed already.
@@ -111,12 +145,13 @@ impl Confirmations {
                 continue;
             };
             let id = entry.header.compute_id();
+            let job = ConfirmationJob { round, id, bank_id, is_rewarded: true };
             match state.started_jobs.get(&id) {
                 Some(true) => continue,
                 Some(false) => {}
-                None => state.queued_rewards.push(ConfirmationJob { round, id, bank_id }),
+                None => state.queued_rewards.push(job),
             }
-            state.unconfirmed_rewards.insert(id);
+            state.unconfirmed_rewards.insert(id, job);
         }
         state.unconfirmed_rewards.is_empty()
     }
@@ -135,20 +170,27 @@ impl Confirmations {
 
     /// Returns the best queued leader, which is the least likely to be displaced.
     pub fn start_leader(&mut self) -> Option<ConfirmationJob> {
-        self.start_job(|state| state.leaders.get_mut(&state.find_queued_tie()?)?.queued_jobs.pop())
+        self.start_job(|state| {
+            let job = state.leaders.get_mut(&state.find_queued_tie()?)?.queued_jobs.pop()?;
+            state.started_banks.insert(job.bank_id);
+            Some(job)
+        })
     }
 
     /// Notes that the proof of `job` is valid, and returns whether it was its round's last reward.
     pub fn record_confirmation(&mut self, job: &ConfirmationJob) -> bool {
         let Some(state) = self.0.get_mut(&job.round) else { return false };
         state.started_jobs.insert(job.id, true);
-        state.unconfirmed_rewards.remove(&job.id) && state.unconfirmed_rewards.is_empty()
+        state.unconfirmed_rewards.remove(&job.id).is_some() && state.unconfirmed_rewards.is_empty()
     }
 
-    /// Lets a leader's job that ended without a verdict run again if the record rewards it.
+    /// Lets a job that has not confirmed its proof run again: a leader's once the record rewards it,
+    /// and any other after the next record, by when its transaction may have been repaired.
     pub fn record_failure(&mut self, job: &ConfirmationJob) {
         if let Some(state) = self.0.get_mut(&job.round) {
             state.started_jobs.remove(&job.id);
+            let reward = state.unconfirmed_rewards.get(&job.id).filter(|_| !job.is_rewarded);
+            state.queued_rewards.extend(reward);
         }
     }
 
@@ -201,11 +243,39 @@ pub(super) mod tests {
 
     #[test]
     fn repeats_the_failed_job_of_a_leader_for_its_reward() {
+        for fails_first in [true, false] {
+            let (mut confirmations, record) = add_candidates(1, &[40]);
+            let job = confirmations.start_leader().unwrap();
+            fails_first.then(|| confirmations.record_failure(&job));
+            assert!(!confirmations.require_rewards(&record));
+            (!fails_first).then(|| confirmations.record_failure(&job));
+            assert_eq!(confirmations.start_reward().map(|job| job.id), Some(job.id));
+        }
+    }
+
+    #[test]
+    fn starts_one_leader_of_a_bank_that_keeps_improving() {
+        let consortium = TestConsortium::new(1, 1, 1);
+        let (genesis, mut confirmations) = (consortium.build_genesis(), Confirmations::default());
+        let started_jobs = (41..=48).filter_map(|true_positives| {
+            let transaction = consortium.sign_submission(0, 1, true_positives, Default::default());
+            let header = transaction.get_header();
+            let candidate = Candidate::from_header(header.compute_id(), header, &genesis);
+            confirmations.add_candidate(candidate.unwrap());
+            confirmations.start_leader()
+        });
+        assert_eq!(started_jobs.count(), 1);
+    }
+
+    #[test]
+    fn confirms_and_retries_rewards_after_later_rounds_are_final() {
         let (mut confirmations, record) = add_candidates(1, &[40]);
-        let job = confirmations.start_leader().unwrap();
-        confirmations.record_failure(&job);
-        assert!(!confirmations.require_rewards(&record));
-        assert_eq!(confirmations.start_reward(), Some(job));
+        confirmations.require_rewards(&record);
+        let results = [2, 3, 4].map(|final_round| {
+            confirmations.handle_final_round(final_round);
+            confirmations.start_reward().inspect(|job| confirmations.record_failure(job)).is_some()
+        });
+        assert_eq!(results, [true, true, false]);
     }
 
     #[test]

@@ -45,9 +45,18 @@ impl<R> Dispatcher<R> {
 
     /// Has `edit` applied before the next batch starts, after all earlier ones. It never blocks.
     pub fn send_edit(&self, edit: impl FnOnce(&mut JobQueue<R>) + Send + 'static) {
+        self.send_removal(edit);
+        self.wake_idle_worker();
+    }
+
+    /// Equals [`Self::send_edit`] for an edit that only removes jobs, and so needs no idle worker.
+    pub fn send_removal(&self, edit: impl FnOnce(&mut JobQueue<R>) + Send + 'static) {
         // The receiver is gone only after `stop_workers`.
         let _ = self.edit_sender.send(Box::new(edit));
-        self.wake_idle_worker();
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.workers.len()
     }
 
     /// Applies `edit` at once. Only a worker may call it, from its `run_batch`.

@@ -1,8 +1,11 @@
-//! A fixed set of threads that verify proofs and clients' certificates, from one queue.
+//! Two pools of threads that verify proofs and clients' certificates.
 //!
-//! They have a lower priority than the threads that receive requests, so a backlog forms here,
-//! after the arrival stamp, where it makes nothing late. It also makes the batches larger and each
-//! job cheaper. See `journal/worker-pool.md`.
+//! The foreground pool has the jobs for which a receipt waits. Its priority is below that of the
+//! threads that receive requests, so a backlog forms here, after the arrival stamp, where it makes
+//! nothing late. It also makes the batches larger and each job cheaper. See `journal/worker-pool.md`.
+//!
+//! All other jobs run in the background pool, which the kernel preempts for a receipt however long a
+//! job takes. See `journal/second-verification.md`.
 
 mod confirmations;
 mod dispatch;
@@ -13,7 +16,7 @@ mod tables;
 use std::sync::Arc;
 use std::time::Instant;
 
-use zkpot_consensus::{Checker, Event, VerificationJob};
+use zkpot_consensus::{Checker, Event, Priority, VerificationJob};
 use zkpot_ledger::{FinalRecord, Round, TransactionId};
 
 pub(crate) use self::confirmations::Candidate;
@@ -28,7 +31,10 @@ use crate::metrics::Metrics;
 use crate::requests::ClientRequest;
 use crate::storage::Store;
 use crate::supervisor::Supervisor;
-use crate::threads::{CorePinning, lower_thread_priority};
+use crate::threads::{CorePinning, lower_thread_priority, measure_cpu_time};
+
+/// What a background thread adds to the nice value of a foreground one. It has a seventh of its weight.
+const BACKGROUND_NICENESS_OFFSET: u8 = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WorkerSettings {
@@ -48,18 +54,20 @@ pub(crate) struct WorkerContext {
     pub metrics: Arc<Metrics>,
 }
 
-/// A handle of the queue. Queuing a job never waits for a worker.
+/// A handle of the queues. Queuing a job never waits for a worker.
 #[derive(Clone)]
-pub(crate) struct WorkerPool(Arc<Shared>);
-
-struct Shared {
-    settings: WorkerSettings,
-    dispatcher: Dispatcher<(Event, ClientRequest)>,
+pub(crate) struct WorkerPool {
+    niceness: u8,
+    foreground: Arc<Dispatcher<(Event, ClientRequest)>>,
+    background: Arc<Dispatcher<(Event, ClientRequest)>>,
 }
 
 impl WorkerPool {
-    pub fn new(settings: WorkerSettings) -> Self {
-        Self(Arc::new(Shared { settings, dispatcher: Dispatcher::new(settings.thread_count) }))
+    pub fn new(WorkerSettings { thread_count, niceness, .. }: WorkerSettings) -> Self {
+        // Confirmations leave one background worker free.
+        let [foreground, background] =
+            [thread_count, thread_count + 1].map(|count| Arc::new(Dispatcher::new(count)));
+        Self { niceness, foreground, background }
     }
 
     pub fn start_threads(
@@ -68,62 +76,85 @@ impl WorkerPool {
         pinning: CorePinning,
         supervisor: &Supervisor,
     ) -> Result<(), NodeError> {
-        let WorkerSettings { thread_count, niceness, .. } = self.0.settings;
-        let handles = vec![(self.clone(), Arc::new(context), Arc::new(pinning)); thread_count];
-        for (worker_index, (pool, context, pinning)) in handles.into_iter().enumerate() {
-            supervisor.spawn_thread("verifier", move || {
-                lower_thread_priority(niceness);
-                pinning.pin_current_thread();
-                pool.0.dispatcher.run_worker(worker_index, |batch| pool.run_batch(batch, &context));
-                Ok(())
-            })?;
+        let context = Arc::new(context);
+        let background_niceness = self.niceness.saturating_add(BACKGROUND_NICENESS_OFFSET);
+        for (name, dispatcher, niceness, pinning) in [
+            ("verifier", &self.foreground, self.niceness, Arc::new(pinning)),
+            ("verifier-idle", &self.background, background_niceness, Arc::default()),
+        ] {
+            let handles = (self.clone(), Arc::clone(dispatcher), Arc::clone(&context), pinning);
+            for (index, handles) in
+                vec![handles; dispatcher.get_worker_count()].into_iter().enumerate()
+            {
+                let (pool, dispatcher, context, pinning) = handles;
+                supervisor.spawn_thread(name, move || {
+                    lower_thread_priority(niceness);
+                    pinning.pin_current_thread();
+                    let is_background = Arc::ptr_eq(&dispatcher, &pool.background);
+                    dispatcher.run_worker(index, |batch| {
+                        let ((), cpu_time) = measure_cpu_time(|| pool.run_batch(batch, &context));
+                        if is_background {
+                            context
+                                .metrics
+                                .background_verification_seconds
+                                .inc_by(cpu_time.as_secs_f64());
+                        }
+                    });
+                    Ok(())
+                })?;
+            }
         }
         Ok(())
     }
 
     /// Discards the queued jobs. Each thread ends after its current batch.
     pub fn stop_threads(&self) {
-        self.0.dispatcher.stop_workers();
+        self.foreground.stop_workers();
+        self.background.stop_workers();
     }
 
     /// Queues `event` for [`check_requests`].
     pub fn queue_request(&self, event: Event, request: ClientRequest) {
         let (client_id, is_demoted) = (Arc::as_ptr(&request.quota).addr(), request.is_demoted);
-        self.0
-            .dispatcher
+        if is_demoted { &self.background } else { &self.foreground }
             .send_edit(move |queue| queue.push_request(client_id, is_demoted, (event, request)));
     }
 
     /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
     pub fn start_verification(&self, job: VerificationJob) {
+        let is_awaited = job.priority == Priority::Receipt;
         let proof = QueuedProof { job, queue_time: Instant::now() };
-        self.0.dispatcher.send_edit(move |queue| queue.push_proof(proof));
+        if is_awaited { &self.foreground } else { &self.background }
+            .send_edit(move |queue| queue.push_proof(proof));
     }
 
-    /// Moves the job of an admitted transaction behind those for which a receipt still waits.
+    /// Moves the job of an admitted transaction to the background, unless it has started.
     pub fn defer_verification(&self, id: TransactionId) {
-        self.0.dispatcher.send_edit(move |queue| queue.defer_proof(id));
+        let background = Arc::clone(&self.background);
+        self.foreground.send_removal(move |queue| {
+            if let Some(proof) = queue.remove_proof(id) {
+                background.send_edit(move |queue| queue.push_proof(proof));
+            }
+        });
     }
 
     /// Lets idle workers confirm the best of `candidates`, whose transactions are stored.
     pub fn add_candidates(&self, candidates: Vec<Candidate>) {
         if !candidates.is_empty() {
-            self.0.dispatcher.send_edit(move |queue| {
+            self.background.send_edit(move |queue| {
                 candidates.into_iter().for_each(|entry| queue.confirmations.add_candidate(entry));
             });
         }
     }
 
-    /// Forgets the confirmations of the rounds before `final_round`.
-    pub fn discard_confirmations(&self, final_round: Round) {
-        self.0
-            .dispatcher
-            .send_edit(move |queue| queue.confirmations.discard_older_rounds(final_round));
+    /// Calls [`confirmations::Confirmations::handle_final_round`].
+    pub fn handle_final_round(&self, round: Round) {
+        self.background.send_edit(move |queue| queue.confirmations.handle_final_round(round));
     }
 
     /// Sends [`Event::RewardsConfirmed`] once dalek has accepted every proof that `record` rewards.
     pub fn confirm_rewards(&self, record: Arc<FinalRecord>, inbox: Inbox) {
-        self.0.dispatcher.send_edit(move |queue| {
+        self.background.send_edit(move |queue| {
             if queue.confirmations.require_rewards(&record.record) {
                 inbox.send_event(Event::RewardsConfirmed(record.record.header.round));
             }
@@ -133,7 +164,7 @@ impl WorkerPool {
     fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {
         for jobs in jobs.chunk_by(|left, right| left.round == right.round) {
             let confirmed_jobs = context.confirm_proofs(jobs);
-            self.0.dispatcher.apply_edit(|queue| {
+            self.background.apply_edit(|queue| {
                 for job in jobs {
                     if !confirmed_jobs.contains(job) {
                         queue.confirmations.record_failure(job);
@@ -226,24 +257,25 @@ mod tests {
         let pool =
             WorkerPool::new(WorkerSettings { thread_count: 1, niceness: 0, prefaults_heap: false });
         let (consensus_pool, (done_sender, done)) = (pool.clone(), mpsc::channel());
-        pool.0.dispatcher.apply_edit(|_| {
+        pool.foreground.apply_edit(|_| {
             thread::spawn(move || {
                 consensus_pool.start_verification(build_job(1));
                 consensus_pool.start_verification(build_job(2));
                 consensus_pool.defer_verification(TransactionId([1; 32]));
-                consensus_pool.discard_confirmations(1);
+                consensus_pool.handle_final_round(1);
                 done_sender.send(())
             });
             done.recv_timeout(TIMEOUT).expect("the consensus thread must not wait for the lock");
         });
-        let mut actual = Vec::new();
-        pool.0.dispatcher.run_worker(0, |batch| {
-            let Batch::Proofs(proofs) = batch else { panic!("expected proofs") };
-            actual.extend(proofs.iter().map(|proof| proof.job.transaction_id.0[0]));
-            if actual.len() == 2 {
-                pool.stop_threads();
-            }
-        });
-        assert_eq!(actual, [2, 1]);
+        let list_ids = |dispatcher: &Dispatcher<_>| {
+            let mut ids = Vec::new();
+            dispatcher.run_worker(0, |batch| {
+                let Batch::Proofs(proofs) = batch else { panic!("expected proofs") };
+                ids.extend(proofs.iter().map(|proof| proof.job.transaction_id.0[0]));
+                dispatcher.stop_workers();
+            });
+            ids
+        };
+        assert_eq!([list_ids(&pool.foreground), list_ids(&pool.background)], [[2], [1]]);
     }
 }

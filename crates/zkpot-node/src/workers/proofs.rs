@@ -43,7 +43,7 @@ impl WorkerContext {
     }
 
     /// Verifies the stored proofs of `jobs`, which have one round, on dalek, and returns the jobs
-    /// whose proof is valid. An invalid one is a dispute.
+    /// whose proof is valid. An invalid one is a dispute if it is rewarded.
     pub(super) fn confirm_proofs(&self, jobs: &[ConfirmationJob]) -> Vec<ConfirmationJob> {
         let read_submission = |job: &ConfirmationJob| {
             let stored = self.store.read_transaction(job.round, job.id);
@@ -65,7 +65,7 @@ impl WorkerContext {
             if verdict == Verdict::Valid {
                 self.metrics.confirmed_proofs.inc();
                 confirmed_jobs.push(job);
-            } else if verdict == Verdict::Invalid {
+            } else if verdict == Verdict::Invalid && job.is_rewarded {
                 tracing::error!(job.round, %job.id, "the two verifiers disagree on a proof");
                 self.inbox.send_event(Event::ProofDisputed(job.round, job.id));
             }

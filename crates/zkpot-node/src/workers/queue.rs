@@ -1,6 +1,6 @@
-//! Decides which jobs a worker runs next. It has no thread and no clock.
+//! Decides which jobs a worker of one pool runs next. It has no thread and no clock.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Instant;
 
 use zkpot_consensus::{Priority, VerificationJob};
@@ -35,16 +35,13 @@ pub(super) enum Batch<R> {
     Confirmations(Vec<ConfirmationJob>),
 }
 
-/// A class of jobs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A class of jobs. The classes take turns, because some have no bound on their arrivals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
 pub(super) enum JobClass {
     Request,
-    /// A proof for which a receipt waits.
-    AwaitedProof,
-    /// The same while they fill only a short batch, of which one runs at a time.
+    Proof,
+    /// Proofs that fill only a short batch, of which one runs at a time.
     ShortBatch,
-    /// A proof that is needed for a report or for history.
-    AdmittedProof,
     DemotedRequest,
     DemotedProof,
     /// The second verification of a rewarded proof, for which a report waits.
@@ -53,16 +50,50 @@ pub(super) enum JobClass {
     Leader,
 }
 
-impl JobClass {
-    /// These precede all others. They take turns, so that requests accumulate into larger batches.
-    const FOREGROUND: [Self; 3] = [Self::Request, Self::AwaitedProof, Self::ShortBatch];
-    /// These take turns, because some have no bound on their arrivals.
-    const BACKGROUND: [Self; 5] =
-        [Self::AdmittedProof, Self::DemotedRequest, Self::DemotedProof, Self::Reward, Self::Leader];
+/// Proofs in the order of their verification.
+#[derive(Default)]
+struct ProofQueue {
+    proofs: BTreeMap<u64, QueuedProof>,
+    keys: HashMap<TransactionId, u64>,
+    next_key: u64,
+}
 
-    /// Returns whether its jobs leave one worker free, because a batch cannot be interrupted.
-    fn is_limited(self) -> bool {
-        matches!(self, Self::DemotedRequest | Self::DemotedProof)
+impl ProofQueue {
+    fn push_proof(&mut self, proof: QueuedProof) {
+        self.next_key += 1;
+        self.keys.insert(proof.job.transaction_id, self.next_key);
+        self.proofs.insert(self.next_key, proof);
+    }
+
+    fn remove_proof(&mut self, id: TransactionId) -> Option<QueuedProof> {
+        self.proofs.remove(&self.keys.remove(&id)?)
+    }
+
+    fn is_next_batch_short(&self) -> bool {
+        let lengths = self.proofs.values().map(|proof| proof.job.proof.len());
+        lengths.len() < PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR
+            && lengths.sum::<usize>() < MAX_PROOF_BATCH_LENGTH / SHORT_BATCH_DIVISOR
+    }
+
+    /// Removes about `share` proofs that have one benchmark.
+    fn take_batch(&mut self, share: usize) -> Vec<QueuedProof> {
+        let max_count =
+            share.clamp(PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR, PREFERRED_BATCH_SIZE);
+        let (mut batch, mut batch_length) = (Vec::<QueuedProof>::new(), 0);
+        while let Some(entry) = self.proofs.first_entry().filter(|_| batch.len() < max_count) {
+            let job = &entry.get().job;
+            batch_length += job.proof.len();
+            let fits_batch = batch.first().is_none_or(|first| {
+                first.job.benchmark_digest == job.benchmark_digest
+                    && batch_length <= MAX_PROOF_BATCH_LENGTH
+            });
+            if !fits_batch {
+                break;
+            }
+            self.keys.remove(&job.transaction_id);
+            batch.push(entry.remove());
+        }
+        batch
     }
 }
 
@@ -70,21 +101,14 @@ impl JobClass {
 pub(super) struct JobQueue<R> {
     requests: FairQueue<ClientId, R>,
     demoted_requests: FairQueue<ClientId, R>,
-    /// A sender has at most one of these (rule A11), so the order of arrival is fair. It is also
-    /// about the same on all validators, which completes each quorum early.
-    awaited_proofs: VecDeque<QueuedProof>,
-    /// The proofs that move to `admitted_proofs` when they reach the front (rule A13).
-    admitted_ids: HashSet<TransactionId>,
-    admitted_proofs: VecDeque<QueuedProof>,
-    demoted_proofs: VecDeque<QueuedProof>,
+    proofs: ProofQueue,
+    demoted_proofs: ProofQueue,
     pub confirmations: Confirmations,
-    /// The foreground and the background classes, each from the least recently served one on.
-    class_orders: [VecDeque<JobClass>; 2],
+    /// From the least recently served class on.
+    class_order: VecDeque<JobClass>,
     worker_count: usize,
-    idle_worker_count: usize,
-    /// How many more workers may run jobs of a limited class.
-    limited_slot_count: usize,
-    is_short_batch_running: bool,
+    /// The class of each batch in progress.
+    running_classes: Vec<JobClass>,
 }
 
 impl<R> JobQueue<R> {
@@ -92,16 +116,12 @@ impl<R> JobQueue<R> {
         Self {
             requests: FairQueue::default(),
             demoted_requests: FairQueue::default(),
-            awaited_proofs: VecDeque::new(),
-            admitted_ids: HashSet::new(),
-            admitted_proofs: VecDeque::new(),
-            demoted_proofs: VecDeque::new(),
+            proofs: ProofQueue::default(),
+            demoted_proofs: ProofQueue::default(),
             confirmations: Confirmations::default(),
-            class_orders: [JobClass::FOREGROUND.into(), JobClass::BACKGROUND.into()],
+            class_order: <JobClass as strum::IntoEnumIterator>::iter().collect(),
             worker_count,
-            idle_worker_count: worker_count,
-            limited_slot_count: (worker_count - 1).max(1),
-            is_short_batch_running: false,
+            running_classes: Vec::new(),
         }
     }
 
@@ -111,124 +131,73 @@ impl<R> JobQueue<R> {
     }
 
     pub fn push_proof(&mut self, proof: QueuedProof) {
-        match proof.job.priority {
-            Priority::Demoted => self.demoted_proofs.push_back(proof),
-            Priority::Backfill => self.admitted_proofs.push_back(proof),
-            Priority::Receipt => self.awaited_proofs.push_back(proof),
-        }
+        let is_demoted = proof.job.priority == Priority::Demoted;
+        if is_demoted { &mut self.demoted_proofs } else { &mut self.proofs }.push_proof(proof);
     }
 
-    /// Moves the proof of an admitted transaction behind those for which a receipt waits.
-    pub fn defer_proof(&mut self, id: TransactionId) {
-        self.admitted_ids.insert(id);
-        self.skip_admitted_proofs();
+    /// Removes the proof of `id`, unless its batch has started or it is demoted.
+    pub fn remove_proof(&mut self, id: TransactionId) -> Option<QueuedProof> {
+        self.proofs.remove_proof(id)
     }
 
     /// Returns whether an idle worker would get a batch.
     pub fn has_batch(&self) -> bool {
-        self.select_class().is_some()
+        self.class_order.iter().any(|&class| self.count_jobs(class) > 0)
     }
 
     /// Returns the next batch. An idle pool never waits for a batch to fill.
     pub fn start_batch(&mut self) -> Option<(JobClass, Batch<R>)> {
-        let class = self.select_class()?;
+        let index = self.class_order.iter().position(|&class| self.count_jobs(class) > 0)?;
+        let class = self.class_order.remove(index)?;
+        self.class_order.push_back(class);
         // The other idle workers get equal shares.
-        let share = self.count_jobs(class).div_ceil(self.idle_worker_count);
+        let share = self.count_jobs(class).div_ceil(self.worker_count - self.running_classes.len());
         let batch = match class {
             JobClass::Request => {
                 let requests = std::iter::from_fn(|| self.requests.pop_in_turn());
                 Batch::Requests(requests.take(share.min(PREFERRED_BATCH_SIZE)).collect())
             }
+            JobClass::Proof | JobClass::ShortBatch => Batch::Proofs(self.proofs.take_batch(share)),
             // An invalid signature makes a batch cost more than separate checks.
             JobClass::DemotedRequest => Batch::Requests(vec![self.demoted_requests.pop_in_turn()?]),
-            JobClass::Leader => Batch::Confirmations(vec![self.confirmations.start_leader()?]),
+            JobClass::DemotedProof => Batch::Proofs(self.demoted_proofs.take_batch(share)),
             JobClass::Reward => {
                 let jobs = std::iter::from_fn(|| self.confirmations.start_reward());
                 Batch::Confirmations(jobs.take(share.min(MAX_CONFIRMATION_BATCH_SIZE)).collect())
             }
-            _ => {
-                let min_count = PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR;
-                Batch::Proofs(self.take_proofs(class, share.clamp(min_count, PREFERRED_BATCH_SIZE)))
-            }
+            JobClass::Leader => Batch::Confirmations(vec![self.confirmations.start_leader()?]),
         };
-        for order in self.class_orders.iter_mut().filter(|order| order.contains(&class)) {
-            order.retain(|other| *other != class);
-            order.push_back(class);
-        }
-        self.idle_worker_count -= 1;
-        self.limited_slot_count -= usize::from(class.is_limited());
-        self.is_short_batch_running |= class == JobClass::ShortBatch;
+        self.running_classes.push(class);
         Some((class, batch))
     }
 
     pub fn finish_batch(&mut self, class: JobClass) {
-        self.idle_worker_count += 1;
-        self.limited_slot_count += usize::from(class.is_limited());
-        self.is_short_batch_running &= class != JobClass::ShortBatch;
+        let index = self.running_classes.iter().position(|&running| running == class);
+        self.running_classes.swap_remove(index.expect("the batch has started"));
     }
 
-    fn select_class(&self) -> Option<JobClass> {
-        let mut classes = self.class_orders.iter().flatten().copied();
-        classes.find(|&class| {
-            self.count_jobs(class) > 0 && (!class.is_limited() || self.limited_slot_count > 0)
-        })
-    }
-
+    /// Returns the number of jobs of `class` that may start now.
     fn count_jobs(&self, class: JobClass) -> usize {
+        let count_running = |class| self.running_classes.iter().filter(|&&c| c == class).count();
+        let confirmation_count = count_running(JobClass::Reward) + count_running(JobClass::Leader);
         match class {
             JobClass::Request => self.requests.len(),
-            JobClass::AwaitedProof if self.is_next_batch_short() => 0,
-            JobClass::ShortBatch if self.is_short_batch_running || !self.is_next_batch_short() => 0,
-            JobClass::AwaitedProof | JobClass::ShortBatch => self.awaited_proofs.len(),
-            JobClass::AdmittedProof => self.admitted_proofs.len(),
+            JobClass::Proof if self.proofs.is_next_batch_short() => 0,
+            JobClass::ShortBatch
+                if count_running(class) > 0 || !self.proofs.is_next_batch_short() =>
+            {
+                0
+            }
+            JobClass::Proof | JobClass::ShortBatch => self.proofs.proofs.len(),
             JobClass::DemotedRequest => self.demoted_requests.len(),
-            JobClass::DemotedProof => self.demoted_proofs.len(),
+            JobClass::DemotedProof => self.demoted_proofs.proofs.len(),
+            // A batch cannot be interrupted, so one worker stays free for demoted clients.
+            JobClass::Reward if confirmation_count + 1 >= self.worker_count => 0,
             JobClass::Reward => self.confirmations.count_queued_rewards(),
             // One at a time, and none while any other job is in progress.
             JobClass::Leader => usize::from(
-                self.idle_worker_count == self.worker_count
-                    && self.confirmations.has_queued_leader(),
+                self.running_classes.is_empty() && self.confirmations.has_queued_leader(),
             ),
-        }
-    }
-
-    fn is_next_batch_short(&self) -> bool {
-        let lengths = self.awaited_proofs.iter().map(|proof| proof.job.proof.len());
-        lengths.len() < PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR
-            && lengths.sum::<usize>() < MAX_PROOF_BATCH_LENGTH / SHORT_BATCH_DIVISOR
-    }
-
-    fn take_proofs(&mut self, class: JobClass, max_count: usize) -> Vec<QueuedProof> {
-        let (mut batch, mut batch_length) = (Vec::<QueuedProof>::new(), 0);
-        while batch.len() < max_count {
-            let queue = match class {
-                JobClass::AwaitedProof | JobClass::ShortBatch => &mut self.awaited_proofs,
-                JobClass::DemotedProof => &mut self.demoted_proofs,
-                _ => &mut self.admitted_proofs,
-            };
-            let fits_batch = |QueuedProof { job, .. }: &mut QueuedProof| {
-                batch_length += job.proof.len();
-                batch.first().is_none_or(|first| {
-                    first.job.benchmark_digest == job.benchmark_digest
-                        && batch_length <= MAX_PROOF_BATCH_LENGTH
-                })
-            };
-            let Some(proof) = queue.pop_front_if(fits_batch) else { break };
-            batch.push(proof);
-            self.skip_admitted_proofs();
-        }
-        batch
-    }
-
-    /// Ensures that a receipt waits for the first of `awaited_proofs`.
-    fn skip_admitted_proofs(&mut self) {
-        let mut is_admitted =
-            |proof: &mut QueuedProof| self.admitted_ids.remove(&proof.job.transaction_id);
-        while let Some(proof) = self.awaited_proofs.pop_front_if(&mut is_admitted) {
-            self.admitted_proofs.push_back(proof);
-        }
-        if self.awaited_proofs.is_empty() {
-            self.admitted_ids.clear();
         }
     }
 }
@@ -269,24 +238,23 @@ mod tests {
     }
 
     #[test]
-    fn serves_requests_then_awaited_proofs_then_the_other_classes_in_turn() {
+    fn serves_the_classes_in_turn() {
         let mut queue = JobQueue::new(1);
         [50, 51].into_iter().for_each(|request| queue.push_request(5, true, request));
         push_proofs(&mut queue, [40], Priority::Demoted, 1);
         push_proofs(&mut queue, [30, 31], Priority::Backfill, MAX_PROOF_BATCH_LENGTH);
-        push_proofs(&mut queue, [20, 21], Priority::Receipt, 1);
         [(1, 1), (1, 2), (2, 3)].into_iter().for_each(|(id, r)| queue.push_request(id, false, r));
-        let expected: [&[u8]; 7] = [&[1, 3, 2], &[20, 21], &[30], &[50], &[40], &[31], &[51]];
+        let expected: [&[u8]; 6] = [&[1, 3, 2], &[30], &[50], &[40], &[31], &[51]];
         assert_eq!(run_batches(&mut queue), expected);
     }
 
     #[test]
-    fn verifies_an_admitted_proof_after_the_awaited_ones() {
+    fn removes_only_a_queued_proof() {
         let mut queue = JobQueue::new(1);
         push_proofs(&mut queue, 1..=4, Priority::Receipt, 1);
-        [3, 1, 9].into_iter().for_each(|id| queue.defer_proof(TransactionId([id; 32])));
-        assert_eq!(run_batches(&mut queue), [[2, 4], [1, 3]]);
-        assert!(queue.admitted_ids.is_empty());
+        let results = [3, 1, 9].map(|id| queue.remove_proof(TransactionId([id; 32])).is_some());
+        assert_eq!((results, run_batches(&mut queue)), ([true, true, false], vec![vec![2, 4]]));
+        assert!(queue.proofs.keys.is_empty());
     }
 
     #[test]
@@ -324,11 +292,11 @@ mod tests {
         push_proofs(&mut queue, 1..8, Priority::Receipt, 1);
         assert!(!queue.has_batch());
         push_proofs(&mut queue, [8], Priority::Receipt, 1);
-        assert_eq!(start_batch(&mut queue), Some((JobClass::AwaitedProof, (1..9).collect())));
+        assert_eq!(start_batch(&mut queue), Some((JobClass::Proof, (1..9).collect())));
         push_proofs(&mut queue, [9], Priority::Receipt, MAX_PROOF_BATCH_LENGTH);
-        assert_eq!(start_batch(&mut queue), Some((JobClass::AwaitedProof, vec![9])));
+        assert_eq!(start_batch(&mut queue), Some((JobClass::Proof, vec![9])));
         push_proofs(&mut queue, [10], Priority::Receipt, 1);
-        queue.finish_batch(JobClass::AwaitedProof);
+        queue.finish_batch(JobClass::Proof);
         assert!(!queue.has_batch());
         queue.finish_batch(JobClass::ShortBatch);
         assert_eq!(start_batch(&mut queue), Some((JobClass::ShortBatch, vec![10])));
@@ -358,12 +326,13 @@ mod tests {
     }
 
     #[test]
-    fn keeps_one_worker_free_of_demoted_jobs() {
-        let mut queue = JobQueue::new(2);
-        push_proofs(&mut queue, 1..=4, Priority::Demoted, MAX_PROOF_BATCH_LENGTH);
-        assert_eq!(start_batch(&mut queue), Some((JobClass::DemotedProof, vec![1])));
-        assert!(!queue.has_batch());
-        push_proofs(&mut queue, [5], Priority::Receipt, 1);
-        assert_eq!(start_batch(&mut queue), Some((JobClass::ShortBatch, vec![5])));
+    fn keeps_one_worker_free_of_confirmations() {
+        let (mut queue, (confirmations, record)) = (JobQueue::new(2), add_candidates(4, &[40; 4]));
+        queue.confirmations = confirmations;
+        queue.confirmations.require_rewards(&record);
+        assert_eq!(start_batch(&mut queue).unwrap().0, JobClass::Reward);
+        assert!(!queue.has_batch() && queue.confirmations.count_queued_rewards() > 0);
+        push_proofs(&mut queue, [5], Priority::Demoted, 1);
+        assert_eq!(start_batch(&mut queue), Some((JobClass::DemotedProof, vec![5])));
     }
 }
