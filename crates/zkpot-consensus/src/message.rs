@@ -47,7 +47,12 @@ impl TrafficClass {
 }
 
 /// A message between two validators.
+///
+/// The missing discriminants, here and in [`RoundMessage`], are reserved: a peer of wire version 3 may
+/// still send such messages, which the host drops because they do not decode.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum Message {
     /// The sender is alive.
@@ -66,13 +71,16 @@ pub enum Message {
     RecoveryRequest(RecoveryRequest),
     /// A signed answer. A recipient other than the requester relays it.
     RecoveryAnswer(Box<RecoveryAnswer>, Signature),
+    /// How many milliseconds the sender's writes take. It follows each heartbeat while that is
+    /// noticeable, and once more when it no longer is.
+    WriteLatency(u32) = 9,
 }
 
 impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Round(_, RoundMessage::Announcement(_)) => 4,
+            Self::Round(_, RoundMessage::Announcement(_)) | Self::WriteLatency(_) => 4,
             _ => WIRE_VERSION,
         }
     }
@@ -82,6 +90,7 @@ impl Message {
         match self {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
+            | Self::WriteLatency(_)
             | Self::RecordRequest(_)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,
@@ -125,9 +134,6 @@ impl Heartbeat {
 }
 
 /// A message about one open round.
-///
-/// The missing discriminants are reserved: a peer of wire version 3 may still send such messages,
-/// which the host drops because they do not decode.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]

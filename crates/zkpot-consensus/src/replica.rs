@@ -250,6 +250,9 @@ impl Replica {
             Message::Round(..) | Message::Transactions(..) => {
                 unreachable!("the checker converts these messages")
             }
+            Message::WriteLatency(latency_ms) => {
+                context.peers.set_write_latency(peer, Duration::from_millis(latency_ms.into()));
+            }
             Message::RecordRequest(first_round) => {
                 self.start_read(peer, Query::Records { peer, first_round });
             }
