@@ -10,9 +10,8 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, WriteHalf};
 use tokio_rustls::TlsAcceptor;
 use zkpot_api::{BenchmarkRelease, ErrorCode};
-use zkpot_client::admission::SubmissionMachine;
-use zkpot_client::{Answer, ByteStream, Client, Connector, Endpoint, RequestError, SubmitOptions};
-use zkpot_ledger::testing::{TestConsortium, derive_key, describe_validator};
+use zkpot_client::{ByteStream, Connector, Endpoint, RequestError};
+use zkpot_ledger::testing::{derive_key, describe_validator};
 use zkpot_ledger::{BenchmarkDigest, SecretKey, Validator};
 use zkpot_tls::{ClientPolicy, Identity, create_server_config};
 
@@ -134,32 +133,6 @@ async fn sends_the_end_of_the_handshake_and_the_first_request_in_one_write() {
     let write_lengths = write_lengths.lock().unwrap();
     let [client_hello, first, second] = write_lengths[..] else { panic!("{write_lengths:?}") };
     assert!(client_hello < 1_448 && second < first && first <= 10 * 1_448, "{write_lengths:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_submission_uses_the_open_connection_and_probes_it_only_after_two_seconds() {
-    for (proof_seconds, expects_probe) in [(1, false), (3, true)] {
-        let server =
-            ScriptedServer { responses: vec![EMPTY_RESPONSE; 2], ..ScriptedServer::default() };
-        let (write_lengths, consortium) =
-            (Arc::clone(&server.write_lengths), TestConsortium::new(1, 1, 1));
-        let key = &consortium.bank_keys[0];
-        let client =
-            Client::new(consortium.build_genesis(), Some(key)).with_connector(Arc::new(server));
-        let options = SubmitOptions::default();
-        client.open_connections(1, &options);
-        tokio::time::sleep(Duration::from_secs(proof_seconds)).await;
-        assert_eq!(write_lengths.lock().unwrap().drain(..).count(), 2, "the handshake's writes");
-
-        let transaction = consortium.sign_submission(0, 1, 90, vec![0; BODY_LENGTH].into());
-        let is_answered = |machine: &SubmissionMachine| {
-            machine.get_attempts().iter().any(|attempt| attempt.answer != Answer::Cancelled)
-        };
-        client.submit_until(key, &transaction, &options, is_answered).await.unwrap();
-        let write_lengths = write_lengths.lock().unwrap();
-        let attempt_index = write_lengths.iter().position(|length| *length > BODY_LENGTH);
-        assert_eq!(attempt_index, Some(usize::from(expects_probe)), "{write_lengths:?}");
-    }
 }
 
 #[tokio::test(start_paused = true)]

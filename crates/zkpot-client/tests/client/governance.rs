@@ -213,7 +213,7 @@ fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
 async fn a_client_stops_waiting_for_a_round_whose_rules_it_lacks() {
     let cluster = MockCluster::start(4).await;
     let operators = &cluster.get_consortium().validator_keys;
-    let edits = vec![Edit::SetRulesVersion(3)];
+    let edits = vec![Edit::SetRulesVersion(zkpot_ledger::NEWEST_RULES_VERSION + 1)];
     let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
     cluster.lock_ledger().append_round(&[change]);
     let message = cluster.create_client().wait_for_round(3).await.unwrap_err().to_string();

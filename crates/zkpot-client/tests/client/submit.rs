@@ -1,13 +1,14 @@
 //! Submissions over HTTP, and their durability. Timing is tested in virtual time, in
-//! `src/admission/tests`.
+//! `zkpot-submission`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_api::{AdmissionProof, ErrorCode};
-use zkpot_client::admission::SubmissionMachine;
-use zkpot_client::{SubmitError, SubmitOptions, SubmitOutcome, SubmitReport, TransactionKind};
+use zkpot_client::{
+    SubmissionMachine, SubmitOptions, SubmitOutcome, SubmitReport, TransactionKind,
+};
 use zkpot_ledger::{DirectRequest, Edit, Transaction};
 
 use crate::mock::Behaviour::*;
@@ -18,13 +19,8 @@ fn create_submission(cluster: &MockCluster) -> Transaction {
 }
 
 /// Returns options without retries.
-fn create_options(allowed_gateways: &[u16]) -> SubmitOptions {
-    SubmitOptions {
-        allowed_gateways: allowed_gateways.to_vec(),
-        retry_timeout: Some(Duration::ZERO),
-        timeout: Some(Duration::from_secs(2)),
-        ..SubmitOptions::default()
-    }
+fn create_options() -> SubmitOptions {
+    SubmitOptions { retry_timeout: Some(Duration::ZERO), timeout: Some(Duration::from_secs(2)) }
 }
 
 async fn wait_for_requests(cluster: &MockCluster, count: usize) {
@@ -41,7 +37,13 @@ fn list_certificate_recipients(cluster: &MockCluster) -> BTreeSet<usize> {
     admissions.map(|(index, _)| *index).collect()
 }
 
-async fn submit(cluster: &MockCluster, options: &SubmitOptions) -> SubmitReport {
+#[track_caller]
+fn get_refusal_code(report: &SubmitReport) -> ErrorCode {
+    let SubmitOutcome::Refused(error) = &report.outcome else { panic!("{report:?}") };
+    error.code
+}
+
+async fn submit_transaction(cluster: &MockCluster, options: &SubmitOptions) -> SubmitReport {
     let key = &cluster.get_consortium().bank_keys[0];
     cluster.create_client().submit(key, &create_submission(cluster), options).await.unwrap()
 }
@@ -52,8 +54,8 @@ async fn abandons_an_oversized_answer_or_list_of_configurations() {
         let cluster = MockCluster::start(1).await;
         // The paused validators keep the submission waiting for this one.
         cluster.set_behaviours(&[behaviour, Paused, Paused, Paused, Paused, Paused, Paused]);
-        let report = submit(&cluster, &create_options(&[])).await;
-        assert_eq!(report.outcome, SubmitOutcome::Unknown { refusal: None });
+        let report = submit_transaction(&cluster, &create_options()).await;
+        assert_eq!(get_refusal_code(&report), ErrorCode::NoQuorum);
         // The sockets buffer several MiB that the client does not read.
         let padding_length = cluster.lock_ledger().padding_length;
         assert!(
@@ -69,11 +71,8 @@ async fn is_saved_despite_two_faulty_validators() {
     let liar = Refusing(ErrorCode::InvalidProof);
     for behaviour in [Paused, Swallowing, Forging, Substituting, Flooding, Padding, liar] {
         cluster.set_behaviours(&[behaviour; 2]);
-        for allowed_gateways in [vec![], vec![0, 1, 2]] {
-            let options = SubmitOptions { allowed_gateways, ..SubmitOptions::default() };
-            let report = submit(&cluster, &options).await;
-            assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{behaviour:?}: {report:?}");
-        }
+        let report = submit_transaction(&cluster, &SubmitOptions::default()).await;
+        assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{behaviour:?}: {report:?}");
     }
 }
 
@@ -92,7 +91,7 @@ async fn a_stale_client_follows_the_configuration_of_a_vote_or_a_refusal() {
         let report = client.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
         assert_eq!(matches!(report.outcome, SubmitOutcome::Saved(_)), behaviour == Honest);
         assert_eq!(client.get_configuration(3).activation_round, 3);
-        assert!(report.attempts.len() <= 7, "{report:?}");
+        assert!(report.requests.len() <= 7, "{report:?}");
     }
 }
 
@@ -112,17 +111,21 @@ async fn a_submission_that_stops_at_the_certificate_sends_it_to_nobody() {
 }
 
 #[tokio::test]
-async fn reports_unknown_if_one_attempt_has_no_valid_answer() {
-    let cluster = MockCluster::start(1).await;
-    for behaviour in [Swallowing, Forging, Substituting, Refusing(ErrorCode::OutcomeUnknown)] {
-        cluster.set_behaviours(&[behaviour, Refusing(ErrorCode::Late)]);
-        let SubmitOutcome::Unknown { refusal } =
-            submit(&cluster, &create_options(&[0, 1])).await.outcome
-        else {
-            panic!("{behaviour:?} must leave the outcome unknown");
-        };
-        assert_eq!(refusal.unwrap().code, ErrorCode::Late);
-    }
+async fn a_request_without_a_refusal_leaves_the_outcome_unknown_only_under_rules_version_2() {
+    let late = Refusing(ErrorCode::Late);
+    let check_outcome = async |(rules_version, behaviour)| {
+        let cluster =
+            MockCluster::start_with(1, |c| c.settings.rules_version = rules_version).await;
+        cluster.set_behaviours(&[behaviour, late, late, late, late, late, late]);
+        match (rules_version, submit_transaction(&cluster, &create_options()).await.outcome) {
+            (2, SubmitOutcome::Unknown { refusal: Some(error) })
+            | (3, SubmitOutcome::Refused(error)) => assert_eq!(error.code, ErrorCode::Late),
+            (_, outcome) => panic!("{behaviour:?} under version {rules_version}: {outcome:?}"),
+        }
+    };
+    let behaviours = [Swallowing, Forging, Substituting, Refusing(ErrorCode::OutcomeUnknown)];
+    let cases = behaviours.into_iter().flat_map(|behaviour| [(2, behaviour), (3, behaviour)]);
+    futures::future::join_all(cases.map(check_outcome)).await;
 }
 
 #[tokio::test]
@@ -130,61 +133,55 @@ async fn reports_the_refusal_of_the_majority_as_printable_text() {
     let cluster = MockCluster::start(1).await;
     let [lie, truth] = [ErrorCode::UnknownBank, ErrorCode::InvalidProof].map(Refusing);
     cluster.set_behaviours(&[lie, truth, truth, truth, truth, truth, truth]);
-    let report = submit(&cluster, &create_options(&[])).await;
+    let report = submit_transaction(&cluster, &create_options()).await;
     let SubmitOutcome::Refused(error) = &report.outcome else { panic!("{report:?}") };
     assert_eq!((error.code, error.message.as_str()), (ErrorCode::InvalidProof, "mock [2J"));
-    assert!(report.attempts.len() >= 3, "{report:?}");
+    assert!(report.requests.len() >= 3, "{report:?}");
 }
 
 #[tokio::test]
 async fn retries_a_transient_refusal() {
     let cluster = MockCluster::start(1).await;
-    cluster.set_behaviours(&[Refusing(ErrorCode::Overloaded)]);
+    cluster.set_behaviours(&[Refusing(ErrorCode::Overloaded); 7]);
     let recover = async {
-        wait_for_requests(&cluster, 2).await;
+        wait_for_requests(&cluster, 14).await;
         cluster.set_behaviours(&[]);
     };
-    let options = SubmitOptions { allowed_gateways: vec![0], ..SubmitOptions::default() };
-    let (report, ()) = tokio::join!(submit(&cluster, &options), recover);
+    let options = SubmitOptions::default();
+    let (report, ()) = tokio::join!(submit_transaction(&cluster, &options), recover);
     assert!(
-        matches!(report.outcome, SubmitOutcome::Saved(_)) && report.attempts.len() > 2,
+        matches!(report.outcome, SubmitOutcome::Saved(_)) && report.requests.len() > 14,
         "{report:?}"
     );
 }
 
 #[tokio::test]
-async fn a_failed_connect_is_no_attempt() {
+async fn a_call_that_reaches_no_validator_leaves_no_unanswered_attempt() {
     // A bound socket that does not listen refuses connections, and keeps its port from others.
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let api_url = format!("http://{}", socket.local_addr().unwrap());
-    let cluster = MockCluster::start_with(1, |c| c.settings.validators[0].api_url = api_url).await;
-    let report = submit(&cluster, &create_options(&[0])).await;
-    assert!(matches!(report.outcome, SubmitOutcome::Unreachable(_)) && report.attempts.is_empty());
-    cluster.set_behaviours(&[Honest, Refusing(ErrorCode::Late)]);
-    assert!(matches!(
-        submit(&cluster, &create_options(&[0, 1])).await.outcome,
-        SubmitOutcome::Refused(_)
-    ));
+    let cluster = MockCluster::start_with(1, |consortium| {
+        for (index, validator) in consortium.settings.validators.iter_mut().enumerate() {
+            validator.api_url = format!("http://{}/{index}", socket.local_addr().unwrap());
+        }
+    })
+    .await;
+    let (directory, transaction) = (tempfile::tempdir().unwrap(), create_submission(&cluster));
+    let session = cluster.open_session(&directory);
+    let outcome = session.get_send_log().send_transaction(&transaction, &create_options()).await;
+    assert!(matches!(outcome, Ok(SubmitOutcome::Unreachable(_))), "{outcome:?}");
+    assert!(!session.get_send_log().is_unanswered(transaction.get_header()).unwrap());
 }
 
 #[tokio::test]
-async fn rejects_a_gateway_index_out_of_range() {
-    let cluster = MockCluster::start(1).await;
-    let (key, transaction) = (&cluster.get_consortium().bank_keys[0], create_submission(&cluster));
-    let result = cluster.create_client().submit(key, &transaction, &create_options(&[7])).await;
-    assert_eq!(result, Err(SubmitError::UnknownGateway { index: 7, validator_count: 7 }));
-}
-
-#[tokio::test]
-async fn stores_the_transaction_and_then_needs_no_gateway_for_its_receipt() {
+async fn stores_the_transaction_and_then_needs_no_validator_for_its_receipt() {
     let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
-    let (transaction, options) = (create_submission(&cluster), create_options(&[0]));
+    let (transaction, options) = (create_submission(&cluster), create_options());
     let session = cluster.open_session(&directory);
     let outcome = session.get_send_log().send_transaction(&transaction, &options).await.unwrap();
     assert!(matches!(outcome, SubmitOutcome::Saved(_)));
 
-    cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
+    cluster.set_behaviours(&[Refusing(ErrorCode::Late); 7]);
     let session = cluster.open_session(&directory);
     let stored = session.get_send_log().list_transactions(TransactionKind::Submission, 1).unwrap();
     assert_eq!(stored, [transaction]);
@@ -198,17 +195,17 @@ async fn stores_the_transaction_and_then_needs_no_gateway_for_its_receipt() {
 async fn only_the_final_record_settles_an_attempt_of_an_earlier_process() {
     for is_recorded in [true, false] {
         let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
-        let (transaction, options) = (create_submission(&cluster), create_options(&[0]));
+        let (transaction, options) = (create_submission(&cluster), create_options());
         let send = async || {
             let session = cluster.open_session(&directory);
             session.get_send_log().send_transaction(&transaction, &options).await.unwrap()
         };
-        cluster.set_behaviours(&[Swallowing]);
+        cluster.set_behaviours(&[Swallowing; 7]);
         tokio::select! {
             _ = send() => {}
             () = wait_for_requests(&cluster, 1) => {}
         }
-        cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
+        cluster.set_behaviours(&[Refusing(ErrorCode::Late); 7]);
         assert!(matches!(send().await, SubmitOutcome::Unknown { refusal: Some(_) }));
 
         cluster
@@ -222,15 +219,4 @@ async fn only_the_final_record_settles_an_attempt_of_an_earlier_process() {
             outcome => panic!("is_recorded is {is_recorded}, but the outcome is {outcome:?}"),
         }
     }
-}
-
-#[tokio::test]
-async fn a_call_that_sent_nothing_leaves_no_unanswered_attempt() {
-    let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
-    let (session, transaction) = (cluster.open_session(&directory), create_submission(&cluster));
-    session.get_send_log().send_transaction(&transaction, &create_options(&[7])).await.unwrap_err();
-    cluster.set_behaviours(&[Refusing(ErrorCode::Late)]);
-    let outcome =
-        session.get_send_log().send_transaction(&transaction, &create_options(&[0])).await;
-    assert!(matches!(outcome, Ok(SubmitOutcome::Refused(_))), "{outcome:?}");
 }

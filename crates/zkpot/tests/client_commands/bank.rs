@@ -147,7 +147,7 @@ fn is_saved_despite_a_paused_validator_and_explains_an_outage() {
         })
     });
     cluster.wait_for_next_round();
-    let command = format!("submit {} --model model-1 --gateway 2 --gateway 3", select_bank(1));
+    let command = format!("submit {} --model model-1", select_bank(1));
     let refused = cluster.run_command(command).unwrap_err();
     assert_eq!(
         (&refused["outcome"], &refused["error_code"]),

@@ -5,7 +5,7 @@ use zkpot_ledger::{Body, Round, SecretKey, Transaction};
 
 use crate::cluster::{Cluster, Workspace, find_entry, run_concurrently, select_bank};
 
-/// Long enough for a gateway to suspect its paused peers within one round.
+/// Long enough for a validator to suspect its paused peers within one round.
 const LONG_ROUND_MS: u64 = 12_000;
 
 fn prove_model(cluster: &Cluster, bank_index: usize, round: Round) -> Transaction {
@@ -68,8 +68,7 @@ fn a_submission_refused_by_the_minority_is_absent_after_the_heal() {
     cluster.wait_until_open(round);
     (3..7).for_each(|index| cluster.devnet.supervisor.pause_validator(index).unwrap());
 
-    let gateways = "--gateway 0 --gateway 1 --gateway 2 --retry-seconds 1";
-    let refused = cluster.run_command(format!("{command} {gateways}")).unwrap_err();
+    let refused = cluster.run_command(format!("{command} --retry-seconds 1")).unwrap_err();
     assert_eq!(refused["outcome"], "refused");
     assert_eq!(refused["error_code"], "no_quorum");
 

@@ -60,7 +60,8 @@ fn submit_ends_a_second_after_its_retry_time() {
     workspace.run_command(command).unwrap();
     let start_time = Instant::now();
     let command = "submit --config bank.toml --submission submission --retry-seconds 4";
-    assert_eq!(workspace.get_failure(command), "outcome_unknown");
+    // Only the bank could make a certificate, so the outcome is known without any answer.
+    assert_eq!(workspace.get_failure(command), "no_quorum");
     let duration = start_time.elapsed();
     assert!((Duration::from_secs(5)..Duration::from_secs(10)).contains(&duration), "{duration:?}");
 }

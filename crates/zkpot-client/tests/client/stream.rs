@@ -1,0 +1,137 @@
+//! The lasting connections to four validators, in memory and in virtual time.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep};
+use zkpot_api::ClientFrame;
+use zkpot_client::{ByteStream, Client, Connector, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{Committee, Ed25519, Timing, Validator};
+
+use crate::mock::ROUND_DURATION_MS;
+use crate::stream_server::StreamServer;
+
+const VALIDATOR_COUNT: usize = 4;
+
+#[derive(Debug)]
+struct ServerConnection {
+    start_time: Instant,
+    task: AbortHandle,
+    frames: Vec<ClientFrame>,
+    /// Whether a middlebox drops everything on it.
+    is_silent: bool,
+}
+
+#[derive(Debug)]
+struct Network {
+    consortium: TestConsortium,
+    committee: Committee,
+    connections: Arc<Mutex<Vec<ServerConnection>>>,
+}
+
+impl Connector for Network {
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        _: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        let validator_index = self.committee.find_index(&validator.public_key).unwrap();
+        let key = &self.consortium.validator_keys[usize::from(validator_index)];
+        let (client_end, server_end) = tokio::io::duplex(1 << 20);
+        let (mut connections, shared) = (self.lock_connections(), Arc::clone(&self.connections));
+        let index = connections.len();
+        let record_frame = move |frame: &ClientFrame| {
+            let connection = &mut shared.lock().unwrap()[index];
+            connection.frames.push(frame.clone());
+            !connection.is_silent
+        };
+        let server = StreamServer::new(&self.committee, key);
+        let task = tokio::spawn(server.serve_connection(server_end, record_frame)).abort_handle();
+        let (start_time, frames) = (Instant::now(), Vec::new());
+        connections.push(ServerConnection { start_time, task, frames, is_silent: false });
+        Box::pin(async { Ok(Box::new(client_end) as Box<dyn ByteStream>) })
+    }
+}
+
+impl Network {
+    /// Returns the network, and a client that has been connected for a second.
+    async fn connect_client() -> (Arc<Self>, Client) {
+        let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
+        consortium.settings.timing =
+            Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
+        let client = Client::new(consortium.build_genesis(), Some(&consortium.bank_keys[0]));
+        let committee = Committee::new(1, consortium.build_genesis(), &Ed25519);
+        let network = Arc::new(Self { consortium, committee, connections: Arc::default() });
+        let client = client.with_connector(network.clone());
+        client.open_connections(1);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(network.lock_connections().len(), VALIDATOR_COUNT);
+        (network, client)
+    }
+
+    fn lock_connections(&self) -> MutexGuard<'_, Vec<ServerConnection>> {
+        self.connections.lock().unwrap()
+    }
+
+    /// Returns the time until the receipt.
+    async fn submit_score(&self, client: &Client, score: u32) -> Duration {
+        let transaction = self.consortium.sign_submission(0, 1, score, vec![0; 12_500].into());
+        let (key, options) = (&self.consortium.bank_keys[0], SubmitOptions::default());
+        let report = client.submit(key, &transaction, &options).await.unwrap();
+        assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
+        client.wait_for_deliveries().await;
+        report.end_time
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_connection_lasts_until_the_client_is_dropped() {
+    let (network, client) = Network::connect_client().await;
+    for score in [1, 2] {
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(network.submit_score(&client, score).await, Duration::ZERO);
+    }
+    drop(client);
+    sleep(Duration::from_secs(60)).await;
+    let connections = network.lock_connections();
+    assert_eq!(connections.len(), VALIDATOR_COUNT);
+    for ServerConnection { task, frames, .. } in connections.iter() {
+        let ping_count = frames.iter().filter(|frame| **frame == ClientFrame::Ping).count();
+        assert!(task.is_finished() && (18..=40).contains(&ping_count), "{ping_count} pings");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_connection_is_replaced_at_a_random_time() {
+    let (network, _client) = Network::connect_client().await;
+    let close_time = Instant::now();
+    network.lock_connections().iter().for_each(|connection| connection.task.abort());
+    sleep(Duration::from_secs(21)).await;
+    let connections = &network.lock_connections()[VALIDATOR_COUNT..];
+    let delays: Vec<_> = connections.iter().map(|c| c.start_time - close_time).collect();
+    let [first, _, _, last] = delays[..] else { panic!("{delays:?}") };
+    assert!(Duration::from_secs(1) <= first && first < last, "{delays:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_replaces_a_closed_connection_at_once() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections().iter().for_each(|connection| connection.task.abort());
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(network.submit_score(&client, 1).await, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_connection_is_replaced_after_a_ping_or_a_request() {
+    for (idle_seconds, expected_connection_count, expected_seconds) in [(61, 8, 0), (0, 4, 10)] {
+        let (network, client) = Network::connect_client().await;
+        network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+        sleep(Duration::from_secs(idle_seconds)).await;
+        assert_eq!(network.lock_connections().len(), expected_connection_count);
+        assert_eq!(network.submit_score(&client, 1).await.as_secs(), expected_seconds);
+    }
+}

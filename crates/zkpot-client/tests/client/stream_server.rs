@@ -1,0 +1,65 @@
+//! A validator's end of a stream, which signs every request at once.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
+use zkpot_api::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
+use zkpot_client::ByteStream;
+use zkpot_ledger::claims::Ack;
+use zkpot_ledger::{Committee, DirectRequest, DirectResponse, Progress, SecretKey};
+use zkpot_tls::{ClientPolicy, Identity, create_server_config};
+
+#[derive(Clone, Debug)]
+pub struct StreamServer(Arc<(Committee, SecretKey, Arc<zkpot_tls::rustls::ServerConfig>)>);
+
+impl StreamServer {
+    pub fn new(committee: &Committee, key: &SecretKey) -> Self {
+        let identity = Identity::from_seed(key.expose_seed());
+        let mut config = create_server_config(&identity, ClientPolicy::Optional);
+        config.alpn_protocols = vec![STREAM_PROTOCOL.to_vec()];
+        Self(Arc::new((committee.clone(), key.clone(), Arc::new(config))))
+    }
+
+    /// Answers the frames that `should_answer` accepts, until the connection ends.
+    pub async fn serve_connection(
+        self,
+        socket: impl ByteStream,
+        mut should_answer: impl FnMut(&ClientFrame) -> bool,
+    ) -> io::Result<()> {
+        let (committee, key, config) = &*self.0;
+        let mut socket = TlsAcceptor::from(Arc::clone(config)).accept(socket).await?;
+        loop {
+            let mut bytes = vec![0; socket.read_u32_le().await? as usize];
+            socket.read_exact(&mut bytes).await?;
+            let answer = match Some(borsh::from_slice(&bytes)?).filter(&mut should_answer) {
+                Some(ClientFrame::Request(number, request)) => {
+                    let progress = sign_request(committee, key, &request);
+                    ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
+                }
+                Some(ClientFrame::Ping) => {
+                    ServerFrame::Configuration(committee.get_configuration_hash())
+                }
+                Some(ClientFrame::Notice(_)) | None => continue,
+            };
+            socket.write_all(&borsh::to_vec(&borsh::to_vec(&answer)?)?).await?;
+        }
+    }
+}
+
+fn sign_request(committee: &Committee, key: &SecretKey, request: &DirectRequest) -> Progress {
+    let configuration_hash = committee.get_configuration_hash();
+    match request {
+        DirectRequest::Vote(request) => {
+            let vote = committee.sign_claim(key, request.compute_attempt().compute_claim());
+            Progress::Vote { configuration_hash, vote: vote.unwrap().into_inner() }
+        }
+        DirectRequest::Admission(_) => {
+            let ack =
+                committee.sign_claim(key, Ack { transaction_id: request.get_transaction_id() });
+            Progress::Ack { configuration_hash, ack: ack.unwrap().into_inner() }
+        }
+        DirectRequest::Intent(_) | DirectRequest::Poll(_) => Progress::Pending,
+    }
+}

@@ -1,0 +1,159 @@
+//! Submissions that must be saved, and how soon.
+
+use std::time::Duration;
+
+use zkpot_api::{AdmissionProof, ErrorCode};
+use zkpot_ledger::testing::{derive_key, describe_validator};
+use zkpot_ledger::{Committee, DirectRequest, Ed25519, Intent, VOTE_TIMEOUT};
+use zkpot_submission::SubmitOutcome;
+
+use crate::faults::*;
+use crate::network::*;
+
+/// Checks the receipt, and returns when it was complete.
+#[track_caller]
+fn check_receipt(network: &Network, run: &Run) -> Duration {
+    let SubmitOutcome::Saved(AdmissionProof::Receipt(receipt)) = &run.outcome else {
+        panic!("{:?}", run.outcome)
+    };
+    let certificate = network.committee.verify_certificate(receipt.certificate.clone()).unwrap();
+    assert_eq!(certificate.claim.transaction_id, network.transaction.get_header().compute_id());
+    run.outcome_time
+}
+
+#[test]
+fn sends_each_validator_one_vote_request_and_the_certificate() {
+    for rules_version in [2, 3] {
+        let run = Network::new(rules_version).run_submission(|call| call.answer_correctly());
+        assert_eq!([is_vote_request, is_admission].map(|kind| run.count_requests(kind)), [31, 31]);
+        assert_eq!((run.requests.len(), run.exit_time), (2 * 31, 4 * ROUND_TRIP));
+        let has_token =
+            |r: &DirectRequest| matches!(r, DirectRequest::Vote(r) if r.token.is_some());
+        assert_eq!(run.count_requests(has_token), if rules_version == 2 { 31 } else { 0 });
+    }
+}
+
+#[test]
+fn ten_faulty_validators_do_not_delay_the_receipt() {
+    let network = Network::new(3);
+    for (name, faulty) in FAULTY_BEHAVIOURS {
+        let run = network.run_submission(combine_behaviours(10, faulty, |c| c.answer_correctly()));
+        assert_eq!(check_receipt(&network, &run), 4 * ROUND_TRIP, "{name}");
+        assert!(run.exit_time <= 8 * ROUND_TRIP, "{name}: {:?}", run.exit_time);
+        assert!(run.count_requests(is_vote_request) <= 31 + run.count_requests(has_witnesses));
+    }
+}
+
+#[test]
+fn the_receipt_waits_for_the_eleventh_verdict() {
+    let (network, step) = (Network::new(3), Duration::from_millis(100));
+    let run =
+        network.run_submission(|call| call.vote_before_verdict(step * (call.index as u32 + 1)));
+    assert_eq!(check_receipt(&network, &run), 4 * ROUND_TRIP + 11 * step);
+}
+
+#[test]
+fn renews_the_votes_during_a_backlog_at_one_of_21_validators() {
+    let (network, backlog) = (Network { remaining_ms: 1_000, ..Network::new(3) }, 3 * VOTE_TIMEOUT);
+    let run = network.run_submission(|call| match call.index {
+        0..10 => refuse_connection(),
+        30 => call
+            .answer_with(delay_events(backlog.saturating_sub(call.time), call.answer_correctly())),
+        _ => call.answer_correctly(),
+    });
+    assert_eq!(check_receipt(&network, &run), backlog + 2 * ROUND_TRIP);
+    let requests: Vec<_> = run.requests.iter().filter(|(_, index, _)| *index == 10).collect();
+    assert!(requests.windows(2).all(|pair| pair[1].0 - pair[0].0 < VOTE_TIMEOUT / 2));
+    for (_, _, request) in &requests[1..requests.len() - 1] {
+        assert!(matches!(request, DirectRequest::Intent(signed) if signed.intent == Intent::Renew));
+    }
+}
+
+#[test]
+fn does_not_wait_after_the_receipt_for_validators_that_hold_nothing() {
+    let answer = combine_behaviours(10, |_| Vec::new(), |call| call.answer_correctly());
+    let run = Network::new(3).run_submission(answer);
+    assert_eq!((run.count_requests(is_vote_request), run.exit_time), (21, 4 * ROUND_TRIP));
+}
+
+#[test]
+fn witnesses_convince_ten_fast_clocks_in_one_round_trip() {
+    let network = Network { remaining_ms: 1_000, ..Network::new(3) };
+    for (name, faulty) in FAULTY_BEHAVIOURS {
+        let run = network.run_submission(|call| match call.index {
+            0..10 => faulty(call),
+            10..20 => call.require_witnesses(),
+            _ => call.answer_correctly(),
+        });
+        assert!(check_receipt(&network, &run) <= 5 * ROUND_TRIP, "{name}");
+    }
+}
+
+#[test]
+fn waits_for_handshakes_that_were_queued_before_the_deadline() {
+    let (network, backlog) = (Network { remaining_ms: 1_000, ..Network::new(3) }, 3 * VOTE_TIMEOUT);
+    let run = network.run_submission(|call| match call.request {
+        None => delay_events(backlog, call.answer_correctly()),
+        Some(_) => call.answer_correctly(),
+    });
+    assert_eq!(check_receipt(&network, &run), backlog + 4 * ROUND_TRIP);
+}
+
+#[test]
+fn the_certificate_of_an_earlier_attempt_yields_a_receipt_after_the_deadline() {
+    let network = Network { remaining_ms: -1, ..Network::new(3) };
+    let run = network.run_submission(|call| match call.request {
+        Some(DirectRequest::Vote(_)) if call.index >= 20 => {
+            return_certificate(call, compute_id(call), compute_id(call))
+        }
+        _ => call.require_witnesses(),
+    });
+    assert_eq!(check_receipt(&network, &run), 4 * ROUND_TRIP);
+}
+
+#[test]
+fn retries_until_just_before_the_deadline() {
+    let network = Network::new(3);
+    let run = network.run_submission(|call| match call.time.as_millis() {
+        ..29_600 => call.return_error(ErrorCode::Overloaded),
+        29_600..30_000 => call.answer_correctly(),
+        _ => call.require_witnesses(),
+    });
+    check_receipt(&network, &run);
+    assert!(run.count_requests(is_vote_request) < 25 * 31, "{}", run.requests.len());
+}
+
+#[test]
+fn repeats_requests_whose_connections_are_dead() {
+    let network = Network::new(3);
+    let run = network.run_submission(|call| match call.time.as_secs() {
+        0 => call.answer_with(Vec::new()),
+        _ => call.answer_correctly(),
+    });
+    assert_eq!(check_receipt(&network, &run).as_secs(), 10);
+}
+
+#[test]
+fn a_stale_sender_keeps_its_requests_when_it_learns_the_committee() {
+    let mut network = Network::new(3);
+    let mut stale = network.consortium.clone();
+    stale.settings.validators[30] = describe_validator(30, &derive_key(2, "validator", 0));
+    stale.settings.validators.reverse();
+    network.stale_committee = Some(Committee::new(1, stale.build_genesis(), &Ed25519));
+    let run = network.run_submission(|call| call.answer_correctly());
+    assert_eq!(check_receipt(&network, &run), 4 * ROUND_TRIP);
+    assert_eq!(run.count_requests(is_vote_request), 30);
+}
+
+#[test]
+fn false_signatures_do_not_keep_a_reset_connection_from_being_retried() {
+    let (network, mut is_reset) = (Network::new(3), false);
+    let run = network.run_submission(|call| match call.index {
+        0..10 => forge_vote(call),
+        30 if call.request.is_some() && !std::mem::replace(&mut is_reset, true) => {
+            reset_connection()
+        }
+        _ => call.answer_correctly(),
+    });
+    assert!(check_receipt(&network, &run) < 10 * ROUND_TRIP, "{:?}", run.outcome_time);
+}

@@ -1,0 +1,160 @@
+//! Submissions that get no receipt, and what they report.
+
+use std::time::Duration;
+
+use zkpot_api::ErrorCode;
+use zkpot_ledger::{DirectRequest, Intent};
+
+use crate::faults::*;
+use crate::network::*;
+
+fn is_withdrawal(request: &DirectRequest) -> bool {
+    matches!(request, DirectRequest::Intent(signed) if signed.intent == Intent::Withdraw)
+}
+
+#[test]
+fn ten_faulty_validators_neither_delay_nor_change_a_refusal() {
+    let absence_time = Some(Duration::from_millis(500));
+    for (rules_version, (name, faulty)) in FAULTY_BEHAVIOURS.iter().flat_map(|b| [(2, *b), (3, *b)])
+    {
+        let refuse = |code| combine_behaviours(10, faulty, move |call| call.return_error(code));
+        let run = Network::new(rules_version).run_submission(refuse(ErrorCode::WrongBenchmark));
+        let expected = ("wrong_benchmark", 3 * ROUND_TRIP);
+        assert_eq!((run.get_outcome_name(), run.outcome_time), expected, "{name}");
+
+        let network = Network { remaining_ms: -1, absence_time, ..Network::new(rules_version) };
+        let run = network.run_submission(refuse(ErrorCode::Late));
+        assert_eq!(run.get_outcome_name(), "late", "{name}");
+        let max_time = if rules_version == 2 { absence_time } else { Some(3 * ROUND_TRIP) };
+        assert!(Some(run.outcome_time) <= max_time, "{name}: {:?}", run.outcome_time);
+    }
+}
+
+#[test]
+fn ten_votes_are_withdrawn_and_never_disclosed() {
+    let absence_time = Some(Duration::from_secs(1));
+    let network = Network { remaining_ms: 200, absence_time, ..Network::new(3) };
+    let run = network.run_submission(|call| match call.index {
+        0..10 => call.answer_correctly(),
+        10..20 => Vec::new(),
+        _ => call.require_witnesses(),
+    });
+    assert_eq!((run.get_outcome_name(), run.count_requests(has_witnesses)), ("late", 0));
+    let withdrawals = run.requests.iter().filter(|(_, _, request)| is_withdrawal(request));
+    assert_eq!(Vec::from_iter(withdrawals.map(|(time, ..)| *time)), [3 * ROUND_TRIP; 10]);
+}
+
+#[test]
+fn only_the_record_refuses_a_submission_whose_votes_were_disclosed() {
+    for (absence_time, expected) in [(None, "unknown"), (Some(Duration::from_secs(3)), "late")] {
+        let network = Network { remaining_ms: 200, absence_time, ..Network::new(3) };
+        let refuse = |call: &Call| call.return_error(ErrorCode::Late);
+        let run = network.run_submission(combine_behaviours(11, |c| c.answer_correctly(), refuse));
+        assert_eq!(run.get_outcome_name(), expected);
+        assert!(run.count_requests(has_witnesses) > 0 && Some(run.outcome_time) >= absence_time);
+    }
+}
+
+#[test]
+fn a_certificate_rules_out_a_refusal() {
+    for code in [ErrorCode::Late, ErrorCode::InvalidSignature, ErrorCode::UnknownBank] {
+        let run = Network::new(3).run_submission(|call| match call.request {
+            Some(DirectRequest::Vote(_)) => call.answer_correctly(),
+            _ => call.return_error(code),
+        });
+        assert_eq!(run.get_outcome_name(), "unknown");
+    }
+}
+
+/// A validator of release 0.2 forwards what it has accepted.
+#[test]
+fn under_rules_version_2_neither_the_deadline_nor_the_loss_of_access_refuses_an_accepted_request() {
+    let network = Network { remaining_ms: 400, ..Network::new(2) };
+    for code in [ErrorCode::Late, ErrorCode::UnknownBank] {
+        let refuse = |call: &Call| call.return_error(code);
+        let run = network.run_submission(combine_behaviours(1, |c| c.answer_correctly(), refuse));
+        assert_eq!(run.get_outcome_name(), "unknown");
+    }
+}
+
+#[test]
+fn the_minority_side_refuses_explicitly() {
+    let mut network = Network::new(3);
+    network.options.retry_timeout = Some(Duration::from_secs(10));
+    network.options.timeout = Some(Duration::from_secs(11));
+    let run =
+        network.run_submission(combine_behaviours(21, |_| Vec::new(), |c| c.answer_correctly()));
+    assert_eq!((run.get_outcome_name(), run.outcome_time.as_secs()), ("no_quorum", 11));
+    assert_eq!(run.count_requests(is_withdrawal), 10);
+}
+
+#[test]
+fn ten_validators_cannot_make_the_sender_give_up() {
+    let lie: Behaviour = |call| call.return_error(ErrorCode::InvalidProof);
+    let run = Network::new(3).run_submission(combine_behaviours(10, lie, |_| refuse_connection()));
+    assert_eq!((run.get_outcome_name(), run.outcome_time.as_secs()), ("no_quorum", 30));
+}
+
+#[test]
+fn an_on_time_submission_never_ends_as_late() {
+    let absence_time = Some(Duration::from_secs(3));
+    let network = Network { remaining_ms: 1_000, absence_time, ..Network::new(3) };
+    let cases: [(_, _, Behaviour); 4] = [
+        ("recovering", 0, |call| call.return_error(ErrorCode::Recovering)),
+        ("overloaded", 0, |call| call.return_error(ErrorCode::RoundNotOpen)),
+        ("overloaded", 0, |call| call.answer_with(reset_connection())),
+        ("overloaded", 10, |call| call.answer_with(reset_connection())),
+    ];
+    for (expected, faulty_count, answer_early) in cases {
+        let lie: Behaviour = |call| call.return_error(ErrorCode::UnknownBank);
+        let run = network.run_submission(combine_behaviours(faulty_count, lie, |call| {
+            let is_late = call.time + ROUND_TRIP / 2 >= Duration::from_secs(1);
+            if is_late { call.return_error(ErrorCode::Late) } else { answer_early(call) }
+        }));
+        assert_eq!(run.get_outcome_name(), expected);
+    }
+}
+
+#[test]
+fn a_retry_that_meets_fast_clocks_does_not_make_the_submission_late() {
+    let run = Network::new(3).run_submission(|call| {
+        call.return_error(if call.time.as_secs() < 28 {
+            ErrorCode::NoQuorum
+        } else {
+            ErrorCode::Late
+        })
+    });
+    assert_eq!(run.get_outcome_name(), "no_quorum");
+}
+
+#[test]
+fn a_submission_after_the_deadline_is_late_even_without_a_quorum() {
+    let network = Network { remaining_ms: -1_000, ..Network::new(3) };
+    let refuse = |call: &Call| call.return_error(ErrorCode::Late);
+    let run = network.run_submission(combine_behaviours(30, |_| refuse_connection(), refuse));
+    assert_eq!(run.get_outcome_name(), "late");
+    assert_eq!(network.run_submission(|_| Vec::new()).get_outcome_name(), "late");
+}
+
+#[test]
+fn a_sender_with_a_slow_clock_is_told_that_it_is_late() {
+    let run = Network::new(3).run_submission(|call| call.return_error(ErrorCode::Late));
+    assert_eq!((run.get_outcome_name(), run.outcome_time), ("late", 3 * ROUND_TRIP));
+}
+
+#[test]
+fn ends_at_the_timeout_whatever_the_validators_do() {
+    let (ignore_requests, pause): (Behaviour, Behaviour) =
+        (|call| call.answer_with(Vec::new()), |_| Vec::new());
+    for (rules_version, remaining_ms, behaviour, expected) in [
+        (2, 30_000, ignore_requests, "unknown"),
+        (3, 30_000, ignore_requests, "no_quorum"),
+        (3, -1, ignore_requests, "late"),
+        (3, 30_000, pause, "unreachable"),
+    ] {
+        let mut network = Network { remaining_ms, ..Network::new(rules_version) };
+        network.options.timeout = Some(Duration::from_secs(3));
+        let run = network.run_submission(behaviour);
+        assert_eq!((run.get_outcome_name(), run.exit_time), (expected, Duration::from_secs(3)));
+    }
+}
