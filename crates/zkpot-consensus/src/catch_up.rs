@@ -9,13 +9,23 @@ use std::time::Duration;
 use zkpot_ledger::{PublicKey, Round};
 
 use crate::Message;
+use crate::clock::Timeout;
 use crate::context::Context;
+use crate::timer::Timer;
 
 /// How one peer has served requests. The least value is asked next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Source {
     unanswered_count: usize,
     last_request_at: Duration,
+}
+
+impl Source {
+    fn compute_due_time(self, request_timeout: Timeout) -> Duration {
+        self.unanswered_count.checked_sub(1).map_or(Duration::ZERO, |failure_count| {
+            self.last_request_at + request_timeout.compute_backoff(failure_count)
+        })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -50,28 +60,21 @@ impl CatchUp {
         self.behind_since.take_if(|(round, _)| *round != final_round);
         let (_, behind_at) = *self.behind_since.get_or_insert((final_round, now));
         let may_wait = is_voting && highest_round == final_round + 1;
-        if (may_wait && !clock.has_reached(behind_at + retry_interval))
-            || self
-                .last_request_at
-                .is_some_and(|sent_at| !clock.has_reached(sent_at + retry_interval))
-        {
-            return;
+        let wait_start = may_wait.then_some(behind_at).max(self.last_request_at);
+        let earliest_time = wait_start.map_or(Duration::ZERO, |start| start + retry_interval);
+        let mut due_sources = Vec::new();
+        for (key, _) in peers_ahead {
+            let source = self.sources.get(&key).copied().unwrap_or_default();
+            let due_at = source.compute_due_time(request_timeout).max(earliest_time);
+            clock.set_timer(Timer::Fetch, due_at);
+            due_sources.extend(clock.is_past(due_at).then_some((source, key)));
         }
-        let selected = peers_ahead
-            .map(|(key, _)| (self.sources.get(&key).copied().unwrap_or_default(), key))
-            .filter(|(source, _)| {
-                source.unanswered_count.checked_sub(1).is_none_or(|failure_count| {
-                    clock.has_reached(
-                        source.last_request_at + request_timeout.compute_backoff(failure_count),
-                    )
-                })
-            })
-            .min();
+        let selected = due_sources.into_iter().min();
         if let Some((Source { unanswered_count, .. }, key)) = selected {
             let source = Source { unanswered_count: unanswered_count + 1, last_request_at: now };
             self.sources.insert(key, source);
             self.last_request_at = Some(now);
-            clock.wake_at(now + retry_interval);
+            clock.set_timer(Timer::Fetch, now + retry_interval);
             effects.send_message([key], Message::RecordRequest(final_round + 1));
         }
     }

@@ -6,10 +6,10 @@ use crate::parameters::Parameters;
 use crate::timer::Timer;
 use crate::timestamp::{Timestamp, convert_to_ms};
 
-/// The current time, and the earliest moment at which any condition can change.
+/// The current time, and the earliest timer.
 ///
-/// There are no timers to set or cancel. After each input the replica evaluates its conditions
-/// again, and each one that finds its moment in the future thereby requests a wake-up.
+/// No timer is ever cancelled. Each input clears them all, and each part of the replica then sets those
+/// of the state that it has reached.
 #[derive(Debug)]
 pub(crate) struct Clock {
     /// The latest reading, without any jump that has not been adopted.
@@ -24,7 +24,7 @@ pub(crate) struct Clock {
     max_step_ms: u64,
     jump_delay: Duration,
     started_at: Duration,
-    next_wakeup: Duration,
+    next_timer: Option<(Duration, Timer)>,
 }
 
 impl Clock {
@@ -37,13 +37,17 @@ impl Clock {
             max_step_ms: convert_to_ms(parameters.max_clock_skew),
             jump_delay: parameters.clock_jump_delay,
             started_at: now.monotonic,
-            next_wakeup: now.monotonic,
+            next_timer: None,
         }
     }
 
     /// Moves to `reading`, unless that is in the past, and returns the monotonic time that passed.
     pub fn advance_to(&mut self, reading: Timestamp) -> Duration {
-        self.next_wakeup = Duration::MAX;
+        if let Some((moment, timer)) = self.next_timer.take()
+            && moment <= reading.monotonic
+        {
+            tracing::trace!(?timer, "a timer expired");
+        }
         let Some(elapsed) = reading.monotonic.checked_sub(self.now.monotonic) else {
             return Duration::ZERO;
         };
@@ -83,21 +87,7 @@ impl Clock {
     }
 
     pub fn get_next_wakeup(&self) -> Duration {
-        self.next_wakeup
-    }
-
-    /// Requests a wake-up at the monotonic time `moment`.
-    pub fn wake_at(&mut self, moment: Duration) {
-        self.next_wakeup = self.next_wakeup.min(moment);
-    }
-
-    /// Returns whether the monotonic clock has reached `moment`, and otherwise wakes up then.
-    pub fn has_reached(&mut self, moment: Duration) -> bool {
-        let is_reached = self.now.monotonic >= moment;
-        if !is_reached {
-            self.wake_at(moment);
-        }
-        is_reached
+        self.next_timer.map_or(Duration::MAX, |(moment, _)| moment)
     }
 
     /// Returns whether the monotonic clock has reached `moment`.
@@ -106,9 +96,9 @@ impl Clock {
     }
 
     /// Requests a wake-up at the monotonic time `moment`, unless that has passed.
-    pub fn set_timer(&mut self, _timer: Timer, moment: Duration) {
-        if !self.is_past(moment) {
-            self.wake_at(moment);
+    pub fn set_timer(&mut self, timer: Timer, moment: Duration) {
+        if !self.is_past(moment) && moment < self.get_next_wakeup() {
+            self.next_timer = Some((moment, timer));
         }
     }
 
@@ -154,15 +144,17 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    /// Returns whether the action is due. The first call starts the first `interval`.
-    pub fn poll_due(&mut self, clock: &mut Clock, interval: Timeout) -> bool {
+    /// Starts the next `interval` if the current one has ended, and returns whether it has. The first
+    /// call starts the first one.
+    pub fn advance_interval(&mut self, clock: &mut Clock, interval: Timeout) -> bool {
         let now = clock.get_time();
-        let started_at = *self.started_at.get_or_insert(now);
-        let is_due = clock.has_reached(started_at + interval.compute_backoff(self.count));
+        let mut end = *self.started_at.get_or_insert(now) + interval.compute_backoff(self.count);
+        let is_due = clock.is_past(end);
         if is_due {
             *self = Self { started_at: Some(now), count: self.count + 1 };
-            clock.wake_at(now + interval.compute_backoff(self.count));
+            end = now + interval.compute_backoff(self.count);
         }
+        clock.set_timer(Timer::Resend, end);
         is_due
     }
 }

@@ -9,6 +9,7 @@ use zkpot_ledger::{BootId, PublicKey, Round, get_quorum_size};
 
 use crate::clock::{Clock, LatencyEstimate};
 use crate::effects::EffectQueue;
+use crate::timer::Timer;
 use crate::timestamp::convert_to_ms;
 use crate::{Heartbeat, Message, Parameters, PeerStatus, TokenBucket};
 
@@ -281,15 +282,19 @@ impl Peers {
         for (key, peer) in &mut self.peers {
             // A retransmission after packet loss delays a heartbeat by more than a round trip.
             let timeout = base_timeout + 2 * peer.round_trip.get().unwrap_or_default();
-            if peer.last_heard_at.is_some_and(|heard_at| clock.has_reached(heard_at + timeout)) {
+            if peer.last_heard_at.is_some_and(|heard_at| clock.is_past(heard_at + timeout)) {
                 peer.last_heard_at = None;
                 peer.is_heartbeat_due = true;
                 peer.update_suspicion(now);
             }
-            if peer.needs_resend
-                && peer.suspected_since.is_none()
-                && clock.has_reached(peer.next_resend_at)
-            {
+            if let Some(heard_at) = peer.last_heard_at {
+                clock.set_timer(Timer::Suspicion, heard_at + timeout);
+            }
+            if !peer.needs_resend || peer.suspected_since.is_some() {
+                continue;
+            }
+            clock.set_timer(Timer::Resend, peer.next_resend_at);
+            if clock.is_past(peer.next_resend_at) {
                 peer.needs_resend = false;
                 peer.next_resend_at = now + resend_interval;
                 resend_keys.push(*key);
@@ -312,7 +317,7 @@ impl Peers {
             self.next_heartbeat_at = now + self.compute_time_to_slot(clock.get_wall_ms());
             self.quorum_round_trip = self.compute_quorum_round_trip();
         }
-        clock.wake_at(self.next_heartbeat_at);
+        clock.set_timer(Timer::Heartbeat, self.next_heartbeat_at);
         let convert_to_us = |time: Duration| u64::try_from(time.as_micros()).unwrap_or(u64::MAX);
         for (key, peer) in &mut self.peers {
             if !(std::mem::take(&mut peer.is_heartbeat_due) || is_due_for_all) {

@@ -160,7 +160,8 @@ impl Recovery {
         }
 
         let retry_interval = context.get_retry_interval();
-        if self.retry.poll_due(&mut context.clock, retry_interval) {
+        let is_retry_due = self.retry.advance_interval(&mut context.clock, retry_interval);
+        if is_retry_due {
             self.last_relay = context.peers.select_next(self.last_relay, |_| true);
             let peers = context.peers.iter().filter(|(key, _)| !has_answered(key));
             let peers: Vec<_> = peers.map(|(key, peer)| (key, peer.is_reachable())).collect();

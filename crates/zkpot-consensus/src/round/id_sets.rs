@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zkpot_ledger::{Digest, PublicKey, Round, TransactionId};
+use zkpot_ledger::{Admission, Digest, PublicKey, Round, TransactionId};
 
-use super::store::Admissions;
 use crate::context::{Context, InvalidMessage};
 use crate::id_set::IdSet;
 use crate::message::{MAX_ADMISSIONS_PER_REQUEST, Message, RoundMessage};
+use crate::timer::Timer;
+
+pub(super) type Admissions = BTreeMap<TransactionId, Admission>;
 
 /// Why a peer referred to an id set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,11 +69,9 @@ impl Entry {
         (self.request_count, self.last_request) = (0, None);
     }
 
-    fn is_request_due(&self, context: &mut Context) -> bool {
-        self.last_request.is_none_or(|(sent_at, failure_count)| {
-            context
-                .clock
-                .has_reached(sent_at + context.get_retry_interval().compute_backoff(failure_count))
+    fn compute_due_time(&self, context: &Context) -> Duration {
+        self.last_request.map_or(Duration::ZERO, |(sent_at, failure_count)| {
+            sent_at + context.get_retry_interval().compute_backoff(failure_count)
         })
     }
 
@@ -91,7 +91,7 @@ impl Entry {
         self.request_count += 1;
         let now = context.clock.get_time();
         self.last_request = Some((now, failure_count));
-        context.clock.wake_at(now + context.get_retry_interval().compute_backoff(failure_count));
+        context.clock.set_timer(Timer::Fetch, self.compute_due_time(context));
         self.source
     }
 }
@@ -228,8 +228,12 @@ impl IdSets {
     /// Requests, for each incomplete set, what it lacks next. Retries rotate over its sources.
     pub fn send_requests(&mut self, round: Round, admissions: &Admissions, context: &mut Context) {
         let incomplete_entries = self.entries.iter().filter(|(_, e)| e.get_complete().is_none());
-        let due_entries = incomplete_entries.filter(|(_, e)| e.is_request_due(context));
-        for hash in due_entries.map(|(hash, _)| *hash).collect::<Vec<_>>() {
+        let due_times = incomplete_entries.map(|(hash, e)| (*hash, e.compute_due_time(context)));
+        for (hash, due_at) in due_times.collect::<Vec<_>>() {
+            if !context.clock.is_past(due_at) {
+                context.clock.set_timer(Timer::Fetch, due_at);
+                continue;
+            }
             let sources = self.list_sources(&hash).filter(|key| context.peers.is_reachable(key));
             let sources = sources.collect();
             if let Some(source) =

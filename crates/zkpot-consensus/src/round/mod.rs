@@ -265,9 +265,11 @@ impl OpenRound {
         }
         let retry_interval = context.get_retry_interval();
         // Rule C8 [M]: repeat everything until the round is final.
-        if (self.sealer.has_begun() || self.decider.ballots.has_begun())
-            && self.rebroadcast.1.poll_due(&mut context.clock, retry_interval)
-        {
+        if !(self.sealer.has_begun() || self.decider.ballots.has_begun()) {
+            return;
+        }
+        let is_due = self.rebroadcast.1.advance_interval(&mut context.clock, retry_interval);
+        if is_due {
             self.resend_closing_state(&self.scope.peers, context);
         }
     }

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use zkpot_ledger::{Admission, Digest, PublicKey, TransactionId};
 
-use super::id_sets::{IdSets, Purpose};
+use super::id_sets::{Admissions, IdSets, Purpose};
 use super::scope::RoundScope;
 use crate::backfill::Backfill;
 use crate::context::{Context, InvalidMessage};
 use crate::storage::collect_reply;
+use crate::timer::Timer;
 use crate::{IdSet, JournalEntry, RoundMessage};
-
-pub(super) type Admissions = BTreeMap<TransactionId, Admission>;
 
 pub(super) struct RoundStore {
     pub id_sets: IdSets,
@@ -129,11 +128,11 @@ impl RoundStore {
     /// A validator that no bank reaches thus verifies the proofs before the deadline (rule R1).
     pub fn rotate_inventory(&mut self, scope: &RoundScope, context: &mut Context) {
         let (count, due_at) = self.inventory_schedule;
-        if self.admissions.is_empty()
-            || scope.peers.is_empty()
-            || !context.clock.has_reached(due_at)
-        {
+        if self.admissions.is_empty() || scope.peers.is_empty() {
             return;
+        }
+        if !context.clock.is_past(due_at) {
+            return context.clock.set_timer(Timer::Resend, due_at);
         }
         self.inventory_schedule =
             (count + 1, context.clock.get_time() + context.parameters.request_timeout);

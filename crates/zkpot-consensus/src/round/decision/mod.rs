@@ -13,6 +13,7 @@ use zkpot_ledger::{FinalRecord, LedgerState, PublicKey};
 
 use self::ballots::Ballots;
 use self::candidates::Candidates;
+pub(super) use self::proposals::get_proposer;
 use self::proposals::{Proposals, Review};
 use self::timer::ViewTimer;
 use super::id_sets::Purpose;
@@ -21,6 +22,7 @@ use super::sealing::Sealer;
 use super::store::RoundStore;
 use crate::checker::DecisionInput;
 use crate::context::Context;
+use crate::timer::Timer;
 use crate::{Justification, Proposal, RoundMessage};
 
 #[derive(Debug, Default)]
@@ -93,11 +95,12 @@ impl Decider {
             let view = self.ballots.get_current_view();
             self.timer.take_if(|timer| timer.view != view);
             let timer = self.timer.get_or_insert(ViewTimer::new(view, context.clock.get_time()));
-            let (entered_at, has_timed_out) = (timer.started_at, timer.poll_expiry(scope, context));
+            let (entered_at, expiry) = (timer.started_at, timer.update_expiry(scope, context));
+            context.clock.set_timer(Timer::View, expiry);
             if get_proposer(view, ledger, scope) == context.own_key {
                 self.try_propose(entered_at, sealer, store, scope, context);
             }
-            self.nullify_views(has_timed_out, ledger, sealer, scope, context);
+            self.nullify_views(context.clock.is_past(expiry), ledger, sealer, scope, context);
         }
     }
 
@@ -138,7 +141,8 @@ impl Decider {
             // with it for the disk.
             Justification::Notarized(record_hash) => {
                 let due_at = entered_at + context.get_retry_interval().get_duration();
-                context.clock.has_reached(due_at).then_some(Proposal::Notarized(record_hash))
+                context.clock.set_timer(Timer::Proposal, due_at);
+                context.clock.is_past(due_at).then_some(Proposal::Notarized(record_hash))
             }
         };
         if let Some(proposal) = proposal {
@@ -208,10 +212,4 @@ impl Decider {
             }
         }
     }
-}
-
-/// Returns the proposer of `view`. `ledger` is the state after the previous round.
-pub(super) fn get_proposer(view: View, ledger: &LedgerState, scope: &RoundScope) -> PublicKey {
-    let order = ledger.get_proposer_order();
-    scope.validators[usize::from(order[view as usize % order.len()])]
 }

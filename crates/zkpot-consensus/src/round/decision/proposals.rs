@@ -6,7 +6,6 @@ use zkpot_ledger::claims::View;
 use zkpot_ledger::{Digest, LedgerState, PublicKey, RecordHash};
 
 use super::candidates::Candidates;
-use super::get_proposer;
 use crate::IdSet;
 use crate::checker::CheckedProposal;
 use crate::round::id_sets::Purpose;
@@ -84,4 +83,14 @@ impl Proposals {
             CheckedProposal::Fresh(_) => Review::Invalid,
         })
     }
+}
+
+/// Returns the proposer of `view`. `ledger` is the state after the previous round.
+pub(in crate::round) fn get_proposer(
+    view: View,
+    ledger: &LedgerState,
+    scope: &RoundScope,
+) -> PublicKey {
+    let order = ledger.get_proposer_order();
+    scope.validators[usize::from(order[view as usize % order.len()])]
 }

@@ -25,8 +25,8 @@ impl ViewTimer {
         Self { view, started_at, write_latency: Duration::ZERO }
     }
 
-    /// Returns whether the view has timed out, and otherwise wakes up then.
-    pub fn poll_expiry(&mut self, scope: &RoundScope, context: &mut Context) -> bool {
+    /// Returns when the view times out, by the latencies so far.
+    pub fn update_expiry(&mut self, scope: &RoundScope, context: &Context) -> Duration {
         // Any f + 1 consecutive views have a correct proposer, so only that many failures show that
         // the timeout is too short. Faulty proposers alone cannot make it grow.
         let doubling_count = self.view as usize / (scope.get_committee().get_fault_limit() + 1);
@@ -38,7 +38,7 @@ impl ViewTimer {
         let timeout = constant.min(context.parameters.max_view_timeout)
             + 8 * context.get_step_latency()
             + WRITE_COUNT_PER_VIEW * self.write_latency;
-        context.clock.has_reached(self.started_at + timeout)
+        self.started_at + timeout
     }
 }
 
