@@ -1,10 +1,12 @@
 //! The lasting connections to four validators, in memory and in virtual time.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
+use rustix::io::Errno;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 use zkpot_api::ClientFrame;
@@ -31,6 +33,8 @@ struct Network {
     consortium: TestConsortium,
     committee: Committee,
     connections: Arc<Mutex<Vec<ServerConnection>>>,
+    /// The most connections that can be open.
+    descriptor_limit: AtomicUsize,
 }
 
 impl Connector for Network {
@@ -43,6 +47,10 @@ impl Connector for Network {
         let key = &self.consortium.validator_keys[usize::from(validator_index)];
         let (client_end, server_end) = tokio::io::duplex(1 << 20);
         let (mut connections, shared) = (self.lock_connections(), Arc::clone(&self.connections));
+        let open_count = connections.iter().filter(|c| !c.task.is_finished()).count();
+        if open_count >= self.descriptor_limit.load(Relaxed) {
+            return Box::pin(async { Err(Errno::MFILE.into()) });
+        }
         let index = connections.len();
         let record_frame = move |frame: &ClientFrame| {
             let connection = &mut shared.lock().unwrap()[index];
@@ -65,7 +73,12 @@ impl Network {
             Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
         let client = Client::new(consortium.build_genesis(), Some(&consortium.bank_keys[0]));
         let committee = Committee::new(1, consortium.build_genesis(), &Ed25519);
-        let network = Arc::new(Self { consortium, committee, connections: Arc::default() });
+        let network = Arc::new(Self {
+            consortium,
+            committee,
+            connections: Arc::default(),
+            descriptor_limit: usize::MAX.into(),
+        });
         let client = client.with_connector(network.clone());
         client.open_connections(1);
         sleep(Duration::from_secs(1)).await;
@@ -133,5 +146,28 @@ async fn a_silent_connection_is_replaced_after_a_ping_or_a_request() {
         sleep(Duration::from_secs(idle_seconds)).await;
         assert_eq!(network.lock_connections().len(), expected_connection_count);
         assert_eq!(network.submit_score(&client, 1).await.as_secs(), expected_seconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn submissions_beyond_the_limit_on_file_descriptors_wait_for_earlier_ones() {
+    let (network, client) = Network::connect_client().await;
+    network.descriptor_limit.store(3 * VALIDATOR_COUNT, Relaxed);
+    let durations = join_all((0..20).map(|score| network.submit_score(&client, score))).await;
+    assert!(durations.iter().any(|duration| !duration.is_zero()), "{durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_without_enough_file_descriptors_names_the_cause() {
+    for descriptor_limit in [0, 2] {
+        let (network, client) = Network::connect_client().await;
+        network.descriptor_limit.store(descriptor_limit, Relaxed);
+        network.lock_connections()[descriptor_limit..].iter().for_each(|c| c.task.abort());
+        sleep(Duration::from_millis(1)).await;
+        let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
+        let options = SubmitOptions { retry_timeout: Some(Duration::from_secs(1)), timeout: None };
+        let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options).await;
+        let outcome = format!("{:?}", report.unwrap().outcome);
+        assert!(outcome.contains("`ulimit -n`"), "{outcome}");
     }
 }
