@@ -1,4 +1,4 @@
-"""Submits a transaction by the direct route of docs/api.md, and verifies its receipt.
+"""Submits a transaction by `POST /v1/direct` of docs/api.md, and verifies its receipt.
 
     pip install cryptography py-ed25519-zebra-bindings
     zkpot genesis show genesis.zkc --json > configuration.json
@@ -8,8 +8,8 @@
 
 Without --submit, it verifies an existing receipt offline. The configuration must be that of the
 transaction's round: after a change, show a checkpoint instead of the genesis. Unlike `zkpot
-submit`, it sends no notice and reads no inclusion proof. After an error, the transaction may still
-be recorded; run it again in the same round.
+submit`, it sends no notice, witnesses or renewal, and reads no inclusion proof. After an error, the
+transaction may still be recorded; run it again in the same round.
 """
 
 import argparse
@@ -20,9 +20,9 @@ import os
 import ssl
 import struct
 import sys
-from collections.abc import Callable
-from dataclasses import dataclass
-from functools import partial
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import Any
@@ -34,8 +34,8 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from ed25519_zebra import ed_verify
 
 Json = dict[str, Any]
-HEADER_DOMAIN, ATTEMPT_DOMAIN, TOKEN_DOMAIN, VOTE_DOMAIN, ACK_DOMAIN = 2, 4, 31, 32, 33
-ATTEMPT, ADMISSION, GOAL_VOTE, GOAL_RECEIPT = b"\x00", b"\x02", b"\x00", b"\x01"
+HEADER_DOMAIN, ATTEMPT_DOMAIN, VOTE_DOMAIN, ACK_DOMAIN, UNVERIFIED_VOTE_DOMAIN = 2, 4, 32, 33, 48
+ADMISSION_TAG, VOTE_REQUEST_TAG = b"\x02", b"\x03"
 TIMEOUT_SECONDS = 10
 
 
@@ -92,11 +92,21 @@ class Statement:
         validators = self.configuration["validators"]
         configuration_hash = bytes.fromhex(self.configuration["configuration_hash"])
         encoding = configuration_hash + struct.pack("<Q", self.round_number) + self.claim
+        is_unverified = self.domain == VOTE_DOMAIN and item.get("is_unverified")
         return item["signer"] in range(len(validators)) and is_valid_signature(
             bytes.fromhex(validators[item["signer"]]["public_key"]),
             bytes.fromhex(item["signature"]),
-            compute_hash(self.domain, encoding),
+            compute_hash(UNVERIFIED_VOTE_DOMAIN if is_unverified else self.domain, encoding),
         )
+
+    def add_signature(self, signatures: dict[int, Json], answer: Json) -> list[Json]:
+        """Adds a valid signature to `signatures`, and returns them once they are a quorum."""
+        item = {"signer": int(answer["signer"]), "signature": answer["signature"]}
+        if not self.is_signed_by(item):
+            raise ValueError(f"signer {item['signer']} did not sign under this configuration")
+        signatures[item["signer"]] = item
+        is_complete = len(signatures) >= self.get_quorum()
+        return [signatures[signer] for signer in sorted(signatures)] if is_complete else []
 
     def verify_certificate(self, signatures: list[Json]) -> None:
         signers = [item["signer"] for item in signatures]
@@ -108,13 +118,28 @@ class Statement:
             if not self.is_signed_by(item):
                 raise ValueError(f"the signature of signer {item['signer']} is invalid")
 
-    def encode_certificate(self, signatures: list[Json]) -> bytes:
+    def encode_votes(self, signatures: list[Json]) -> bytes:
+        """Verifies and encodes an admission certificate."""
+        self.verify_certificate(signatures)
+        verified_count = sum(not item.get("is_unverified") for item in signatures)
+        if verified_count <= len(self.configuration["validators"]) - self.get_quorum():
+            raise ValueError(f"only {verified_count} votes cover the proof")
         configuration_hash = bytes.fromhex(self.configuration["configuration_hash"])
         encoding = struct.pack("<Q", self.round_number) + configuration_hash + self.claim
         encoding += struct.pack("<I", len(signatures))
         for item in signatures:
-            encoding += struct.pack("<H", item["signer"]) + bytes.fromhex(item["signature"])
+            encoding += struct.pack("<B?", int(item["signer"]), item.get("is_unverified"))
+            encoding += bytes.fromhex(item["signature"])
         return encoding
+
+
+@contextmanager
+def report_errors(subject: str) -> Iterator[None]:
+    """No answer of a faulty validator may end the submission."""
+    try:
+        yield
+    except Exception as error:
+        sys.stderr.write(f"{subject}: {error}\n")
 
 
 def post_direct(validator: Json, context: ssl.SSLContext, body: bytes) -> Json:
@@ -137,36 +162,40 @@ def post_direct(validator: Json, context: ssl.SSLContext, body: bytes) -> Json:
     return answer
 
 
-def collect_signatures(
-    statement: Statement, context: ssl.SSLContext, kind: str, build_body: Callable[[Json], bytes]
-) -> list[Json]:
-    """Returns the first quorum of valid signatures, without waiting for slower validators."""
+def query_validators(
+    configuration: Json, context: ssl.SSLContext, build_body: Callable[[Json], bytes]
+) -> Iterator[Json]:
+    """Yields each validator's unchecked progress as soon as it arrives."""
 
-    def request_signatures(validator: Json) -> list[Json]:
-        try:
-            answer = post_direct(validator, context, build_body(validator))
-            if kind == "ack" and "saved" in answer:
-                items = answer["saved"]["signatures"]
-            elif kind in answer.get("progress", {}):
-                items = [answer["progress"][kind][kind]]
-            else:
-                raise ValueError(f"expected the {kind}, got {json.dumps(answer):.60}")
-            valid_items = [item for item in items if statement.is_signed_by(item)]
-            if not valid_items:
-                raise ValueError(f"the {kind} is invalid under this configuration")
-            return valid_items
-        except Exception as error:  # No answer of a faulty validator may end the collection.
-            sys.stderr.write(f"{validator['name']}: {error}\n")
-            return []
+    def request_progress(validator: Json) -> Json:
+        with report_errors(validator["name"]):
+            return dict(post_direct(validator, context, build_body(validator))["progress"])
+        return {}
 
-    validators = statement.configuration["validators"]
-    signatures: dict[int, str] = {}
-    with ThreadPool(len(validators)) as pool:
-        for items in pool.imap_unordered(request_signatures, validators):
-            signatures.update((int(item["signer"]), item["signature"]) for item in items)
-            if len(signatures) >= statement.get_quorum():
-                return [{"signer": i, "signature": signatures[i]} for i in sorted(signatures)]
-    raise ValueError(f"got {len(signatures)} {kind}s, expected {statement.get_quorum()}")
+    with ThreadPool(len(configuration["validators"])) as pool:
+        yield from filter(None, pool.imap_unordered(request_progress, configuration["validators"]))
+
+
+def collect_votes(vote: Statement, answers: Iterator[Json]) -> bytes:
+    """Returns the encoding of an admission certificate, which may be of an earlier attempt."""
+    signatures: dict[int, Json] = {}
+    for answer in answers:
+        with report_errors("invalid vote"):
+            if certificate := answer.get("admitted"):
+                claim = vote.claim[:32] + bytes.fromhex(certificate["claim"]["attempt_id"])
+                return replace(vote, claim=claim).encode_votes(certificate["signatures"])
+            if votes := vote.add_signature(signatures, answer["vote"]["vote"]):
+                return vote.encode_votes(votes)
+    raise ValueError(f"got {len(signatures)} votes, expected {vote.get_quorum()}")
+
+
+def collect_acks(ack: Statement, answers: Iterator[Json]) -> list[Json]:
+    signatures: dict[int, Json] = {}
+    for answer in answers:
+        with report_errors("invalid ack"):
+            if receipt := ack.add_signature(signatures, answer["ack"]["ack"]):
+                return receipt
+    raise ValueError(f"got {len(signatures)} acks, expected {ack.get_quorum()}")
 
 
 def submit_transaction(transaction: Transaction, ack: Statement, pem_path: Path) -> list[Json]:
@@ -180,22 +209,19 @@ def submit_transaction(transaction: Transaction, ack: Statement, pem_path: Path)
     context.load_cert_chain(pem_path)
     nonce = os.urandom(16)
 
-    def build_attempt(goal: bytes, validator: Json) -> bytes:
-        token = os.urandom(32)
-        boot_id = compute_hash(TOKEN_DOMAIN, token)[:16]
-        attempt = transaction.id + bytes.fromhex(validator["public_key"]) + boot_id + nonce
-        signature: bytes = secret_key.sign(compute_hash(ATTEMPT_DOMAIN, attempt))
-        return ATTEMPT + goal + token + attempt + signature + transaction.encoding
+    def compute_attempt_hash(public_key: bytes) -> bytes:
+        return compute_hash(ATTEMPT_DOMAIN, transaction.id + public_key + bytes(16) + nonce)
 
-    direct_attempt = transaction.id + transaction.sender + bytes(16) + nonce
-    claim = transaction.id + compute_hash(ATTEMPT_DOMAIN, direct_attempt)
-    vote = Statement(ack.configuration, transaction.round_number, VOTE_DOMAIN, claim)
-    try:
-        votes = collect_signatures(vote, context, "vote", partial(build_attempt, GOAL_VOTE))
-    except ValueError:  # Validators stop voting once the transaction is admitted.
-        return collect_signatures(ack, context, "ack", partial(build_attempt, GOAL_RECEIPT))
-    admission = ADMISSION + transaction.header + vote.encode_certificate(votes)
-    return collect_signatures(ack, context, "ack", lambda _validator: admission)
+    def build_vote_request(validator: Json) -> bytes:
+        public_key, witnesses = bytes.fromhex(validator["public_key"]), struct.pack("<I", 0)
+        signature: bytes = secret_key.sign(compute_attempt_hash(public_key))
+        return VOTE_REQUEST_TAG + public_key + nonce + signature + witnesses + transaction.encoding
+
+    claim = transaction.id + compute_attempt_hash(transaction.sender)
+    vote = replace(ack, domain=VOTE_DOMAIN, claim=claim)
+    answers = query_validators(ack.configuration, context, build_vote_request)
+    admission = ADMISSION_TAG + transaction.header + collect_votes(vote, answers)
+    return collect_acks(ack, query_validators(ack.configuration, context, lambda _: admission))
 
 
 def main() -> None:
