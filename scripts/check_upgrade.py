@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Upgrades a running consortium from release 0.1, and checks that no bank loses a round.
+"""Upgrades a running consortium from release 0.2, and checks that no bank loses a round.
 
-Release 0.1 creates all files and runs the validators and one agent per bank. The validators are
-upgraded one at a time while others are down, then all banks but one, and then the operators
-activate rules version 2.
+Release 0.2 creates all files and runs the validators and one agent per bank. All banks but one are
+upgraded first, then the validators, one at a time while others are down, and then the operators
+activate rules version 3.
 """
 
 import argparse
@@ -115,12 +115,12 @@ class Upgrade:
         self.report_progress(f"upgraded validator {index} while {down_indexes} were down")
 
     def check_early_activation(self, old_index: int) -> None:
-        self.consortium.write_file("early.toml", "[[edits]]\nset_rules_version = 2")
+        self.consortium.write_file("early.toml", "[[edits]]\nset_rules_version = 3")
         command = f"change propose early.toml {OPERATOR} --output early.change"
         exit_status, report = self.consortium.try_command(self.new_program, command)
         self.check_condition(
             exit_status != 0 and f"validator-{old_index}" in str(report),
-            f"`change propose` did not name validator {old_index}, which runs 0.1: {report}",
+            f"`change propose` did not name validator {old_index}, which runs 0.2: {report}",
         )
 
     def upgrade_banks(self) -> None:
@@ -171,6 +171,13 @@ class Upgrade:
             }
             missing_ids = saved_ids - {entry["submission_id"] for entry in entries}
             self.check_condition(not missing_ids, f"{prefix}: saved but missing: {missing_ids}")
+            refused_ids = {
+                event["submission_id"]
+                for event in round_events
+                if event["event"] == "submission" and event["outcome"] == "refused"
+            }
+            wrong_ids = (refused_ids - saved_ids) & {entry["submission_id"] for entry in entries}
+            self.check_condition(not wrong_ids, f"{prefix}: refused but recorded: {wrong_ids}")
             errors = [event["message"] for event in round_events if event.get("message")]
             is_scored = any(
                 entry["rank"] is not None and (1, entry["commitment"]) in registrations
@@ -204,19 +211,19 @@ class Upgrade:
             has_error = exit_status == 1 and "error" in report and report.get("result") != "failed"
             self.check_condition(
                 has_error or (exit_status == 0 and report[field] >= minimum),
-                f"0.1's `{command}` exited with {exit_status}: {report}",
+                f"0.2's `{command}` exited with {exit_status}: {report}",
             )
-            print(f"0.1's `{command}`: {report.get('error', 'works')}")
+            print(f"0.2's `{command}`: {report.get('error', 'works')}")
 
     def run_steps(self, round_seconds: int) -> None:
         consortium = self.consortium
         self.start_old_release(round_seconds)
+        self.upgrade_banks()
         for index in range(consortium.validator_count):
             if index == consortium.validator_count - 1:
                 self.check_early_activation(index)
             self.upgrade_validator(index)
-        self.upgrade_banks()
-        activation_round = self.submit_change("rules", "[[edits]]\nset_rules_version = 2")
+        activation_round = self.submit_change("rules", "[[edits]]\nset_rules_version = 3")
         consortium.sleep_until_open(activation_round)
         cutoff_round = consortium.get_open_round() + 3
         self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
@@ -236,7 +243,7 @@ class Upgrade:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", type=Path, required=True, help="the zkpot binary of release 0.1")
+    parser.add_argument("--old", type=Path, required=True, help="the zkpot binary of release 0.2")
     parser.add_argument("--new", type=Path, default=Path("target/release/zkpot"))
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--down", type=int, default=5, help="other validators down in each step")

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Builds release 0.1 from the git history, as target/release-0.1/zkpot. Exits with status 77 if the
+# Builds release 0.2 from the git history, as target/release-0.2/zkpot. Exits with status 77 if the
 # history lacks it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=9688a88
-directory=$PWD/target/release-0.1
+commit=d226f38
+directory=$PWD/target/release-0.2
 mkdir -p "$directory"
 # A second call waits for the build of the first.
 exec {lock_descriptor}>"$directory/lock"
