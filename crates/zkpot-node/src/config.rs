@@ -5,6 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use zkpot_consensus::Parameters;
 use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
@@ -63,6 +64,9 @@ pub struct ValidatorConfig {
     /// because a ledger that is empty by then has probably been lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_late_start: bool,
+    /// The protocol's local timeouts and limits.
+    #[serde(default, skip_serializing_if = "are_default_parameters")]
+    pub parameters: Parameters,
 }
 
 /// Who can read the ledger through the API.
@@ -111,6 +115,7 @@ impl ValidatorConfig {
             scrub_interval_seconds: None,
             bootstrap_peers: Vec::new(),
             allow_late_start: false,
+            parameters: Parameters::default(),
         }
     }
 
@@ -172,6 +177,10 @@ impl ValidatorConfig {
             }
         }
     }
+}
+
+fn are_default_parameters(parameters: &Parameters) -> bool {
+    *parameters == Parameters::default()
 }
 
 fn get_default_thread_count() -> usize {

@@ -8,7 +8,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
 use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
@@ -18,7 +17,7 @@ use crate::benchmarks::BenchmarkStore;
 use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
 use crate::intake::IntakeWatermark;
 use crate::metrics::Metrics;
-use crate::requests::{ClientRequest, RequestBacklog};
+use crate::requests::{ClientRequest, RequestBacklog, RequestLabel, ResponseSender};
 use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
 use crate::threads::measure_cpu_time;
@@ -57,7 +56,7 @@ pub(crate) struct Driver {
     replica: Replica,
     inbox: Inbox,
     services: Services,
-    responders: BTreeMap<RequestId, oneshot::Sender<Response>>,
+    open_requests: BTreeMap<RequestId, (RequestLabel, ResponseSender)>,
     reported_round: Round,
     unreported_balances: VecDeque<(Round, Arc<Balances>)>,
     /// The submissions in the current write that may earn a reward.
@@ -81,7 +80,7 @@ impl Driver {
             replica,
             inbox,
             services,
-            responders: BTreeMap::new(),
+            open_requests: BTreeMap::new(),
             candidates: Vec::new(),
             last_publication: Instant::now(),
             batch_start_time: Instant::now(),
@@ -171,9 +170,9 @@ impl Driver {
     }
 
     fn handle_request(&mut self, (event, request): CheckedRequest) {
-        let ClientRequest { arrival, responder, .. } = request;
+        let ClientRequest { arrival, label, sender, .. } = request;
         let arrival_time = arrival.time;
-        self.responders.insert(arrival.request_id, responder);
+        self.open_requests.insert(arrival.request_id, (label, sender));
         drop(arrival);
         self.services.metrics.request_wait_seconds.observe(self.measure_wait_seconds(arrival_time));
         self.update_request_backlog();
@@ -274,17 +273,22 @@ impl Driver {
             Effect::ConfirmRewards(record) => {
                 self.services.workers.confirm_rewards(record, self.inbox.clone());
             }
-            Effect::Respond(request_id, response) => {
-                let responder = self.responders.remove(&request_id);
-                // The client may have disconnected.
-                let _ = responder.expect("the replica answers a request once").send(response);
-            }
+            Effect::Respond(request_id, response) => self.send_response(request_id, response),
             Effect::Report(round) => {
                 self.reported_round = round;
                 self.log_unconfirmed_reports();
                 self.publish_state();
             }
             Effect::SetPeers(validators) => self.set_peers(validators),
+        }
+    }
+
+    fn send_response(&mut self, request_id: RequestId, response: Response) {
+        let ((label, sender), is_final) = (&self.open_requests[&request_id], response.is_final());
+        // The client may have disconnected.
+        let _ = sender.send(Box::new((*label, response)));
+        if is_final {
+            self.open_requests.remove(&request_id);
         }
     }
 

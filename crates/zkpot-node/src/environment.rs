@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
-use zkpot_api::ApiError;
 use zkpot_consensus::Message;
-use zkpot_ledger::{DirectRequest, DirectResponse, PublicKey};
+use zkpot_ledger::PublicKey;
 use zkpot_secrets::Keyring;
 
 /// The source of the time that deadlines are compared with.
@@ -50,18 +48,25 @@ pub trait MessageDecorator: Send + Sync {
     fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message>;
 }
 
-/// The future of a response to a [`DirectRequest`].
-pub type ResponseFuture<'a> = BoxFuture<'a, Result<DirectResponse, ApiError>>;
+/// The protocol that a client's connection has negotiated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientProtocol {
+    /// HTTP/1.1.
+    Http,
+    /// The frames of [`zkpot_api::STREAM_PROTOCOL`].
+    Frames,
+}
 
-/// Delays, drops or replaces the responses to clients, to make a validator Byzantine.
-pub trait ResponseDecorator: Send + Sync {
-    /// Returns the future that replaces `response`. The validator handles `request` only once
-    /// `response` is polled.
-    fn decorate_response<'a>(
-        &'a self,
-        request: DirectRequest,
-        response: ResponseFuture<'a>,
-    ) -> ResponseFuture<'a>;
+/// Wraps each connection of a client that has presented a key, above TLS.
+pub trait ClientStreamDecorator: Send + Sync {
+    /// Returns the stream that replaces the decrypted `stream`. Arrival stamps stay right only if the
+    /// result polls `stream` on the task that polls the result.
+    fn decorate_client_stream(
+        &self,
+        client: PublicKey,
+        protocol: ClientProtocol,
+        stream: Box<dyn ByteStream>,
+    ) -> Box<dyn ByteStream>;
 }
 
 /// The surroundings of one validator. The default is the production environment.
@@ -73,8 +78,8 @@ pub struct Environment {
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     /// The decorator of outgoing consensus messages.
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
-    /// The decorator of responses to direct requests.
-    pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
+    /// The decorator of clients' connections.
+    pub client_stream_decorator: Option<Arc<dyn ClientStreamDecorator>>,
     /// Decrypts the validator's key file.
     pub keyring: Keyring,
 }
@@ -85,7 +90,7 @@ impl Default for Environment {
             clock: Arc::new(SystemClock),
             stream_decorator: None,
             message_decorator: None,
-            response_decorator: None,
+            client_stream_decorator: None,
             keyring: Keyring::default(),
         }
     }

@@ -14,6 +14,8 @@ use crate::StorageError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum NodeError {
+    #[error("in the table [parameters], {0}")]
+    InvalidParameters(#[from] zkpot_consensus::InvalidParameters),
     #[error(transparent)]
     File(#[from] FileError),
     #[error(

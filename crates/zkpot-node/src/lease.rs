@@ -1,7 +1,7 @@
 //! A budget of connections or bytes that untrusted clients share.
 //!
 //! Queueing new requests would let a few slow clients occupy the budget. Instead every request is
-//! granted, and the budget is restored by closing connections: among the source addresses the one
+//! granted, and the budget is restored by closing connections: among the owners the one
 //! that holds the most, and among its leases the largest and then the oldest.
 
 use std::cmp::Reverse;
@@ -11,18 +11,30 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use zkpot_ledger::PublicKey;
+
+/// Whose share of a budget a connection uses. Thousands of banks can have one address, so a member that
+/// has authenticated counts by its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owner {
+    Member(PublicKey),
+    Address(IpAddr),
+}
 
 /// A remote end that can hold leases.
 #[derive(Clone, Debug)]
 pub(crate) struct Holder {
-    pub source: IpAddr,
+    pub owner: Owner,
     /// Cancelled when the connection must close.
     pub evicted: CancellationToken,
 }
 
 impl Holder {
     pub fn new(address: IpAddr) -> Self {
-        Self { source: Self::compute_source(address), evicted: CancellationToken::new() }
+        Self {
+            owner: Owner::Address(Self::compute_source(address)),
+            evicted: CancellationToken::new(),
+        }
     }
 
     /// Returns `address`, or for IPv6 its /64 network, all of which one host controls.
@@ -34,8 +46,8 @@ impl Holder {
     }
 }
 
-/// A source address, and the order of eviction among its leases.
-type LeaseKey = (IpAddr, Reverse<usize>, u64);
+/// An owner, and the order of eviction among its leases.
+type LeaseKey = (Owner, Reverse<usize>, u64);
 
 #[derive(Clone, Debug)]
 pub(crate) struct LeasePool {
@@ -46,8 +58,8 @@ pub(crate) struct LeasePool {
 struct State {
     capacity: usize,
     leases: BTreeMap<LeaseKey, CancellationToken>,
-    cost_by_source: BTreeMap<IpAddr, usize>,
-    sources_by_cost: BTreeSet<(usize, IpAddr)>,
+    cost_by_owner: BTreeMap<Owner, usize>,
+    owners_by_cost: BTreeSet<(usize, Owner)>,
     total_cost: usize,
     next_sequence_number: u64,
 }
@@ -73,21 +85,21 @@ impl LeasePool {
     pub fn acquire_lease(&self, holder: &Holder, cost: usize) -> Lease {
         let mut state = self.state.lock();
         let cost = cost.clamp(1, state.capacity);
-        let key = state.insert_lease(holder.source, cost, holder.evicted.clone());
+        let key = state.insert_lease(holder.owner, cost, holder.evicted.clone());
         while state.total_cost > state.capacity {
-            let (_, source) = *state.sources_by_cost.last().expect("some source holds the cost");
-            let first_key = (source, Reverse(usize::MAX), 0);
+            let (_, owner) = *state.owners_by_cost.last().expect("some owner holds the cost");
+            let first_key = (owner, Reverse(usize::MAX), 0);
             let (&evicted_key, _) = state.leases.range(first_key..).next().expect("it has a lease");
             state.remove_lease(evicted_key).inspect(|evicted| evicted.cancel());
         }
         Lease { key, state: Arc::clone(&self.state) }
     }
 
-    /// Returns whether another lease of `source` would evict one of its own.
-    pub fn is_share_exhausted(&self, source: IpAddr) -> bool {
+    /// Returns whether another lease of `owner` would evict one of its own.
+    pub fn is_share_exhausted(&self, owner: Owner) -> bool {
         let state = self.state.lock();
-        let max_cost = state.sources_by_cost.last().map(|(cost, _)| cost);
-        state.total_cost >= state.capacity && state.cost_by_source.get(&source) == max_cost
+        let max_cost = state.owners_by_cost.last().map(|(cost, _)| cost);
+        state.total_cost >= state.capacity && state.cost_by_owner.get(&owner) == max_cost
     }
 
     pub fn get_total_cost(&self) -> usize {
@@ -96,43 +108,38 @@ impl LeasePool {
 }
 
 impl State {
-    fn insert_lease(
-        &mut self,
-        source: IpAddr,
-        cost: usize,
-        evicted: CancellationToken,
-    ) -> LeaseKey {
-        let key = (source, Reverse(cost), self.next_sequence_number);
+    fn insert_lease(&mut self, owner: Owner, cost: usize, evicted: CancellationToken) -> LeaseKey {
+        let key = (owner, Reverse(cost), self.next_sequence_number);
         self.next_sequence_number += 1;
         self.leases.insert(key, evicted);
-        self.change_cost(source, |source_cost| source_cost + cost);
+        self.change_cost(owner, |owner_cost| owner_cost + cost);
         key
     }
 
     fn remove_lease(&mut self, key: LeaseKey) -> Option<CancellationToken> {
-        let (evicted, (source, Reverse(cost), _)) = (self.leases.remove(&key)?, key);
-        self.change_cost(source, |source_cost| source_cost - cost);
+        let (evicted, (owner, Reverse(cost), _)) = (self.leases.remove(&key)?, key);
+        self.change_cost(owner, |owner_cost| owner_cost - cost);
         Some(evicted)
     }
 
-    fn change_cost(&mut self, source: IpAddr, change: impl FnOnce(usize) -> usize) {
-        let old_cost = self.cost_by_source.remove(&source).unwrap_or(0);
-        self.sources_by_cost.remove(&(old_cost, source));
+    fn change_cost(&mut self, owner: Owner, change: impl FnOnce(usize) -> usize) {
+        let old_cost = self.cost_by_owner.remove(&owner).unwrap_or(0);
+        self.owners_by_cost.remove(&(old_cost, owner));
         let new_cost = change(old_cost);
         self.total_cost = self.total_cost - old_cost + new_cost;
         if new_cost > 0 {
-            self.cost_by_source.insert(source, new_cost);
-            self.sources_by_cost.insert((new_cost, source));
+            self.cost_by_owner.insert(owner, new_cost);
+            self.owners_by_cost.insert((new_cost, owner));
         }
     }
 }
 
 impl Lease {
-    /// Makes this the newest lease of its source, unless it has been evicted.
+    /// Makes this the newest lease of its owner, unless it has been evicted.
     pub fn renew(&mut self) {
-        let (mut state, (source, Reverse(cost), _)) = (self.state.lock(), self.key);
+        let (mut state, (owner, Reverse(cost), _)) = (self.state.lock(), self.key);
         if let Some(evicted) = state.remove_lease(self.key) {
-            self.key = state.insert_lease(source, cost, evicted);
+            self.key = state.insert_lease(owner, cost, evicted);
         }
     }
 }
@@ -163,19 +170,19 @@ mod tests {
     }
 
     #[test]
-    fn evicts_the_oldest_lease_of_the_heaviest_source() {
+    fn evicts_the_oldest_lease_of_the_heaviest_owner() {
         let requests = [("192.0.2.1", 1), ("192.0.2.2", 1), ("192.0.2.2", 1), ("192.0.2.3", 1)];
         assert_eq!(find_evicted(3, &requests), [false, true, false, false]);
     }
 
     #[test]
-    fn evicts_the_largest_lease_of_one_source() {
+    fn evicts_the_largest_lease_of_one_owner() {
         let requests = [("192.0.2.1", 2), ("192.0.2.1", 7), ("192.0.2.1", 2)];
         assert_eq!(find_evicted(10, &requests), [false, true, false]);
     }
 
     #[test]
-    fn counts_an_ipv6_network_as_one_source() {
+    fn counts_an_ipv6_network_as_one_owner() {
         let requests = [("2001:db8:1::1", 2), ("2001:db8::1", 2), ("2001:db8::2", 1)];
         assert_eq!(find_evicted(4, &requests), [false, true, false]);
     }

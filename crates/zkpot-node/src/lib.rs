@@ -7,7 +7,7 @@
 //! | `storage` | 2, and up to 2 readers | the log, its index and catch-up reads |
 //! | `repair` | 1 | finds damage in the data directory, and repairs it from peers |
 //! | `workers` | one per core, and one more than that in the background | proofs, clients' certificates and demoted requests |
-//! | `api` | one per core, 1 in the background, and up to 4 readers | the HTTP API |
+//! | `api` | one per core, 1 in the background, 2 that accept and stamp, and up to 4 readers | streams and the HTTP API |
 //!
 //! Results come back to the driver as events in its `inbox`. A failed write or a panic in any of
 //! them stops the whole validator.
@@ -43,8 +43,8 @@ mod workers;
 pub use allocator::BurstAllocator;
 pub use config::{ApiAccess, PeerAddress, ValidatorConfig};
 pub use environment::{
-    ByteStream, Environment, MessageDecorator, ResponseDecorator, ResponseFuture, StreamDecorator,
-    SystemClock, WallClock,
+    ByteStream, ClientProtocol, ClientStreamDecorator, Environment, MessageDecorator,
+    StreamDecorator, SystemClock, WallClock,
 };
 pub use error::NodeError;
 pub use logging::{LogFormat, initialize_logging};

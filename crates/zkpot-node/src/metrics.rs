@@ -78,7 +78,7 @@ define_metrics! {
     peer_queued_bytes: Gauge = Gauge::default(),
     /// The open connections of the API.
     api_connections: Gauge = Gauge::default(),
-    /// The answered admission requests, by outcome: vote, pending, admitted, ack, saved or an error code.
+    /// The answered admission requests, by outcome: vote, unverified_vote, pending, admitted, ack, saved or an error code.
     attempts: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
     /// The requests past their client's quota, which were served at a low priority.
     requests_past_quota: Counter = Counter::default(),
@@ -114,9 +114,9 @@ define_metrics! {
     peer_disconnects: Counter = Counter::default(),
     /// The connections to the peer listener that failed the handshake.
     peer_refused_connections: Counter = Counter::default(),
-    /// The time from the arrival of an attempt at this gateway to its receipt.
-    receipt_seconds: Histogram = create_latency_histogram(),
-    /// The time from the arrival of a direct attempt to its durable vote.
+    /// The time from the arrival of a vote request to a durable vote that precedes the verification.
+    unverified_vote_seconds: Histogram = create_latency_histogram(),
+    /// The time from the arrival of a vote request to its durable, verified vote.
     vote_seconds: Histogram = create_latency_histogram(),
     /// The time from the arrival of a sender's admission certificate to its durable ack.
     ack_seconds: Histogram = create_latency_histogram(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
-use zkpot_consensus::{Parameters, Replica};
+use zkpot_consensus::Replica;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
 
@@ -33,8 +33,8 @@ use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_sig
 
 /// Names are resolved on the blocking threads, and one slow name server must not occupy them all.
 const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking: 64 };
-/// One of them accepts connections.
-const MAX_API_BLOCKING_THREAD_COUNT: usize = 9;
+/// One of them accepts connections, and one samples arrival times.
+const MAX_API_BLOCKING_THREAD_COUNT: usize = 10;
 const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
@@ -87,6 +87,7 @@ impl Node {
         environment: Environment,
         decorate_files: impl FnOnce(StoreFiles) -> StoreFiles,
     ) -> Result<Self, NodeError> {
+        config.parameters.check_relations()?;
         zkpot_proof::run_self_test()?;
         let credentials = Credentials::read_files(config, &environment)?;
         let identity = DirectoryIdentity {
@@ -166,7 +167,7 @@ impl Node {
         let signer = Arc::new(secret_key);
         let identity = zkpot_consensus::Identity { signer, scheme: &ValidatorScheme, boot_id };
         let now = inbox.get_clock().get_timestamp();
-        let (parameters, metrics) = (Parameters::default(), Arc::clone(&self.metrics));
+        let (parameters, metrics) = (config.parameters.clone(), Arc::clone(&self.metrics));
         let replica = Replica::new(identity, parameters.clone(), durable_state, now);
         let view = Arc::new(ReplicaView::new(replica.get_ledger(), replica.get_status()));
         let own_entry = view.get_ledger_view().find_validator(&public_key);
@@ -181,10 +182,9 @@ impl Node {
             api_runtime,
             "api_listen_address",
             config.api_listen_address,
-            api::ApiListener::bind,
+            |address| api::ApiListener::bind(address, inbox.get_clock().clone()),
         )?;
-        let (intake, clock) = (Arc::clone(&api_listener.intake), inbox.get_clock().clone());
-        let watermark = IntakeWatermark::new(intake, clock, parameters.seal_delay);
+        let watermark = IntakeWatermark::new(Arc::clone(&api_listener.intake));
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
         let settings = TransportSettings {
@@ -207,11 +207,12 @@ impl Node {
         let settings = ApiSettings {
             access,
             identity: tls_identity,
+            boot_id,
             file_descriptor_limit,
             background_runtime: runtimes[2].handle().clone(),
             inbox: inbox.clone(),
             requests: self.requests.clone(),
-            response_decorator: environment.response_decorator,
+            client_stream_decorator: environment.client_stream_decorator,
             checker: replica.get_checker(),
             workers: workers.clone(),
             view: Arc::clone(&view),
@@ -357,7 +358,7 @@ fn register_listener<T>(
     runtime: &Handle,
     setting: &'static str,
     address: SocketAddr,
-    bind: fn(SocketAddr) -> std::io::Result<T>,
+    bind: impl FnOnce(SocketAddr) -> std::io::Result<T>,
 ) -> Result<T, NodeError> {
     let _guard = runtime.enter();
     bind(address).map_err(|cause| NodeError::Listen { setting, address, cause })

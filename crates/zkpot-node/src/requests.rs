@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use zkpot_consensus::{RequestId, Response, Timestamp};
+use zkpot_ledger::TransactionId;
 
 use crate::api::Quota;
 
@@ -29,10 +30,24 @@ pub(crate) struct Arrival {
     backlog: RequestBacklog,
 }
 
+/// What the API needs to know about a request when a response arrives.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestLabel {
+    /// The client's number of the request on its stream.
+    pub number: u32,
+    pub transaction_id: TransactionId,
+    /// The monotonic time of its arrival.
+    pub arrived_at: Duration,
+}
+
+/// Carries the replica's responses to a connection. A channel allocates 32 items at once, hence the box.
+pub(crate) type ResponseSender = mpsc::UnboundedSender<Box<(RequestLabel, Response)>>;
+
 /// What accompanies a request's event on its way to the replica.
 pub(crate) struct ClientRequest {
     pub arrival: Arrival,
-    pub responder: oneshot::Sender<Response>,
+    pub label: RequestLabel,
+    pub sender: ResponseSender,
     pub quota: Arc<Quota>,
     /// Whether its connection has exceeded the quota.
     pub is_demoted: bool,

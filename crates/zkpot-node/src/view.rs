@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::Status;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Balances, BenchmarkDigest, Configuration, LedgerState, PublicKey, Round,
-    Validator,
+    ACTIVATION_DELAY, Balances, BenchmarkDigest, Configuration, ConfigurationHash, LedgerState,
+    PublicKey, Round, Validator,
 };
 
 /// The part that changes about once per round.
@@ -54,6 +54,10 @@ impl ReplicaView {
     /// Returns the number of member banks in the newest configuration.
     pub fn count_banks(&self) -> usize {
         self.ledger.borrow().ledger.get_newest_configuration().get_member_count()
+    }
+
+    pub fn get_newest_configuration_hash(&self) -> ConfigurationHash {
+        self.ledger.borrow().ledger.get_newest_configuration().get_hash()
     }
 
     /// Returns whether the verifier's tables have been built since the start.

@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use rustix::event::PollFlags;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_api::NOTICE_ALPN_PREFIX;
+use zkpot_api::{NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
 use zkpot_ledger::{Notice, PublicKey};
 use zkpot_tls::ClientPolicy;
 use zkpot_tls::rustls::ServerConfig;
@@ -25,15 +26,16 @@ use super::Api;
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::quota::Quota;
 use super::request::STEP_TIMEOUT;
-use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_requests};
-use crate::inbox::Clock;
-use crate::intake::{ClientSocket, ClientStream};
-use crate::lease::{Holder, Lease};
+use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_connection};
+use crate::intake::{ClientSocket, ClientStream, Intake};
+use crate::lease::{Holder, Lease, Owner};
 use crate::listener::accept_until_stopped;
-use crate::{ApiAccess, ByteStream};
+use crate::{ApiAccess, ByteStream, ClientProtocol};
 
 /// The limit on the background connections, and the least one on the others.
 pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
+/// Handshakes in the foreground get the slots that the open connections leave, and at least this many.
+const MIN_HANDSHAKE_LIMIT: usize = 256;
 /// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
 const CONNECTIONS_PER_BANK: usize = 3;
 /// The descriptors of peers, their handshakes, storage, downloads and background connections.
@@ -48,10 +50,26 @@ const CLOSED_FLAG: PollFlags = PollFlags::HUP;
 /// An accepted connection that no runtime polls yet, and its source.
 type Incoming = (Arc<ClientSocket>, IpAddr);
 
+/// A server that names any protocol refuses a client that offers only others, such as a notice.
+struct TlsConfigs {
+    http: Arc<ServerConfig>,
+    frames: Arc<ServerConfig>,
+}
+
+impl TlsConfigs {
+    fn new(identity: &zkpot_tls::Identity) -> Self {
+        let http = zkpot_tls::create_server_config(identity, ClientPolicy::Optional);
+        let mut frames = http.clone();
+        frames.alpn_protocols = vec![STREAM_PROTOCOL.to_vec()];
+        Self { http: Arc::new(http), frames: Arc::new(frames) }
+    }
+}
+
 struct Acceptor {
     api: Arc<Api>,
     router: Router,
-    tls_config: Option<Arc<ServerConfig>>,
+    tls_configs: Option<TlsConfigs>,
+    intake: Arc<Intake>,
     foreground_runtime: Handle,
     queue: Mutex<HandshakeQueue<Incoming>>,
     /// Indexed by [`Priority`].
@@ -63,32 +81,42 @@ struct Acceptor {
 /// Accepts on a thread of its own, so that a backlog of handshakes cannot fill the listen queue, and
 /// a connection that is refused costs no thread that serves requests any time.
 pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiListener) {
-    let ApiListener { intake, stop_reader, stop_writer: _closed_on_drop } = listener;
-    let acceptor = Arc::new(Acceptor::new(api, router));
+    let ApiListener { intake, sampler_poll, stop_reader, stop_writer: _closed_on_drop } = listener;
+    let acceptor = Arc::new(Acceptor::new(api, router, Arc::clone(&intake)));
     for priority in [Priority::Foreground, Priority::Background] {
         acceptor.get_runtime(priority).spawn(Arc::clone(&acceptor).serve_queue(priority));
     }
-    let accept_all = move || {
-        while let Some((socket, address)) = accept_until_stopped(&intake, &stop_reader) {
+    let stop_pipe = Arc::new(stop_reader);
+    let sampler_stop_pipe = Arc::clone(&stop_pipe);
+    let sampling = spawn_blocking(move || {
+        intake
+            .run_sampler(sampler_poll, &sampler_stop_pipe)
+            .expect("the sampler's descriptors are valid");
+    });
+    let accepting = spawn_blocking(move || {
+        while let Some((socket, address)) = accept_until_stopped(&acceptor.intake, &stop_pipe) {
             acceptor.place_connection((socket, Holder::compute_source(address.ip())));
         }
-    };
-    let result = tokio::task::spawn_blocking(accept_all).await;
-    assert!(!result.is_err_and(|error| error.is_panic()), "the accepting thread panicked");
+    });
+    let result = tokio::try_join!(sampling, accepting);
+    assert!(
+        !result.is_err_and(|error| error.is_panic()),
+        "a thread of the API's listener panicked"
+    );
 }
 
 impl Acceptor {
-    fn new(api: Arc<Api>, router: Router) -> Self {
-        let tls_config = (api.access != ApiAccess::Plaintext).then(|| {
-            Arc::new(zkpot_tls::create_server_config(&api.identity, ClientPolicy::Optional))
-        });
+    fn new(api: Arc<Api>, router: Router, intake: Arc<Intake>) -> Self {
+        let tls_configs =
+            (api.access != ApiAccess::Plaintext).then(|| TlsConfigs::new(&api.identity));
         let limit = api.file_descriptor_limit;
         let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
         api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
         Self {
             api,
             router,
-            tls_config,
+            tls_configs,
+            intake,
             foreground_runtime: Handle::current(),
             queue: Mutex::new(HandshakeQueue::new(0)),
             connection_queued: Default::default(),
@@ -107,7 +135,7 @@ impl Acceptor {
     }
 
     fn place_connection(self: &Arc<Self>, incoming: Incoming) {
-        let placement = match self.tls_config {
+        let placement = match self.tls_configs {
             Some(_) => {
                 let ((_, capacity), mut queue) = (self.compute_capacities(), self.queue.lock());
                 queue.set_capacity(capacity);
@@ -141,7 +169,7 @@ impl Acceptor {
             };
             // An address that evicts its own connections would repeat their handshakes forever.
             let is_replacement = priority == Priority::Background
-                && self.api.background_connections.is_share_exhausted(incoming.1);
+                && self.api.background_connections.is_share_exhausted(Owner::Address(incoming.1));
             if is_replacement && !replacement_quota.charge_connection() {
                 self.api.metrics.refused_connections.inc();
             } else {
@@ -169,13 +197,20 @@ impl Acceptor {
         }
     }
 
-    fn acquire_lease(&self, holder: &Holder, priority: Priority) -> Lease {
+    /// Returns a slot for a connection that is open, or else for its handshake.
+    fn acquire_lease(&self, holder: &Holder, priority: Priority, is_open: bool) -> Lease {
         let api = &self.api;
         if priority == Priority::Background {
             return api.background_connections.acquire_lease(holder, 1);
         }
-        api.connections.set_capacity(self.compute_capacities().0);
-        api.connections.acquire_lease(holder, 1)
+        let (pool, mut capacity) =
+            (if is_open { &api.connections } else { &api.handshakes }, self.compute_capacities().0);
+        if !is_open {
+            capacity =
+                capacity.saturating_sub(api.connections.get_total_cost()).max(MIN_HANDSHAKE_LIMIT);
+        }
+        pool.set_capacity(capacity);
+        pool.acquire_lease(holder, 1)
     }
 
     fn start_task(self: &Arc<Self>, incoming: Incoming) {
@@ -188,7 +223,10 @@ impl Acceptor {
         priority: Priority,
     ) -> impl Future<Output = ()> + use<> {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
-        let (lease, queue_time) = (self.acquire_lease(&holder, priority), Instant::now());
+        let (lease, queue_time) = (self.acquire_lease(&holder, priority, false), Instant::now());
+        if priority == Priority::Foreground {
+            self.intake.start_sampling(&socket);
+        }
         async move {
             let metrics = &acceptor.api.metrics;
             match priority {
@@ -200,7 +238,7 @@ impl Acceptor {
             let evicted = holder.evicted.clone();
             let client = Client { public_key: None, holder, quota: Arc::default(), socket };
             let opening = Arc::clone(&client.socket)
-                .observe_future(acceptor.open_connection(client, lease, priority));
+                .observe_future(acceptor.open_connection(client, source, lease, priority));
             if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
                 tracing::debug!(%source, %error, "a client's handshake failed");
             }
@@ -211,33 +249,41 @@ impl Acceptor {
     async fn open_connection(
         self: &Arc<Self>,
         mut client: Client,
-        mut lease: Lease,
-        mut priority: Priority,
+        source: IpAddr,
+        _handshake_lease: Lease,
+        handshake_priority: Priority,
     ) -> io::Result<()> {
-        let Some(tls_config) = &self.tls_config else {
+        let Some(tls_configs) = &self.tls_configs else {
             let stream = ClientStream::new(Arc::clone(&client.socket))?;
-            self.start_serving(Box::new(stream), client, lease, priority);
+            self.start_serving(
+                (Box::new(stream), ClientProtocol::Http),
+                client,
+                handshake_priority,
+            );
             return Ok(());
         };
-        let handshake =
-            accept_unless_closed(tls_config, &client.socket, self.api.inbox.get_clock());
+        let handshake = accept_unless_closed(tls_configs, &client.socket);
         let mut stream = timeout(STEP_TIMEOUT, handshake).await??;
         let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
+        let protocol =
+            session.alpn_protocol().map_or(ClientProtocol::Http, |_| ClientProtocol::Frames);
         client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);
-        let handshake_priority = std::mem::replace(&mut priority, Priority::Background);
+        let mut priority = Priority::Background;
         if self.charge_member(&mut client) {
             priority = Priority::Foreground;
-            let promoted = self.queue.lock().record_authentication(client.holder.source);
+            let promoted = self.queue.lock().record_authentication(source);
             promoted.into_iter().for_each(|other| self.start_task(other));
             self.wake_queue_task();
         }
         if priority != handshake_priority {
-            lease = self.acquire_lease(&client.holder, priority);
             let _guard = self.get_runtime(priority).enter();
             *transport = ClientStream::new(Arc::clone(&client.socket))?;
+            if priority == Priority::Foreground {
+                self.intake.start_sampling(&client.socket);
+            }
         }
-        self.start_serving(Box::new(stream), client, lease, priority);
+        self.start_serving((Box::new(stream), protocol), client, priority);
         Ok(())
     }
 
@@ -246,26 +292,30 @@ impl Acceptor {
         let is_member = |key: &PublicKey| self.api.view.ledger.borrow().is_participant(key);
         let Some(key) = client.public_key.filter(is_member) else { return false };
         client.quota = self.api.member_quotas.get_quota(key);
-        client.quota.charge_connection()
+        let is_within_quota = client.quota.charge_connection();
+        if is_within_quota {
+            client.holder.owner = Owner::Member(key);
+        }
+        is_within_quota
     }
 
     /// Serves the connection at `priority`, and in the background once it is demoted.
     fn start_serving(
         &self,
-        stream: Box<dyn ByteStream>,
+        stream: (Box<dyn ByteStream>, ClientProtocol),
         client: Client,
-        lease: Lease,
         priority: Priority,
     ) {
         let (api, router) = (Arc::clone(&self.api), self.router.clone());
-        let Holder { source, evicted } = client.holder.clone();
+        let lease = self.acquire_lease(&client.holder, priority, true);
+        let Holder { owner, evicted } = client.holder.clone();
         let demoted = client.socket.demoted.clone();
         if priority == Priority::Background {
             demoted.cancel();
         }
         let serving = Arc::clone(&client.socket).observe_future(async move {
-            if let Err(error) = serve_requests(stream, router, client, lease, &api).await {
-                tracing::debug!(%source, %error, "a client's connection failed");
+            if let Err(error) = serve_connection(stream, router, client, lease, &api).await {
+                tracing::debug!(?owner, %error, "a client's connection failed");
             }
         });
         let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
@@ -281,17 +331,21 @@ impl Acceptor {
 /// After a pause, the listen queue holds thousands of connections whose clients have given up. A
 /// handshake with each would delay the clients behind them by seconds.
 async fn accept_unless_closed(
-    config: &Arc<ServerConfig>,
+    configs: &TlsConfigs,
     socket: &Arc<ClientSocket>,
-    clock: &Clock,
 ) -> io::Result<TlsStream<ClientStream>> {
     if socket.is_ready(CLOSED_FLAG) {
         return Err(io::ErrorKind::ConnectionAborted.into());
     }
     let stream = ClientStream::new(Arc::clone(socket))?;
     let handshake = LazyConfigAcceptor::new(Default::default(), stream).await?;
-    socket.set_notice(find_notice(&handshake.client_hello()), clock);
-    handshake.into_stream(Arc::clone(config)).await
+    let client_hello = handshake.client_hello();
+    socket.set_notice(find_notice(&client_hello));
+    let offers_frames =
+        client_hello.alpn().into_iter().flatten().any(|name| name == STREAM_PROTOCOL);
+    handshake
+        .into_stream(Arc::clone(if offers_frames { &configs.frames } else { &configs.http }))
+        .await
 }
 
 fn find_notice(client_hello: &ClientHello) -> Option<Notice> {
@@ -308,14 +362,13 @@ mod tests {
     use zkpot_tls::Identity;
 
     use super::*;
-    use crate::intake::Intake;
+    use crate::inbox::Clock;
 
     #[tokio::test]
     async fn starts_no_handshake_with_a_client_that_has_closed() {
-        let config =
-            zkpot_tls::create_server_config(&Identity::from_seed(&[1; 32]), ClientPolicy::Optional);
-        let (config, clock) = (Arc::new(config), Clock::new(Arc::new(crate::SystemClock)));
-        let intake = Intake::new(TcpListener::bind("127.0.0.1:0").unwrap());
+        let configs = TlsConfigs::new(&Identity::from_seed(&[1; 32]));
+        let clock = Clock::new(Arc::new(crate::SystemClock));
+        let (intake, _) = Intake::new(TcpListener::bind("127.0.0.1:0").unwrap(), clock).unwrap();
         let listener = intake.get_listener();
         // A handshake reads the bytes, and finds that they are not TLS.
         for (is_closed, expected) in
@@ -325,7 +378,7 @@ mod tests {
             client.write_all(b"not a handshake").unwrap();
             let _open_client = (!is_closed).then_some(client);
             let (socket, _) = intake.accept_socket().unwrap();
-            let error = accept_unless_closed(&config, &socket, &clock).await.err().unwrap();
+            let error = accept_unless_closed(&configs, &socket).await.err().unwrap();
             assert_eq!(error.kind(), expected);
         }
     }

@@ -1,79 +1,36 @@
-//! The routes that admit transactions.
+//! The route of a client's request to the replica and back, and `POST /v1/direct`, which adapts HTTP to it.
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response as HttpResponse;
-use borsh::BorshDeserialize;
-use futures::future::{poll_fn, ready};
-use futures::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use zkpot_api::{AdmissionProof, ApiError, AttemptRequest, ErrorCode, paths};
-use zkpot_consensus::{Event, Response};
-use zkpot_ledger::{
-    Attempt, DirectRequest, DirectResponse, InclusionProof, Progress, Receipt, Round, TransactionId,
-};
+use tokio::sync::mpsc;
+use zkpot_api::{ApiError, ErrorCode, paths};
+use zkpot_consensus::{Event, Response, StreamId};
+use zkpot_ledger::{DirectRequest, DirectResponse, Progress, Round, TransactionId};
 
-use super::request::{STEP_TIMEOUT, read_body, refuse_malformed};
-use super::response::{ApiResult, Failure, Responder};
+use super::request::{STEP_TIMEOUT, decode_bytes, read_body};
+use super::response::{ApiResult, Responder};
 use super::server::Client;
 use super::{Api, ApiState, MEMORY_BUDGET};
-use crate::lease::Lease;
-use crate::requests::{Arrival, ClientRequest};
+use crate::lease::{Lease, LeasePool};
+use crate::requests::{ClientRequest, RequestLabel, ResponseSender};
 use crate::workers::check_requests;
 
-/// The arrival of a request's body, and its share of the memory budget.
-struct Reception {
-    arrival: Arrival,
-    length: u32,
-    lease: Lease,
+pub(super) type DirectResult = Result<DirectResponse, ApiError>;
+
+/// A request that has just been read.
+pub(super) struct ReceivedRequest {
+    pub request: DirectRequest,
+    /// The length of its encoding, for which it holds `lease`.
+    pub length: usize,
+    pub lease: Lease,
+    /// The stream that carried it, and its number there.
+    pub origin: Option<(StreamId, u32)>,
 }
 
-/// The body of a request that the replica answers.
-trait RequestBody: BorshDeserialize {
-    const MAX_LENGTH: usize;
-
-    fn get_attempt(&self) -> Option<&Attempt>;
-}
-
-impl RequestBody for AttemptRequest {
-    const MAX_LENGTH: usize = Self::MAX_ENCODED_LENGTH;
-
-    fn get_attempt(&self) -> Option<&Attempt> {
-        Some(&self.attempt.attempt)
-    }
-}
-
-impl RequestBody for DirectRequest {
-    const MAX_LENGTH: usize = Self::MAX_ENCODED_LENGTH;
-
-    fn get_attempt(&self) -> Option<&Attempt> {
-        if let Self::Attempt { attempt, .. } = self { Some(&attempt.attempt) } else { None }
-    }
-}
-
-/// Admits a transaction, and answers once it is saved or refused.
-#[utoipa::path(
-    post,
-    path = paths::ATTEMPTS,
-    request_body(description = "A Borsh `AttemptRequest`", content_type = "application/octet-stream"),
-    responses((status = 200, body = AdmissionProof), (status = "default", body = ApiError))
-)]
-pub(super) async fn post_attempt(
-    State(api): ApiState,
-    client: Client,
-    responder: Responder,
-    body: Body,
-) -> ApiResult<HttpResponse> {
-    let result = admit_attempt(&api, &client, body).await;
-    let outcome = result.as_ref().map_or_else(|Failure(error)| error.code.into(), |_| "saved");
-    api.metrics.attempts.get_or_create(&[("outcome", outcome)]).inc();
-    Ok(responder.build_response(&result?))
-}
-
-/// Answers a sender that collects the votes and acks of its transaction itself.
+/// Answers one request of a sender that collects the votes and acks of its transaction.
 #[utoipa::path(
     post,
     path = paths::DIRECT,
@@ -86,155 +43,149 @@ pub(super) async fn post_direct(
     responder: Responder,
     body: Body,
 ) -> ApiResult<HttpResponse> {
-    let result = receive_direct(&api, &client, body).await;
-    let outcome = match &result {
-        Ok(DirectResponse::Progress(Progress::Vote { .. })) => "vote",
-        Ok(DirectResponse::Progress(Progress::Pending)) => "pending",
-        Ok(DirectResponse::Progress(Progress::Admitted(_))) => "admitted",
-        Ok(DirectResponse::Progress(Progress::Ack { .. })) => "ack",
-        Ok(DirectResponse::Saved(_) | DirectResponse::Included(_)) => "saved",
-        Err(Failure(error)) => error.code.into(),
-    };
-    api.metrics.attempts.get_or_create(&[("outcome", outcome)]).inc();
-    Ok(responder.build_response(&result?))
-}
-
-async fn admit_attempt(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<AdmissionProof> {
-    api.check_member(client, ErrorCode::Unauthorized)?;
-    let (AttemptRequest { attempt, transaction }, reception) =
-        read_request(api, client, body).await?;
-    // A refusal before the body is read would close the connection, and a new one costs more.
-    client.quota.charge_attempt()?;
-    let header = transaction.get_header().clone();
-    let event = Event::Submit { request_id: reception.arrival.request_id, attempt, transaction };
-    match query_replica(api, client, reception, event).await {
-        Response::Saved(certificate) => {
-            Ok(AdmissionProof::Receipt(Box::new(Receipt { header, certificate })))
-        }
-        Response::Refused(refusal) => Err(ApiError::from(refusal).into()),
-        Response::RoundFinal(round) => {
-            let proof = find_inclusion_proof(api, client, round, header.compute_id()).await?;
-            Ok(AdmissionProof::Inclusion(proof))
-        }
-        Response::Unknown | Response::Progress(_) => Err(describe_unknown_outcome()),
-    }
-}
-
-async fn receive_direct(api: &Arc<Api>, client: &Client, body: Body) -> ApiResult<DirectResponse> {
-    // The body may be a poll, whose sender would take `recovering` for its attempt's refusal.
-    api.check_member(client, ErrorCode::Unauthorized).map_err(|error| match error.code {
+    // The body may be a poll of release 0.2, whose sender would take `recovering` for a refusal.
+    api.check_member(&client, ErrorCode::Unauthorized).map_err(|error| match error.code {
         ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
         _ => error,
     })?;
-    let (request, reception): (DirectRequest, _) = read_request(api, client, body).await?;
-    let Some(decorator) = &api.response_decorator else {
-        return answer_direct(api, client, request, reception).await;
-    };
-    // A request that the decorator withholds has not arrived, so it does not delay sealing.
-    let Reception { arrival, length, lease } = reception;
-    let arrival = &Mutex::new(Some(arrival));
-    let response = ready(request.clone()).then(move |request| {
-        let stamp_now = || api.requests.insert_arrival(api.inbox.get_clock().get_timestamp());
-        let arrival = arrival.lock().take().unwrap_or_else(stamp_now);
-        answer_direct(api, client, request, Reception { arrival, length, lease })
-    });
-    let mut response =
-        decorator.decorate_response(request, response.map_err(|failure| failure.0).boxed());
-    let poll_response = poll_fn(|context| {
-        let result = response.poll_unpin(context);
-        arrival.lock().take();
-        result
-    });
-    Ok(poll_response.await?)
+    let budget = api.get_reception_budget(&client);
+    let (bytes, lease) =
+        read_body(body, DirectRequest::MAX_ENCODED_LENGTH, budget, &client).await?;
+    let (length, request) = (bytes.len(), decode_bytes(bytes)?);
+    let (sender, mut responses) = mpsc::unbounded_channel();
+    api.submit_request(&client, ReceivedRequest { request, length, lease, origin: None }, sender)
+        .await?;
+    let (label, response) = *responses.recv().await.ok_or_else(describe_unknown_outcome)?;
+    Ok(responder.build_response(&api.convert_response(&client, label, response).await?))
 }
 
-async fn answer_direct(
-    api: &Arc<Api>,
-    client: &Client,
-    request: DirectRequest,
-    reception: Reception,
-) -> ApiResult<DirectResponse> {
-    if matches!(request, DirectRequest::Attempt { .. }) {
-        client.quota.charge_attempt()?;
-    }
-    let id = request.get_transaction_id();
-    let event = Event::Direct { request_id: reception.arrival.request_id, request };
-    match query_replica(api, client, reception, event).await {
-        Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
-        Response::Saved(certificate) => Ok(DirectResponse::Saved(certificate)),
-        Response::Refused(refusal) => Err(ApiError::from(refusal).into()),
-        Response::RoundFinal(round) => {
-            find_inclusion_proof(api, client, round, id).await.map(DirectResponse::Included)
+impl Api {
+    /// Returns the budget for the bytes of a request of `client` that is being received.
+    pub(super) fn get_reception_budget(&self, client: &Client) -> &LeasePool {
+        let [foreground, background] = &self.received_request_bytes;
+        if client.socket.demoted.is_cancelled() {
+            return background;
         }
-        Response::Unknown => Err(describe_unknown_outcome()),
+        foreground.set_capacity(MEMORY_BUDGET * (1 + self.view.count_banks() / 2_048));
+        foreground
+    }
+
+    /// Stamps a request with the time at which the kernel received it or its notice (rule A1), and
+    /// queues it for the replica, whose responses go to `sender`.
+    pub(super) async fn submit_request(
+        &self,
+        client: &Client,
+        ReceivedRequest { request, length, lease, origin }: ReceivedRequest,
+        sender: ResponseSender,
+    ) -> Result<(), ApiError> {
+        let attempt = match &request {
+            DirectRequest::Vote(request) => Some(request.compute_attempt()),
+            _ => None,
+        };
+        let is_named =
+            |notice| attempt.is_some_and(|a| a.compute_notice(self.public_key) == notice);
+        let arrival = self.requests.insert_arrival(client.socket.get_arrival_time(is_named));
+        // The notice has kept the round open until the backlog does.
+        client.socket.set_notice(None);
+        if attempt.is_some() {
+            client
+                .quota
+                .charge_vote_request()
+                .inspect_err(|error| self.count_outcome(error.code.into()))?;
+        }
+        let (quota, is_demoted) = (Arc::clone(&client.quota), client.socket.demoted.is_cancelled());
+        let queue_bytes = Arc::clone(&self.queued_request_bytes[usize::from(is_demoted)]);
+        let acquire_permits = async {
+            let queue_slot = quota.acquire_queue_slot().await;
+            [
+                queue_slot,
+                queue_bytes.acquire_many_owned(length as u32).await.expect("it is never closed"),
+            ]
+        };
+        let _permits = client.socket.pause_reading(acquire_permits).await;
+        // Until here, an eviction of the connection frees the request.
+        drop(lease);
+        let (stream_id, number) = origin.unzip();
+        let label = RequestLabel {
+            number: number.unwrap_or_default(),
+            transaction_id: attempt
+                .map_or_else(|| request.get_transaction_id(), |a| a.transaction_id),
+            arrived_at: arrival.time.monotonic,
+        };
+        // A certificate costs a third as much in a batch. A vote request would only wait for a worker twice.
+        let is_batched = is_demoted || matches!(request, DirectRequest::Admission(_));
+        let event = Event::Request { request_id: arrival.request_id, request, stream_id };
+        let request = ClientRequest { arrival, label, sender, quota, is_demoted, _permits };
+        if is_batched {
+            self.workers.queue_request(event, request);
+        } else {
+            check_requests(&self.checker, vec![(event, request)], &self.inbox);
+        }
+        Ok(())
+    }
+
+    /// Returns what the client gets for the replica's `response`. It waits only for
+    /// [`Response::RoundFinal`].
+    pub(super) async fn convert_response(
+        self: &Arc<Self>,
+        client: &Client,
+        label: RequestLabel,
+        response: Response,
+    ) -> DirectResult {
+        let result = match response {
+            Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
+            Response::Refused(refusal) => Err(refusal.into()),
+            Response::RoundFinal(round) => {
+                Box::pin(self.settle_from_record(client, round, label.transaction_id)).await
+            }
+            Response::Unknown | Response::Superseded => Err(describe_unknown_outcome()),
+        };
+        let metrics = &self.metrics;
+        let (outcome, histogram) = match &result {
+            Ok(DirectResponse::Progress(progress)) => match progress {
+                Progress::Vote { .. } => ("vote", Some(&metrics.vote_seconds)),
+                Progress::UnverifiedVote { .. } => {
+                    ("unverified_vote", Some(&metrics.unverified_vote_seconds))
+                }
+                Progress::Ack { .. } => ("ack", Some(&metrics.ack_seconds)),
+                Progress::Pending => ("pending", None),
+                Progress::Admitted(_) => ("admitted", None),
+            },
+            Ok(DirectResponse::Saved(_) | DirectResponse::Included(_)) => ("saved", None),
+            Err(error) => (error.code.into(), None),
+        };
+        self.count_outcome(outcome);
+        let now = self.inbox.get_clock().get_timestamp().monotonic;
+        histogram.inspect(|h| h.observe(now.saturating_sub(label.arrived_at).as_secs_f64()));
+        result
+    }
+
+    fn count_outcome(&self, outcome: &'static str) {
+        self.metrics.attempts.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    /// Returns the inclusion proof of the transaction `id`, once the final `round` is reported.
+    async fn settle_from_record(
+        self: &Arc<Self>,
+        client: &Client,
+        round: Round,
+        id: TransactionId,
+    ) -> DirectResult {
+        if self.view.wait_for_report(round, STEP_TIMEOUT).await < Some(round) {
+            return Err(describe_unknown_outcome());
+        }
+        let proof = self.run_read(client, move |api| api.prove_inclusion(round, id)).await;
+        let proof = proof.map_err(|failure| failure.0)?.ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::Late,
+                format!("round {round} is final without this transaction"),
+            )
+        })?;
+        Ok(DirectResponse::Included(Box::new(proof)))
     }
 }
 
-/// Reads and decodes a body, and stamps it with the time at which the kernel received it or its
-/// notice (rule A1).
-async fn read_request<T: RequestBody>(
-    api: &Api,
-    client: &Client,
-    body: Body,
-) -> ApiResult<(T, Reception)> {
-    api.attempt_bytes.set_capacity(MEMORY_BUDGET * (1 + api.view.count_banks() / 2_048));
-    let (bytes, lease) = read_body(body, T::MAX_LENGTH, &api.attempt_bytes, client).await?;
-    let request: T = borsh::from_slice(&bytes)
-        .map_err(|error| refuse_malformed(format!("the body cannot be decoded: {error}")))?;
-    let (socket, clock) = (&client.socket, api.inbox.get_clock());
-    // The checker refuses an attempt that names another transaction than the request's.
-    let is_named = |notice| request.get_attempt().map(Attempt::compute_notice) == Some(notice);
-    let arrival = api.requests.insert_arrival(socket.get_arrival_time(is_named, clock));
-    socket.set_notice(None, clock);
-    Ok((request, Reception { arrival, length: bytes.len() as u32, lease }))
-}
-
-async fn query_replica(api: &Api, client: &Client, reception: Reception, event: Event) -> Response {
-    let Reception { arrival, length, lease } = reception;
-    let arrival_time = arrival.time.monotonic;
-    let (quota, is_demoted) = (Arc::clone(&client.quota), client.socket.demoted.is_cancelled());
-    let queue_slot = quota.acquire_queue_slot().await;
-    let queue_bytes = Arc::clone(&api.queued_request_bytes[usize::from(is_demoted)]);
-    let queue_bytes = queue_bytes.acquire_many_owned(length).await.expect("it is never closed");
-    // Until here, an eviction of the connection frees the request.
-    drop(lease);
-    let (_permits, (responder, response)) = ([queue_slot, queue_bytes], oneshot::channel());
-    let request = ClientRequest { arrival, responder, quota, is_demoted, _permits };
-    // A certificate costs a third as much in a batch. An attempt would only wait for a worker twice.
-    if is_demoted || matches!(event, Event::Direct { request: DirectRequest::Admission(_), .. }) {
-        api.workers.queue_request(event, request);
-    } else {
-        check_requests(&api.checker, vec![(event, request)], &api.inbox);
-    }
-    let response = response.await.unwrap_or(Response::Unknown);
-    let histogram = match response {
-        Response::Saved(_) => &api.metrics.receipt_seconds,
-        Response::Progress(Progress::Vote { .. }) => &api.metrics.vote_seconds,
-        Response::Progress(Progress::Ack { .. }) => &api.metrics.ack_seconds,
-        _ => return response,
-    };
-    let now = api.inbox.get_clock().get_timestamp().monotonic;
-    histogram.observe(now.saturating_sub(arrival_time).as_secs_f64());
-    response
-}
-
-/// Settles a request from its round's final record.
-async fn find_inclusion_proof(
-    api: &Arc<Api>,
-    client: &Client,
-    round: Round,
-    id: TransactionId,
-) -> ApiResult<Box<InclusionProof>> {
-    if api.view.wait_for_report(round, STEP_TIMEOUT).await < Some(round) {
-        return Err(describe_unknown_outcome());
-    }
-    let proof = api.run_read(client, move |api| api.prove_inclusion(round, id)).await?;
-    proof.map(Box::new).ok_or_else(|| {
-        Failure::new(ErrorCode::Late, format!("round {round} is final without this transaction"))
-    })
-}
-
-fn describe_unknown_outcome() -> Failure {
+fn describe_unknown_outcome() -> ApiError {
     let message = "the transaction may be in the record; send it again or read the record";
-    Failure::new(ErrorCode::OutcomeUnknown, message)
+    ApiError::new(ErrorCode::OutcomeUnknown, message)
 }

@@ -1,4 +1,4 @@
-//! The HTTP API. `docs/api.md` describes it for clients.
+//! The streams and the HTTP API. `docs/api.md` describes them for clients.
 
 mod acceptor;
 mod admission;
@@ -12,6 +12,7 @@ mod request;
 mod response;
 mod server;
 mod short_reads;
+mod stream;
 mod upload;
 
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zkpot_api::{ApiError, ErrorCode, paths};
 use zkpot_consensus::Checker;
-use zkpot_ledger::{Configuration, PublicKey};
+use zkpot_ledger::{BootId, Configuration, PublicKey};
 use zkpot_tls::Identity;
 
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
@@ -49,9 +50,9 @@ use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
 use crate::view::ReplicaView;
 use crate::workers::WorkerPool;
-use crate::{ApiAccess, ResponseDecorator, StorageError};
+use crate::{ApiAccess, ClientStreamDecorator, StorageError};
 
-/// The bytes of the attempts that are being received, for each 2,048 banks. Queued requests and
+/// The bytes of the requests that are being received, for each 2,048 banks. Queued requests and
 /// responses that clients have not received yet each have as many in all.
 const MEMORY_BUDGET: usize = 64 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
@@ -61,12 +62,13 @@ const MAX_BACKGROUND_READ_COUNT: usize = 1;
 pub(crate) struct ApiSettings {
     pub access: ApiAccess,
     pub identity: Identity,
+    pub boot_id: BootId,
     pub file_descriptor_limit: usize,
     /// Serves the connections that exceed their quota, at a low priority.
     pub background_runtime: Handle,
     pub inbox: Inbox,
     pub requests: RequestBacklog,
-    pub response_decorator: Option<Arc<dyn ResponseDecorator>>,
+    pub client_stream_decorator: Option<Arc<dyn ClientStreamDecorator>>,
     pub checker: Checker,
     pub workers: WorkerPool,
     pub view: Arc<ReplicaView>,
@@ -81,10 +83,14 @@ pub(crate) struct ApiSettings {
 struct Api {
     settings: ApiSettings,
     public_key: PublicKey,
+    /// The members' connections, or all of them without TLS.
     connections: LeasePool,
-    /// Those whose handshake ran in the background, and proved no member within its quota.
+    /// Those whose handshake runs in the foreground. They cannot evict a member's.
+    handshakes: LeasePool,
+    /// Those whose handshake runs in the background, or has proved no member within its quota.
     background_connections: LeasePool,
-    attempt_bytes: LeasePool,
+    /// The bytes of the ordinary and of the demoted requests that are being received.
+    received_request_bytes: [LeasePool; 2],
     /// The bytes of the ordinary and of the demoted requests between the API and the replica.
     queued_request_bytes: [Arc<Semaphore>; 2],
     upload_budgets: UploadBudgets,
@@ -113,7 +119,8 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         settings,
         connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
         background_connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
-        attempt_bytes: LeasePool::new(MEMORY_BUDGET),
+        handshakes: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
+        received_request_bytes: [(); 2].map(|()| LeasePool::new(MEMORY_BUDGET)),
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         upload_budgets: UploadBudgets::default(),
         response_bytes: LeasePool::new(MEMORY_BUDGET),
@@ -146,7 +153,6 @@ fn build_router(api: &Arc<Api>) -> Router {
             require_present_or_former_member,
         ));
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
-        .routes(routes!(admission::post_attempt))
         .routes(routes!(admission::post_direct))
         .routes(routes!(operations::get_gateway))
         .routes(routes!(operations::get_health))

@@ -36,7 +36,7 @@ impl Api {
         };
         GatewayStatus {
             public_key: self.public_key,
-            boot_id: status.boot_id,
+            boot_id: self.boot_id,
             availability,
             is_quorum_overdue: !status.has_quorum,
             has_backlog: status.pending_verification_count >= MIN_BACKLOG_COUNT,

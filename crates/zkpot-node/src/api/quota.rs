@@ -1,6 +1,6 @@
 //! What one client may use of a validator before others have precedence.
 //!
-//! Attempts load the consensus thread, so those past a rate are refused. A poll costs no more than
+//! Vote requests load the consensus thread, so those past a rate are refused. A ping costs no more than
 //! its refusal would, and an audit must be able to read fast. A client past its rate of requests is
 //! therefore still served, but by a thread of low priority. See `journal/flooding.md`.
 
@@ -16,8 +16,8 @@ use zkpot_ledger::PublicKey;
 
 use super::server::IDLE_TIMEOUT;
 
-/// It also applies to connections, because each attempt may need a new one.
-const ATTEMPT_RATE: Rate = Rate { per_second: 32, burst: 128 };
+/// It also applies to connections, because each vote request may need a new one.
+const VOTE_REQUEST_RATE: Rate = Rate { per_second: 32, burst: 128 };
 const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
 /// The time of a read counts this many times against [`REQUEST_RATE`]: a twentieth of a core.
 const READ_TIME_FACTOR: u32 = 20;
@@ -44,7 +44,7 @@ impl Rate {
 #[derive(Debug)]
 pub(crate) struct Quota {
     origin: Instant,
-    attempts: Mutex<TokenBucket>,
+    vote_requests: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
     last_invalid_signature: Mutex<Option<Instant>>,
@@ -55,7 +55,7 @@ impl Default for Quota {
     fn default() -> Self {
         Self {
             origin: Instant::now(),
-            attempts: Mutex::default(),
+            vote_requests: Mutex::default(),
             connections: Mutex::default(),
             requests: Mutex::default(),
             last_invalid_signature: Mutex::default(),
@@ -73,7 +73,7 @@ impl Quota {
 
     /// Counts a handshake, and returns whether it is within the rate.
     pub fn charge_connection(&self) -> bool {
-        self.try_charge(&self.connections, ATTEMPT_RATE)
+        self.try_charge(&self.connections, VOTE_REQUEST_RATE)
     }
 
     /// Demotes the client for [`IDLE_TIMEOUT`], so that it cannot make others' batches fail again.
@@ -87,13 +87,13 @@ impl Quota {
         self.requests.lock().charge_cost(cost, capacity, self.origin.elapsed());
     }
 
-    /// Refuses an attempt that is past the rate.
-    pub fn charge_attempt(&self) -> Result<(), ApiError> {
-        if !self.try_charge(&self.attempts, ATTEMPT_RATE) {
-            let Rate { per_second, burst } = ATTEMPT_RATE;
+    /// Refuses a vote request that is past the rate.
+    pub fn charge_vote_request(&self) -> Result<(), ApiError> {
+        if !self.try_charge(&self.vote_requests, VOTE_REQUEST_RATE) {
+            let Rate { per_second, burst } = VOTE_REQUEST_RATE;
             let message = format!(
-                "this client exceeds the limit of {per_second} attempts a second, in bursts of \
-                 {burst}"
+                "this client exceeds the limit of {per_second} vote requests a second, in bursts \
+                 of {burst}"
             );
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
@@ -128,7 +128,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn queues_only_a_few_attempts_of_one_client_at_a_time() {
+    fn queues_only_a_few_requests_of_one_client_at_a_time() {
         let quota = Quota::default();
         let slots: Vec<_> = (0..8).map(|_| quota.acquire_queue_slot().now_or_never()).collect();
         assert_eq!(slots.iter().flatten().count(), MAX_QUEUED_REQUEST_COUNT);

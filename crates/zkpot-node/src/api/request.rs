@@ -5,9 +5,10 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
+use borsh::BorshDeserialize;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
-use zkpot_api::ErrorCode;
+use zkpot_api::{ApiError, ErrorCode};
 
 use super::response::{ApiResult, Failure};
 use super::server::Client;
@@ -54,6 +55,21 @@ pub(super) fn refuse_malformed(cause: impl ToString) -> Failure {
     Failure::new(ErrorCode::MalformedRequest, cause)
 }
 
+pub(super) fn refuse_length(max_length: usize) -> ApiError {
+    ApiError::new(
+        ErrorCode::TooLarge,
+        format!("the request exceeds the limit of {max_length} bytes"),
+    )
+}
+
+/// Decodes a body or a frame, and frees its `bytes`.
+pub(super) fn decode_bytes<T: BorshDeserialize>(bytes: Vec<u8>) -> Result<T, ApiError> {
+    let refuse = |error| refuse_malformed(format!("the request cannot be decoded: {error}")).0;
+    let result = borsh::from_slice(&bytes).map_err(refuse);
+    drop(bytes);
+    result
+}
+
 /// Returns the time in which a client must send or receive a body of `length` bytes.
 pub(super) fn get_body_timeout(length: usize) -> Duration {
     STEP_TIMEOUT + Duration::from_secs((length / MIN_BODY_RATE) as u64)
@@ -67,15 +83,9 @@ pub(super) async fn read_body(
     budget: &LeasePool,
     client: &Client,
 ) -> ApiResult<(Vec<u8>, Lease)> {
-    let refuse_length = || {
-        Failure::new(
-            ErrorCode::TooLarge,
-            format!("the body exceeds the limit of {max_length} bytes"),
-        )
-    };
     let declared_length = body.size_hint().exact();
     if declared_length.is_some_and(|length| length > max_length as u64) {
-        return Err(refuse_length());
+        return Err(refuse_length(max_length).into());
     }
     let capacity = declared_length.map_or(max_length, |length| length as usize);
     let lease = budget.acquire_lease(&client.holder, capacity);
@@ -84,7 +94,7 @@ pub(super) async fn read_body(
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(refuse_malformed)?;
             if bytes.len() + chunk.len() > capacity {
-                return Err(refuse_length());
+                return Err(refuse_length(max_length).into());
             }
             bytes.extend_from_slice(&chunk);
         }

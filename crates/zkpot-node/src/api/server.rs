@@ -1,4 +1,4 @@
-//! HTTP/1.1 on one connection, and its limits.
+//! One client's connection after its handshake, and its limits.
 
 use std::io::{PipeReader, PipeWriter};
 use std::net::SocketAddr;
@@ -21,11 +21,13 @@ use zkpot_ledger::PublicKey;
 use super::quota::Quota;
 use super::request::STEP_TIMEOUT;
 use super::short_reads::ShortReads;
+use super::stream::serve_frames;
 use super::{Api, MEMORY_BUDGET};
-use crate::ByteStream;
+use crate::inbox::Clock;
 use crate::intake::{ClientSocket, Intake};
 use crate::lease::{Holder, Lease};
 use crate::listener::bind_listener;
+use crate::{ByteStream, ClientProtocol};
 
 /// How long a connection may be idle or take to send a request's header.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,7 +35,7 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const BUFFER_LENGTH: usize = 16 << 10;
 
 /// The other end of a connection.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) struct Client {
     /// The key that it proved to hold in the TLS handshake.
     pub public_key: Option<PublicKey>,
@@ -43,27 +45,35 @@ pub(super) struct Client {
 }
 
 impl Client {
-    /// Tells the intake about a request whose header has been read. Only a `POST` can be an attempt,
-    /// and so use an earlier notice.
-    fn record_request<B>(&self, request: &hyper::Request<B>, api: &Api) {
+    /// Counts a request or a frame, and demotes the connection if that exceeds the quota.
+    pub fn charge_request(&self, api: &Api) {
+        if !self.quota.charge_request() {
+            api.metrics.requests_past_quota.inc();
+            self.socket.demoted.cancel();
+        }
+    }
+
+    /// Notes the notice in the header of `request`. Only a `POST` can use an earlier notice.
+    fn record_notice<B>(&self, request: &hyper::Request<B>) {
         if !(request.method() == Method::POST && self.socket.has_notice()) {
             let notice = request.headers().get(NOTICE_HEADER);
             let notice = notice.and_then(|value| value.to_str().ok()?.parse().ok());
-            self.socket.set_notice(notice, api.inbox.get_clock());
+            self.socket.set_notice(notice);
         }
     }
 }
 
-/// A non-blocking listener, with the pipe whose closing stops its thread.
+/// A non-blocking listener, with the pipe whose closing stops its threads.
 pub(crate) struct ApiListener {
     pub intake: Arc<Intake>,
+    pub sampler_poll: mio::Poll,
     pub stop_reader: PipeReader,
     pub stop_writer: PipeWriter,
 }
 
 impl ApiListener {
     /// Listens on `address`. It must be called inside a Tokio runtime.
-    pub fn bind(address: SocketAddr) -> std::io::Result<Self> {
+    pub fn bind(address: SocketAddr, clock: Clock) -> std::io::Result<Self> {
         let socket = bind_listener(address)?.into_std()?;
         // The accepted sockets inherit these options.
         let options = socket2::SockRef::from(&socket);
@@ -78,48 +88,26 @@ impl ApiListener {
         #[cfg(target_os = "linux")]
         options.set_tcp_quickack(false)?;
         let (stop_reader, stop_writer) = std::io::pipe()?;
-        Ok(Self { intake: Arc::new(Intake::new(socket)), stop_reader, stop_writer })
+        let (intake, sampler_poll) = Intake::new(socket, clock)?;
+        Ok(Self { intake: Arc::new(intake), sampler_poll, stop_reader, stop_writer })
     }
 }
 
-pub(super) async fn serve_requests(
-    mut stream: Box<dyn ByteStream>,
+/// Serves `protocol` on `stream`, and then closes it.
+pub(super) async fn serve_connection(
+    (mut stream, protocol): (Box<dyn ByteStream>, ClientProtocol),
     router: Router,
     client: Client,
-    lease: Lease,
-    api: &Api,
+    mut lease: Lease,
+    api: &Arc<Api>,
 ) -> std::io::Result<()> {
-    let (router, lease) = (TowerToHyperService::new(router), &Mutex::new(lease));
-    let service = service_fn(move |mut request: hyper::Request<_>| {
-        if !client.quota.charge_request() {
-            api.metrics.requests_past_quota.inc();
-            client.socket.demoted.cancel();
-        }
-        client.record_request(&request, api);
-        // Idle connections are evicted before those that wait for a receipt.
-        lease.lock().renew();
-        request.extensions_mut().insert(client.clone());
-        router.call(request).map_ok(|mut response| {
-            let hash = api.view.ledger.borrow().ledger.get_newest_configuration().get_hash();
-            let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
-            response.headers_mut().insert(CONFIGURATION_HEADER, value);
-            response
-        })
-    });
-    let result = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        // Otherwise hyper discards a complete request as soon as its client closes.
-        .half_close(true)
-        .max_buf_size(BUFFER_LENGTH)
-        .max_header_size(BUFFER_LENGTH)
-        // hyper then holds a response's bytes, and so its lease, until they are written.
-        .writev(true)
-        .serve_connection(TokioIo::new(ShortReads(&mut stream)), service)
-        .without_shutdown()
-        .await
-        .map(drop)
-        .map_err(std::io::Error::other);
+    if let Some((decorator, key)) = api.client_stream_decorator.as_ref().zip(client.public_key) {
+        stream = decorator.decorate_client_stream(key, protocol, stream);
+    }
+    let result = match protocol {
+        ClientProtocol::Http => serve_requests(&mut stream, router, client, &mut lease, api).await,
+        ClientProtocol::Frames => serve_frames(&mut *stream, &client, &mut lease, api).await,
+    };
     // A client that has closed needs no TLS alert, which would cost a packet and a reset.
     if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
         return result;
@@ -131,4 +119,41 @@ pub(super) async fn serve_requests(
         tokio::io::copy(&mut stream.take(MEMORY_BUDGET as u64), &mut tokio::io::sink()).await
     };
     timeout(STEP_TIMEOUT, linger).await?.and(result)
+}
+
+async fn serve_requests(
+    stream: &mut Box<dyn ByteStream>,
+    router: Router,
+    client: Client,
+    lease: &mut Lease,
+    api: &Api,
+) -> std::io::Result<()> {
+    let (router, lease) = (TowerToHyperService::new(router), &Mutex::new(lease));
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        client.charge_request(api);
+        client.record_notice(&request);
+        // Idle connections are evicted before those that wait for a receipt.
+        lease.lock().renew();
+        request.extensions_mut().insert(client.clone());
+        router.call(request).map_ok(|mut response| {
+            let hash = api.view.get_newest_configuration_hash();
+            let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
+            response.headers_mut().insert(CONFIGURATION_HEADER, value);
+            response
+        })
+    });
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        // Otherwise hyper discards a complete request as soon as its client closes.
+        .half_close(true)
+        .max_buf_size(BUFFER_LENGTH)
+        .max_header_size(BUFFER_LENGTH)
+        // hyper then holds a response's bytes, and so its lease, until they are written.
+        .writev(true)
+        .serve_connection(TokioIo::new(ShortReads(stream)), service)
+        .without_shutdown()
+        .await
+        .map(drop)
+        .map_err(std::io::Error::other)
 }

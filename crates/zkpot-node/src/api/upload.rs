@@ -18,7 +18,7 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::PublicKey;
 use zkpot_model::Benchmark;
 
-use super::request::{STEP_TIMEOUT, get_body_timeout, refuse_malformed};
+use super::request::{STEP_TIMEOUT, get_body_timeout, refuse_length, refuse_malformed};
 use super::response::{ApiResult, Failure};
 
 const MAX_LENGTH: usize = Benchmark::MAX_LENGTH as usize;
@@ -59,12 +59,8 @@ pub(super) async fn receive_upload(
     file: &mut tokio::fs::File,
     budget: Arc<Semaphore>,
 ) -> ApiResult<Vec<OwnedSemaphorePermit>> {
-    let refuse_length = || {
-        let message = format!("the body exceeds the limit of {MAX_LENGTH} bytes");
-        Failure::new(ErrorCode::TooLarge, message)
-    };
     if body.size_hint().lower() > Benchmark::MAX_LENGTH {
-        return Err(refuse_length());
+        return Err(refuse_length(MAX_LENGTH).into());
     }
     let acquire_block = || {
         let message = "too many benchmark uploads are in progress";
@@ -80,7 +76,7 @@ pub(super) async fn receive_upload(
         let Some(chunk) = chunk.transpose().map_err(refuse_malformed)? else { break };
         length += chunk.len();
         if length > MAX_LENGTH {
-            return Err(refuse_length());
+            return Err(refuse_length(MAX_LENGTH).into());
         }
         while blocks.len() * BLOCK_LENGTH < length {
             blocks.push(acquire_block()?);

@@ -2,12 +2,13 @@
 //!
 //! A request is stamped with the time at which the kernel received it or its [`Notice`], so a
 //! saturated API makes nothing late. Such a stamp lies in the past, so the replica must not close a
-//! round before the [`IntakeWatermark`] has passed its deadline. That costs nothing per
-//! request, and one pass over the sockets per round. See `journal/arrival-stamps.md`.
+//! round before the [`IntakeWatermark`] has passed its deadline. That takes one pass
+//! over the sockets per round. See `journal/arrival-stamps.md`.
 //!
 //! [`Notice`]: zkpot_ledger::Notice
 
 mod activity;
+mod sampler;
 mod scan;
 mod socket;
 mod stream;
@@ -15,6 +16,7 @@ mod tcp_info;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -22,24 +24,31 @@ use parking_lot::Mutex;
 pub(crate) use self::scan::IntakeWatermark;
 pub(crate) use self::socket::ClientSocket;
 pub(crate) use self::stream::ClientStream;
+use crate::inbox::Clock;
 
 /// The API's non-blocking listener, and the sockets that it has accepted.
 pub(crate) struct Intake {
     listener: TcpListener,
     /// Held during each `accept`, so that a connection is always in the listen queue or in here.
     accepted: Mutex<AcceptedSockets>,
+    sampled_sockets: mio::Registry,
+    clock: Clock,
 }
 
 #[derive(Default)]
 struct AcceptedSockets {
+    /// Indexed by file descriptor.
     sockets: Vec<Weak<ClientSocket>>,
     /// How many connections have left the listen queue.
     total_count: u64,
 }
 
 impl Intake {
-    pub fn new(listener: TcpListener) -> Self {
-        Self { listener, accepted: Mutex::default() }
+    /// The second result is for [`Self::run_sampler`].
+    pub fn new(listener: TcpListener, clock: Clock) -> io::Result<(Self, mio::Poll)> {
+        let poll = mio::Poll::new()?;
+        let sampled_sockets = poll.registry().try_clone()?;
+        Ok((Self { listener, accepted: Mutex::default(), sampled_sockets, clock }, poll))
     }
 
     pub fn get_listener(&self) -> &TcpListener {
@@ -50,12 +59,10 @@ impl Intake {
         let AcceptedSockets { sockets, total_count } = &mut *self.accepted.lock();
         let (stream, address) = self.listener.accept()?;
         *total_count += 1;
-        if sockets.len() == sockets.capacity() {
-            sockets.retain(|socket| socket.strong_count() > 0);
-            sockets.reserve(sockets.len());
-        }
-        let socket = Arc::new(ClientSocket::new(stream));
-        sockets.push(Arc::downgrade(&socket));
+        let index = stream.as_raw_fd() as usize;
+        let socket = Arc::new(ClientSocket::new(stream, self.clock.clone()));
+        sockets.resize(sockets.len().max(index + 1), Weak::new());
+        sockets[index] = Arc::downgrade(&socket);
         Ok((socket, address))
     }
 

@@ -1,4 +1,4 @@
-//! Establishes that every attempt that arrived before some time has been stamped.
+//! Establishes that every request that arrived before some time has been stamped.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -7,20 +7,18 @@ use zkpot_consensus::Timestamp;
 
 use super::socket::PendingInput;
 use super::{ClientSocket, Intake};
-use crate::inbox::Clock;
 
 /// A scan pauses for this long between two passes, and as long again for each 100 sockets that
 /// remain, so that it takes about a tenth of its thread.
 const PASS_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a client may take in all to follow its notice with the request. Time in which the validator
+/// has work on the connection does not count.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A time before which no further attempt can be stamped, except on a demoted connection, or after a
-/// notice whose client has exceeded `max_client_delay`.
+/// A time before which no further request can be stamped, except on a demoted connection, or after a
+/// notice whose client has exceeded [`NOTICE_TIMEOUT`].
 pub(crate) struct IntakeWatermark {
     intake: Arc<Intake>,
-    clock: Clock,
-    /// How long a client may take in all to follow its notice with the attempt. Time in which the
-    /// validator has work on the connection does not count.
-    max_client_delay: Duration,
     time: Timestamp,
     scan: Option<IntakeScan>,
 }
@@ -37,8 +35,8 @@ struct IntakeScan {
 }
 
 impl IntakeWatermark {
-    pub fn new(intake: Arc<Intake>, clock: Clock, max_client_delay: Duration) -> Self {
-        Self { intake, time: clock.get_timestamp(), clock, max_client_delay, scan: None }
+    pub fn new(intake: Arc<Intake>) -> Self {
+        Self { time: intake.clock.get_timestamp(), intake, scan: None }
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -47,7 +45,7 @@ impl IntakeWatermark {
 
     /// Follows a correction of the wall clock, so that a round that reopens gets another scan.
     pub fn clamp_to_clock(&mut self) {
-        self.time.wall_ms = self.time.wall_ms.min(self.clock.get_timestamp().wall_ms);
+        self.time.wall_ms = self.time.wall_ms.min(self.intake.clock.get_timestamp().wall_ms);
     }
 
     /// Returns the monotonic time at which [`Self::try_advance`] can continue its scan.
@@ -57,7 +55,7 @@ impl IntakeWatermark {
 
     /// Starts or continues a scan, and returns whether that has moved the watermark to its start.
     pub fn try_advance(&mut self) -> bool {
-        let now = self.clock.get_timestamp();
+        let now = self.intake.clock.get_timestamp();
         let scan = self.scan.get_or_insert_with(|| IntakeScan {
             start_time: now,
             connection_count: self.intake.count_connections(),
@@ -65,8 +63,7 @@ impl IntakeWatermark {
             last_pass_at: Duration::ZERO,
             next_pass_at: Duration::ZERO,
         });
-        let is_complete = now.monotonic >= scan.next_pass_at
-            && scan.run_pass(&self.intake, &self.clock, self.max_client_delay);
+        let is_complete = now.monotonic >= scan.next_pass_at && scan.run_pass(&self.intake);
         if is_complete {
             (self.time, self.scan) = (scan.start_time, None);
         }
@@ -76,8 +73,8 @@ impl IntakeWatermark {
 
 impl IntakeScan {
     /// Removes the sockets that have no pending input, and returns whether none is left.
-    fn run_pass(&mut self, intake: &Intake, clock: &Clock, max_client_delay: Duration) -> bool {
-        let now = clock.get_timestamp().monotonic;
+    fn run_pass(&mut self, intake: &Intake) -> bool {
+        let now = intake.clock.get_timestamp().monotonic;
         self.next_pass_at = now + PASS_INTERVAL;
         if self.sockets.is_none() {
             let sockets = intake.list_sockets(self.connection_count);
@@ -88,13 +85,13 @@ impl IntakeScan {
         let interval = now - std::mem::replace(&mut self.last_pass_at, now);
         sockets.retain_mut(|(socket, client_delay)| {
             let socket = socket.upgrade();
-            match socket.and_then(|s| s.find_pending_input(self.start_time.monotonic, clock)) {
+            match socket.and_then(|s| s.find_pending_input(self.start_time.monotonic)) {
                 None => false,
                 Some(PendingInput::Unprocessed) => true,
                 Some(PendingInput::AwaitingClient(silence)) => {
                     // The lower bound charges a client that trickles its bytes.
                     *client_delay += interval.min(silence.max(50 * PASS_INTERVAL));
-                    *client_delay < max_client_delay
+                    *client_delay < NOTICE_TIMEOUT
                 }
             }
         });

@@ -1,7 +1,7 @@
 //! Asynchronous I/O on a [`ClientSocket`], which records what its task waits for.
 
-use std::io::{self, IoSlice, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::io::{self, IoSlice, Write};
+use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -29,7 +29,7 @@ impl ClientStream {
         context: &mut Context<'_>,
         direction: PollFlags,
         max_length: usize,
-        mut transfer: impl FnMut(&TcpStream) -> io::Result<usize>,
+        mut transfer: impl FnMut(&ClientSocket) -> io::Result<usize>,
     ) -> Poll<io::Result<usize>> {
         let socket = self.0.get_ref();
         loop {
@@ -41,7 +41,7 @@ impl ClientStream {
                 socket.activity.state.lock().awaited_flags |= direction;
                 return Poll::Pending;
             };
-            let Ok(result) = guard.try_io(|_| transfer(&socket.stream)) else { continue };
+            let Ok(result) = guard.try_io(|_| transfer(socket)) else { continue };
             // A short transfer has exhausted the socket's buffer, which spares a system call.
             if result.as_ref().is_ok_and(|length| (1..max_length).contains(length)) {
                 guard.clear_ready();
@@ -57,8 +57,8 @@ impl AsyncRead for ClientStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.poll_transfer(context, PollFlags::IN, buffer.remaining(), |mut stream| {
-            stream.read(buffer.initialize_unfilled())
+        self.poll_transfer(context, PollFlags::IN, buffer.remaining(), |socket| {
+            socket.read_input(buffer.initialize_unfilled())
         })
         .map_ok(|length| buffer.advance(length))
     }
@@ -79,8 +79,8 @@ impl AsyncWrite for ClientStream {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let length = slices.iter().map(|slice| slice.len()).sum();
-        self.poll_transfer(context, PollFlags::OUT, length, |mut stream| {
-            stream.write_vectored(slices)
+        self.poll_transfer(context, PollFlags::OUT, length, |socket| {
+            (&socket.stream).write_vectored(slices)
         })
     }
 

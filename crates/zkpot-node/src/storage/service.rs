@@ -173,8 +173,4 @@ impl History for StoredHistory {
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {
         self.unwrap_or_report(self.store.read_transaction(round, id))
     }
-
-    fn has_transaction(&self, round: Round, id: TransactionId) -> bool {
-        self.unwrap_or_report(self.store.has_transaction(round, id))
-    }
 }

@@ -11,13 +11,16 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_consensus::{Event, Heartbeat, Message, Parameters, Timestamp, TrafficClass};
+use zkpot_consensus::{
+    Event, Heartbeat, Message, NEWEST_WIRE_VERSION, Parameters, Timestamp, TrafficClass,
+};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 
 use super::wire::{
     ConnectionError, HANDSHAKE_TIMEOUT, Hello, PeerMessage, Preamble, check_frame_length,
-    configure_inbound_socket, list_alpn_protocols, read_value, run_with_timeout, write_value,
+    configure_inbound_socket, list_alpn_protocols, parse_wire_version, read_value,
+    run_with_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
@@ -82,6 +85,7 @@ async fn accept_handshake(
     if zkpot_tls::get_peer_key(connection.get_ref().1) != Some(key.0) {
         return Err(ConnectionError::WrongKey(key));
     }
+    parse_wire_version(connection.get_ref().1.alpn_protocol())?;
     let hello: Hello = read_value(&mut connection, Hello::LENGTH).await?;
     let (expected, actual) = (context.genesis_hash, hello.genesis_hash);
     if actual != expected {
@@ -172,8 +176,11 @@ async fn read_frames(
     connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
     let frames = stream::try_unfold(connection, |mut connection| async move {
-        let frame = read_frame(context, peer, holder, class, &mut connection).await;
-        frame.map(|frame| Some((frame, connection)))
+        loop {
+            if let Some(frame) = read_frame(context, peer, holder, class, &mut connection).await? {
+                return Ok::<_, ConnectionError>(Some((frame, connection)));
+            }
+        }
     });
     let mut batches = frames.try_ready_chunks(RECEIVE_WINDOW / MIN_MESSAGE_COST).boxed();
     let mut heartbeats = HeartbeatFilter::default();
@@ -228,13 +235,15 @@ fn deliver_messages(
     }
 }
 
+/// Returns `None` for a frame that cannot be decoded on a link of an older wire version, which has
+/// messages that this release no longer handles.
 async fn read_frame(
     context: &Context,
     peer: &Peer,
     holder: &Holder,
     class: TrafficClass,
     connection: &mut Connection,
-) -> Result<Received, ConnectionError> {
+) -> Result<Option<Received>, ConnectionError> {
     let length = connection.read_u32_le().await? as usize;
     check_frame_length(length, class)?;
     let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
@@ -248,11 +257,20 @@ async fn read_frame(
     connection.read_exact(&mut frame).await?;
     let arrival_time = context.inbox.get_clock().get_timestamp();
     context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
-    let message: PeerMessage = run_sized_job(length, move || borsh::from_slice(&frame)).await??;
+    let message: PeerMessage =
+        match run_sized_job(length, move || borsh::from_slice(&frame)).await? {
+            Err(_)
+                if parse_wire_version(connection.get_ref().1.alpn_protocol())?
+                    < NEWEST_WIRE_VERSION =>
+            {
+                return Ok(None);
+            }
+            result => result?,
+        };
     if message.get_class() != class {
         return Err(ConnectionError::WrongProtocol);
     }
-    Ok(Received { message, length, arrival_time, permit })
+    Ok(Some(Received { message, length, arrival_time, permit }))
 }
 
 /// Runs `job`, which processes `length` bytes, on another thread if it could delay a vote.

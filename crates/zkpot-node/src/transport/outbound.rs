@@ -78,6 +78,7 @@ async fn open_connection(
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
         write_value(&mut stream, Preamble::new(context.public_key)).await?;
         let mut connection = connector.connect(zkpot_tls::get_server_name(), stream).await?;
+        parse_wire_version(connection.get_ref().1.alpn_protocol())?;
         let hello = Hello { genesis_hash: context.genesis_hash, boot_id: context.boot_id, class };
         write_value(&mut connection, hello).await?;
         let boot_id = read_value(&mut connection, size_of::<BootId>()).await?;
@@ -91,7 +92,7 @@ async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, 
     let boot_id = connections[0].1;
     let mut accepted_boot_id = peer.accepted_boot_id.subscribe();
     let protocols = connections.iter().map(|(stream, _)| stream.get_ref().1.alpn_protocol());
-    let wire_version = protocols.map(parse_wire_version).min();
+    let wire_version = protocols.flat_map(parse_wire_version).min();
     peer.queues.iter().for_each(|queue| queue.reset(wire_version));
     tracing::info!(peer = peer.name, wire_version, "connected");
     context.inbox.send_event(Event::PeerConnected(peer.public_key));

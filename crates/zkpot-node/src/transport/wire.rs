@@ -4,8 +4,7 @@
 //! sends a [`Hello`] and reads the listener's boot id. Then it only sends frames: a little-endian
 //! `u32` length and a Borsh-encoded [`PeerMessage`].
 //!
-//! The preamble names the oldest wire version. The handshake negotiates a newer one by ALPN, which
-//! a peer of the oldest version ignores.
+//! The handshake negotiates the wire version by ALPN.
 
 use std::io;
 use std::time::Duration;
@@ -21,8 +20,8 @@ use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 use crate::benchmarks::BenchmarkMessage;
 
 const MAGIC: [u8; 8] = *b"ZKPOTP2P";
-/// The version of this module's encodings, and that of the consensus messages.
-const VERSION: (u32, u32) = (1, WIRE_VERSION);
+/// The version in the preamble. It stays constant, because every release refuses any other.
+const VERSION: (u32, u32) = (1, 2);
 
 /// The limit on everything from the TCP connection to the first frame.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,6 +48,8 @@ pub(super) enum ConnectionError {
     WrongProtocol,
     #[error("the peer has protocol version {actual:?}, expected {VERSION:?}")]
     WrongVersion { actual: (u32, u32) },
+    #[error("the peer negotiates no wire version, so it runs release 0.1 and must be upgraded")]
+    ObsoleteWireVersion,
     #[error("the peer has genesis {actual}, expected {expected}")]
     WrongGenesis { expected: ConfigurationHash, actual: ConfigurationHash },
     #[error("key {0} is not a peer's")]
@@ -136,15 +137,17 @@ impl PeerMessage {
     }
 }
 
-/// Returns the ALPN names of the wire versions after the oldest, in descending order.
+/// Returns the ALPN names of the wire versions, in descending order.
 pub(super) fn list_alpn_protocols() -> Vec<Vec<u8>> {
-    (WIRE_VERSION + 1..=NEWEST_WIRE_VERSION).rev().map(encode_alpn_protocol).collect()
+    (WIRE_VERSION..=NEWEST_WIRE_VERSION).rev().map(encode_alpn_protocol).collect()
 }
 
 /// Returns the wire version of a connection that negotiated `alpn_protocol`.
-pub(super) fn parse_wire_version(alpn_protocol: Option<&[u8]>) -> u32 {
+pub(super) fn parse_wire_version(alpn_protocol: Option<&[u8]>) -> Result<u32, ConnectionError> {
     let is_negotiated = |version: &u32| alpn_protocol == Some(&encode_alpn_protocol(*version));
-    (WIRE_VERSION..=NEWEST_WIRE_VERSION).find(is_negotiated).unwrap_or(WIRE_VERSION)
+    (WIRE_VERSION..=NEWEST_WIRE_VERSION)
+        .find(is_negotiated)
+        .ok_or(ConnectionError::ObsoleteWireVersion)
 }
 
 fn encode_alpn_protocol(wire_version: u32) -> Vec<u8> {

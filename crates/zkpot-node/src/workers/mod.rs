@@ -223,6 +223,7 @@ pub(crate) mod testing {
                 .unwrap(),
             proof: transaction.proof,
             priority: Priority::Receipt,
+            due_at: Default::default(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Decides which jobs a worker of one pool runs next. It has no thread and no clock.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Priority, VerificationJob};
 use zkpot_ledger::TransactionId;
@@ -50,19 +50,20 @@ pub(super) enum JobClass {
     Leader,
 }
 
-/// Proofs in the order of their verification.
+/// Proofs in the order of their verification: by `due_at`, and then as they were queued (rule A5).
 #[derive(Default)]
 struct ProofQueue {
-    proofs: BTreeMap<u64, QueuedProof>,
-    keys: HashMap<TransactionId, u64>,
-    next_key: u64,
+    proofs: BTreeMap<(Duration, u64), QueuedProof>,
+    keys: HashMap<TransactionId, (Duration, u64)>,
+    pushed_count: u64,
 }
 
 impl ProofQueue {
     fn push_proof(&mut self, proof: QueuedProof) {
-        self.next_key += 1;
-        self.keys.insert(proof.job.transaction_id, self.next_key);
-        self.proofs.insert(self.next_key, proof);
+        self.pushed_count += 1;
+        let key = (proof.job.due_at, self.pushed_count);
+        self.keys.insert(proof.job.transaction_id, key);
+        self.proofs.insert(key, proof);
     }
 
     fn remove_proof(&mut self, id: TransactionId) -> Option<QueuedProof> {
