@@ -221,6 +221,18 @@ mod tests {
     }
 
     #[test]
+    fn reads_a_parameter_and_keeps_the_other_defaults() {
+        let (_, config) = read_config(
+            "api_listen_address = '127.0.0.1:7001'\n[parameters]\nview_timeout = '2500ms'",
+        );
+        let view_timeout = std::time::Duration::from_millis(2_500);
+        assert_eq!(
+            config.unwrap().parameters,
+            Parameters { view_timeout, ..Parameters::default() }
+        );
+    }
+
+    #[test]
     fn refuses_an_unknown_key() {
         let (_, config) =
             read_config("api_listen_address = '127.0.0.1:7001'\napi_acces = 'public'");

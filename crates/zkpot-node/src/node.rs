@@ -56,7 +56,7 @@ pub struct Node {
     pub(crate) inbox: Inbox,
     pub(crate) requests: RequestBacklog,
     pub(crate) metrics: Arc<Metrics>,
-    workers: WorkerPool,
+    pub(crate) workers: WorkerPool,
     repair_mailbox: Arc<RepairMailbox>,
     supervisor: Supervisor,
     /// Unlocked last.

@@ -10,7 +10,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -18,10 +18,11 @@ use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use zkpot_api::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout, map_on_each_core};
 use zkpot_ledger::{
-    Admission, Attempt, Certificate, DirectRequest, DirectResponse, Goal, ModelLimit, Nonce,
-    Progress, SecretKey, Signed, Token, Transaction, ValidatorSignature,
+    Admission, AdmissionCertificate, DirectRequest, DirectResponse, ModelLimit, Nonce, Progress,
+    SecretKey, Signed, Transaction, VoteRequest, VoteSignature,
 };
 use zkpot_proof::Prover;
 use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model};
@@ -29,6 +30,7 @@ use zkpot_tls::Identity;
 
 const VALIDATOR_CORE_COUNT: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(30);
+const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 const FLOOD_RATE: u32 = 20_000;
 const FLOOD_ADDRESS_COUNT: u32 = 256;
 const BANK_RATE: u32 = 100;
@@ -91,10 +93,9 @@ impl Fixture {
     }
 
     fn sign_request(&self, key: &SecretKey, transaction: Transaction) -> DirectRequest {
-        let (id, token) = (transaction.get_header().compute_id(), Token(rand::random()));
-        let validator_key = self.devnet.get_validators()[0].public_key;
-        let attempt = Attempt::new_standby(id, validator_key, &token, Nonce(rand::random()));
-        DirectRequest::Attempt { goal: Goal::Vote, token, attempt: attempt.sign(key), transaction }
+        let (validator, nonce) =
+            (self.devnet.get_validators()[0].public_key, Nonce(rand::random()));
+        DirectRequest::Vote(VoteRequest::sign(key, transaction, nonce, validator, None))
     }
 
     fn read_peak_memory_mib(&self) -> usize {
@@ -106,7 +107,11 @@ impl Fixture {
 }
 
 impl RawClient {
-    async fn connect_from(&self, address_index: u32) -> io::Result<TlsStream<TcpStream>> {
+    async fn connect_from(
+        &self,
+        address_index: u32,
+        protocol: &[u8],
+    ) -> io::Result<TlsStream<TcpStream>> {
         let socket = TcpSocket::new_v4()?;
         let source = Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() + address_index);
         socket.bind((source, 0).into())?;
@@ -114,36 +119,53 @@ impl RawClient {
         // A reset leaves no socket in TIME_WAIT.
         socket.set_zero_linger()?;
         let stream = socket.connect(self.validator_address).await?;
-        self.connector.connect(zkpot_tls::get_server_name(), stream).await
+        self.connector
+            .with_alpn(vec![protocol.to_vec()])
+            .connect(zkpot_tls::get_server_name(), stream)
+            .await
     }
 
     /// Obtains a receipt on a new connection.
-    async fn submit_request(
-        self,
-        address_index: u32,
-        mut request: DirectRequest,
-    ) -> io::Result<()> {
-        let DirectRequest::Attempt { transaction, .. } = &request else { panic!("no attempt") };
-        let header = transaction.get_header().clone();
-        let mut stream = self.connect_from(address_index).await?;
-        loop {
-            let body =
-                send_request(&mut stream, "POST /v1/direct", &borsh::to_vec(&request)?).await?;
-            let certificate = match borsh::from_slice(&body)? {
-                DirectResponse::Progress(Progress::Vote { configuration_hash, vote }) => {
-                    let Signed { round, claim, signer, signature } = vote;
-                    let signatures = vec![ValidatorSignature { signer, signature }];
-                    Certificate { round, configuration_hash, claim, signatures }
-                }
-                DirectResponse::Progress(Progress::Admitted(certificate)) => certificate,
-                DirectResponse::Progress(Progress::Ack { .. }) | DirectResponse::Saved(_) => {
-                    return Ok(());
-                }
-                other => panic!("unexpected response {other:?}"),
-            };
-            request = DirectRequest::Admission(Admission { header: header.clone(), certificate });
-        }
+    async fn submit_request(self, address_index: u32, request: DirectRequest) -> io::Result<()> {
+        obtain_receipt(self.connect_from(address_index, STREAM_PROTOCOL).await?, request).await
     }
+}
+
+async fn obtain_receipt(
+    mut stream: TlsStream<TcpStream>,
+    request: DirectRequest,
+) -> io::Result<()> {
+    let DirectRequest::Vote(VoteRequest { transaction, .. }) = &request else {
+        panic!("expected a vote request")
+    };
+    let header = transaction.get_header().clone();
+    let mut request_progress =
+        async |request| match exchange_frame(&mut stream, &ClientFrame::Request(1, request)).await?
+        {
+            ServerFrame::Response(_, Ok(DirectResponse::Progress(progress))) => Ok(progress),
+            other => Err(io::Error::other(format!("unexpected frame {other:?}"))),
+        };
+    let Progress::Vote { configuration_hash, vote } = request_progress(request).await? else {
+        panic!("expected a vote")
+    };
+    let Signed { round, claim, signer, signature } = vote;
+    let signatures = vec![VoteSignature::new(signer, false, signature)];
+    let certificate = AdmissionCertificate { round, configuration_hash, claim, signatures };
+    let progress =
+        request_progress(DirectRequest::Admission(Admission { header, certificate })).await?;
+    assert!(matches!(progress, Progress::Ack { .. }), "{progress:?}");
+    Ok(())
+}
+
+async fn exchange_frame(
+    stream: &mut TlsStream<TcpStream>,
+    frame: &ClientFrame,
+) -> io::Result<ServerFrame> {
+    stream.write_all(&borsh::to_vec(&borsh::to_vec(frame)?)?).await?;
+    stream.flush().await?;
+    let mut bytes = vec![0; stream.read_u32_le().await? as usize];
+    stream.read_exact(&mut bytes).await?;
+    borsh::from_slice(&bytes)
 }
 
 /// Returns the body of the response, which must fit one TLS record.
@@ -178,7 +200,7 @@ async fn run_at_rate<T: Send + 'static>(
         }));
     }
     println!(
-        "  started {:.0} connections a second",
+        "  started {:.0} tasks a second",
         handles.len() as f64 / start_time.elapsed().as_secs_f64()
     );
     join_all(handles).await.into_iter().map(Result::unwrap).collect()
@@ -198,11 +220,11 @@ fn create_runtime(thread_count: usize) -> Runtime {
         .unwrap()
 }
 
-/// Prints the banks' latency without a flood, with an anonymous one, and with one by a member.
+/// Prints the latency of new and of connected banks without a flood, with an anonymous one, and with one by a member.
 #[test]
 #[ignore = "uses about 8 cores for 15 s"]
 fn saves_every_submission_during_a_flood_of_connections() {
-    let fixture = Fixture::start(1 + 3 * BANKS_PER_PHASE);
+    let fixture = Fixture::start(1 + 6 * BANKS_PER_PHASE);
     let (flood_key, bank_keys) = fixture.consortium.bank_keys.split_first().unwrap();
     let prover = Prover::new(fixture.consortium.public_benchmark.clone().unwrap());
     let model =
@@ -217,15 +239,22 @@ fn saves_every_submission_during_a_flood_of_connections() {
     let (bank_runtime, flood_runtime) = (create_runtime(1), create_runtime(6));
     let floods =
         [("no", None), ("an anonymous", Some(None)), ("a member's", Some(Some(flood_key)))];
-    let mut baseline = None;
+    let mut baselines = [None; 2];
     for (phase_index, (name, flood_key)) in (0..).zip(floods) {
         println!("with {name} flood:");
+        let connected_submissions =
+            Vec::from_iter(banks.by_ref().take(BANKS_PER_PHASE).map(|((client, request), _)| {
+                let mut stream =
+                    bank_runtime.block_on(client.connect_from(1 << 16, STREAM_PROTOCOL)).unwrap();
+                bank_runtime.block_on(exchange_frame(&mut stream, &ClientFrame::Ping)).unwrap();
+                obtain_receipt(stream, request)
+            }));
         let flood = flood_key.map(|key| fixture.create_client(key)).map(|client| {
             let tasks = (0..FLOOD_RATE * PHASE_SECONDS).map(move |index| {
                 let client = client.clone();
                 let address_index = phase_index * FLOOD_ADDRESS_COUNT + index % FLOOD_ADDRESS_COUNT;
                 async move {
-                    let mut stream = client.connect_from(address_index).await?;
+                    let mut stream = client.connect_from(address_index, HTTP_PROTOCOL).await?;
                     send_request(&mut stream, "GET /v1/gateway", &[]).await.map(drop)
                 }
             });
@@ -235,26 +264,31 @@ fn saves_every_submission_during_a_flood_of_connections() {
         let submissions = banks.by_ref().take(BANKS_PER_PHASE).map(|((client, request), index)| {
             client.submit_request(if index % 2 == 0 { 1 << 16 } else { index }, request)
         });
-        let results = bank_runtime.block_on(run_at_rate(BANK_RATE, submissions));
-        let mut latencies: Vec<_> =
-            results.into_iter().map(|(result, time)| result.map(|()| time).unwrap()).collect();
-        let maxima: Vec<_> =
-            latencies.chunks(BANK_RATE as usize / 2).flat_map(|chunk| chunk.iter().max()).collect();
-        println!("  slowest receipt of each half second: {maxima:.0?}");
-        latencies.sort();
-        let [p50, p99, max] =
-            [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
-        println!("  receipts: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+        let connected_results = run_at_rate(BANK_RATE, connected_submissions.into_iter());
+        let results =
+            bank_runtime.block_on(join(run_at_rate(BANK_RATE, submissions), connected_results));
         if let Some(flood) = flood {
             let results = flood_runtime.block_on(flood).unwrap();
             let served_count = results.iter().filter(|(result, _)| result.is_ok()).count();
             println!("  {served_count} of the flood's {} connections were served", results.len());
         }
-        // A bank that sends this long before the deadline is on time.
-        assert!(p99 < Duration::from_millis(400));
-        // A flood's first 100 ms spend its addresses' credits, and are 3% of such a short phase.
-        let (baseline_p50, baseline_p99) = *baseline.get_or_insert((p50, p99));
-        assert!(p50 <= 2 * baseline_p50 && p99 <= 2 * baseline_p99 + Duration::from_millis(100));
+        for ((kind, results), baseline) in
+            [("new", results.0), ("connected", results.1)].into_iter().zip(&mut baselines)
+        {
+            let mut latencies: Vec<_> =
+                results.into_iter().map(|(result, time)| result.map(|()| time).unwrap()).collect();
+            latencies.sort();
+            let [p50, p99, max] =
+                [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+            println!("  receipts of {kind} banks: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+            // A bank that sends this long before the deadline is on time.
+            assert!(p99 < Duration::from_millis(400));
+            // A flood's first 100 ms spend its addresses' credits, and are 3% of such a short phase.
+            let (baseline_p50, baseline_p99) = *baseline.get_or_insert((p50, p99));
+            assert!(
+                p50 <= 2 * baseline_p50 && p99 <= 2 * baseline_p99 + Duration::from_millis(100)
+            );
+        }
     }
 }
 
@@ -292,7 +326,7 @@ fn holds_12_000_connections_in_600_mib() {
     let client_keys = &fixture.consortium.bank_keys;
     let clients = map_on_each_core(client_keys.iter(), |key| fixture.create_client(Some(key)));
     let tasks = clients.into_iter().map(async |client| {
-        let mut stream = client.connect_from(0).await?;
+        let mut stream = client.connect_from(0, HTTP_PROTOCOL).await?;
         // A body as long as a submission's grows the connection's buffers.
         send_request(&mut stream, "POST /v1/direct", &[0xff; 13_000]).await.map(|_| stream)
     });

@@ -95,8 +95,9 @@ impl ClientSocket {
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
     }
 
-    /// Reads without blocking, and not beyond the end of a sample.
-    pub(super) fn read_input(&self, buffer: &mut [u8]) -> io::Result<usize> {
+    /// Reads without blocking, and not beyond the end of a sample. Returns the length that it has read,
+    /// and the length that it asked for.
+    pub(super) fn read_input(&self, buffer: &mut [u8]) -> io::Result<(usize, usize)> {
         let mut input = self.input.lock();
         let max_length =
             input.samples.front().map_or(usize::MAX, |sample| sample.0).min(buffer.len());
@@ -109,7 +110,7 @@ impl ClientSocket {
             None => self.get_newest_input_time(),
         });
         input.samples.pop_front_if(|(unread_length, _)| *unread_length == 0);
-        Ok(length)
+        Ok((length, max_length))
     }
 
     /// Fixes the arrival time of the unread input that has none yet.

@@ -23,13 +23,13 @@ impl ClientStream {
         Ok(Self(unsafe { AsyncFd::register(socket) }?))
     }
 
-    /// Runs `transfer`, which reads or writes up to `max_length` bytes, once `direction` is ready.
+    /// Runs `transfer` once `direction` is ready. It returns how many bytes it has read or written, and
+    /// how many it asked for.
     fn poll_transfer(
         &self,
         context: &mut Context<'_>,
         direction: PollFlags,
-        max_length: usize,
-        mut transfer: impl FnMut(&ClientSocket) -> io::Result<usize>,
+        mut transfer: impl FnMut(&ClientSocket) -> io::Result<(usize, usize)>,
     ) -> Poll<io::Result<usize>> {
         let socket = self.0.get_ref();
         loop {
@@ -42,11 +42,12 @@ impl ClientStream {
                 return Poll::Pending;
             };
             let Ok(result) = guard.try_io(|_| transfer(socket)) else { continue };
+            let (length, max_length) = result?;
             // A short transfer has exhausted the socket's buffer, which spares a system call.
-            if result.as_ref().is_ok_and(|length| (1..max_length).contains(length)) {
+            if (1..max_length).contains(&length) {
                 guard.clear_ready();
             }
-            return Poll::Ready(result);
+            return Poll::Ready(Ok(length));
         }
     }
 }
@@ -57,7 +58,7 @@ impl AsyncRead for ClientStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.poll_transfer(context, PollFlags::IN, buffer.remaining(), |socket| {
+        self.poll_transfer(context, PollFlags::IN, |socket| {
             socket.read_input(buffer.initialize_unfilled())
         })
         .map_ok(|length| buffer.advance(length))
@@ -79,8 +80,8 @@ impl AsyncWrite for ClientStream {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let length = slices.iter().map(|slice| slice.len()).sum();
-        self.poll_transfer(context, PollFlags::OUT, length, |socket| {
-            (&socket.stream).write_vectored(slices)
+        self.poll_transfer(context, PollFlags::OUT, |socket| {
+            Ok(((&socket.stream).write_vectored(slices)?, length))
         })
     }
 

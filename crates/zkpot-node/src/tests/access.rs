@@ -7,7 +7,6 @@ use zkpot_client::{Endpoint, RequestError, RoundSelector};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{Edit, NEWEST_RULES_VERSION, Signer, Validator};
 
-use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
 use crate::{ApiAccess, PeerAddress};
 
@@ -41,8 +40,8 @@ fn serves_the_ledger_only_to_members() {
         ];
         assert_eq!(codes, [ErrorCode::Unauthorized; 7]);
         // A resend would reveal the entry's rank and reward.
-        let resend = cluster.sign_attempt(0, &transaction);
-        let code = cluster.expect_code(endpoint.send_attempt(&resend, TIMEOUT));
+        let resend = cluster.sign_vote_request(0, &transaction);
+        let code = cluster.expect_code(endpoint.send_direct_request(&resend));
         assert_eq!(code, ErrorCode::Unauthorized);
         assert!(cluster.runtime.block_on(endpoint.fetch_gateway_status()).is_ok());
     }
@@ -52,12 +51,12 @@ fn serves_the_ledger_only_to_members() {
 fn a_validator_that_lacks_the_open_rounds_configuration_calls_no_key_unknown() {
     let mut cluster = TestCluster::new(4, ApiAccess::Members);
     cluster.start_nodes(0..4);
-    let request = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
+    let request = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
     (1..4).for_each(|index| cluster.stop_node(index));
-    let endpoint = cluster.connect_as(0, Some(&derive_key(0, "new member", 0)));
+    let mut stream = cluster.open_frame_stream(Some(&derive_key(0, "new member", 0)));
     for (round, expected) in [(1, ErrorCode::Unauthorized), (2, ErrorCode::Recovering)] {
         cluster.pass_deadline(round);
-        assert_eq!(cluster.expect_code(endpoint.send_attempt(&request, TIMEOUT)), expected);
+        assert_eq!(stream.exchange_request(request.clone()), Err(expected));
     }
 }
 
@@ -143,6 +142,14 @@ fn refuses_to_serve_tls_by_default_behind_an_http_api_url() {
     cluster.configs[0].api_listen_address.set_ip([0; 4].into());
     let error = crate::Node::start(&cluster.configs[0], cluster.prepare_start()).err().unwrap();
     assert!(error.to_string().contains("set api_access"), "{error}");
+}
+
+#[test]
+fn refuses_to_start_with_parameters_that_contradict_each_other() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].parameters.retry_interval = Duration::from_secs(2);
+    let error = crate::Node::start(&cluster.configs[0], cluster.prepare_start()).err().unwrap();
+    assert!(error.to_string().contains("retry_interval < view_timeout"), "{error}");
 }
 
 #[test]

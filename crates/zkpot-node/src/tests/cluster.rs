@@ -9,14 +9,14 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
-use zkpot_api::{AdmissionProof, AttemptRequest, Availability, ErrorCode};
+use zkpot_api::{Availability, ErrorCode};
 use zkpot_client::{Endpoint, RequestError, RoundSelector};
 use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::{TestConsortium, derive_key, describe_validator};
 use zkpot_ledger::{
-    Attempt, BenchmarkDigest, Body, Change, Edit, FinalRecord, Nonce, Round, SecretKey,
-    SignedChange, Signer, Transaction, Validator,
+    BenchmarkDigest, Body, Change, Edit, FinalRecord, Round, SecretKey, SignedChange, Signer,
+    Transaction, Validator,
 };
 use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_proof::Prover;
@@ -102,6 +102,11 @@ impl TestCluster {
             configs,
             directory,
         }
+    }
+
+    pub fn set_bank_count(&mut self, count: usize) {
+        let TestConsortium { settings, bank_keys, .. } = TestConsortium::new(SEED, 1, count);
+        (self.consortium.settings.banks, self.consortium.bank_keys) = (settings.banks, bank_keys);
     }
 
     /// Starts a consortium with a plaintext API, and waits until it is ready.
@@ -206,29 +211,6 @@ impl TestCluster {
         approvals.sort();
         let body = Body::Change(Box::new(SignedChange { change, approvals }));
         Transaction::sign(&operators[0], genesis.chain_id, round, body, Default::default())
-    }
-
-    /// Signs a fresh attempt for the gateway `index`, with the key of the transaction's sender.
-    pub fn sign_attempt(&self, index: usize, transaction: &Transaction) -> AttemptRequest {
-        let status = self.runtime.block_on(self.connect_to(index).fetch_gateway_status()).unwrap();
-        let attempt = Attempt {
-            transaction_id: transaction.get_header().compute_id(),
-            gateway: status.public_key,
-            boot_id: status.boot_id,
-            nonce: Nonce(rand::random()),
-        };
-        let mut keys = self.consortium.bank_keys.iter().chain(&self.consortium.validator_keys);
-        let key = keys.find(|key| key.get_public_key() == transaction.get_header().sender).unwrap();
-        AttemptRequest { attempt: attempt.sign(key), transaction: transaction.clone() }
-    }
-
-    pub fn submit_to(
-        &self,
-        index: usize,
-        transaction: &Transaction,
-    ) -> Result<AdmissionProof, RequestError> {
-        let request = self.sign_attempt(index, transaction);
-        self.runtime.block_on(self.connect_to(index).send_attempt(&request, TIMEOUT))
     }
 
     /// Returns the error code of a request that must fail.

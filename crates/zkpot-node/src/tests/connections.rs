@@ -20,6 +20,15 @@ impl<T: Read + Write> BlockingStream for T {}
 impl TestCluster {
     /// Opens a connection to the API of validator `index`. A TLS handshake runs at its first use.
     pub fn open_stream(&self, index: usize, key: Option<&SecretKey>) -> Box<dyn BlockingStream> {
+        self.open_stream_with_alpn(index, key, Vec::new())
+    }
+
+    pub fn open_stream_with_alpn(
+        &self,
+        index: usize,
+        key: Option<&SecretKey>,
+        protocols: Vec<Vec<u8>>,
+    ) -> Box<dyn BlockingStream> {
         let stream = TcpStream::connect(self.configs[index].api_listen_address).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.set_nodelay(true).unwrap();
@@ -27,8 +36,9 @@ impl TestCluster {
             return Box::new(stream);
         }
         let identity = key.map(|key| Identity::from_seed(key.expose_seed()));
-        let config =
+        let mut config =
             zkpot_tls::create_client_config(identity.as_ref(), self.validators[index].public_key.0);
+        config.alpn_protocols = protocols;
         let connection = ClientConnection::new(Arc::new(config), zkpot_tls::get_server_name());
         Box::new(StreamOwned::new(connection.unwrap(), stream))
     }
@@ -45,7 +55,7 @@ impl TestCluster {
     }
 }
 
-fn start_with_tls() -> TestCluster {
+pub fn start_with_tls() -> TestCluster {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
     cluster.start_nodes([0]);
     cluster
@@ -84,7 +94,8 @@ fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_n
 fn the_kernel_buffers_little_for_a_client_that_never_reads() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _guard = runtime.enter();
-    let intake = crate::api::ApiListener::bind(([127, 0, 0, 1], 0).into()).unwrap().intake;
+    let clock = crate::inbox::Clock::new(Arc::new(crate::SystemClock));
+    let intake = crate::api::ApiListener::bind(([127, 0, 0, 1], 0).into(), clock).unwrap().intake;
     let listener = intake.get_listener();
     listener.set_nonblocking(false).unwrap();
     let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();

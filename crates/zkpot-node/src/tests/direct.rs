@@ -1,90 +1,149 @@
 //! Direct admission over HTTP: the test collects the votes and acks as a bank does.
 
-use std::sync::Arc;
-
-use futures::FutureExt;
-use zkpot_api::{AdmissionProof, ApiError, BORSH_MEDIA_TYPE, CONFIGURATION_HEADER, ErrorCode};
-use zkpot_client::verify_admission;
-use zkpot_ledger::claims::{Ack, Vote};
+use zkpot_api::{AdmissionProof, CONFIGURATION_HEADER, ErrorCode};
+use zkpot_client::{RequestError, verify_admission};
+use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    Admission, Attempt, Certificate, ConfigurationChain, DirectRequest, DirectResponse, Ed25519,
-    Goal, Nonce, Progress, Receipt, Signed, Token, Transaction, ValidatorSignature,
+    Admission, AdmissionCertificate, Certificate, ConfigurationChain, DirectRequest,
+    DirectResponse, Ed25519, Nonce, Progress, Receipt, Signer, Transaction, ValidatorSignature,
+    VoteRequest, VoteSignature, get_quorum_size,
 };
 
+use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
 use super::faults::start_on_disk;
-use crate::storage::tests::simulated_disk::{EIO, SimulatedDisk};
-use crate::{ApiAccess, Environment, Node, ResponseDecorator, ResponseFuture};
-
-type DirectResult = Result<DirectResponse, ErrorCode>;
+use crate::ApiAccess;
+use crate::storage::tests::simulated_disk::{EIO, ENOSPC, SimulatedDisk};
+use crate::{NodeError, StorageError};
 
 impl TestCluster {
-    /// Signs bank 0's request for the vote of validator `index`.
-    fn sign_vote_request(&self, index: usize, transaction: &Transaction) -> DirectRequest {
-        let (id, token) = (transaction.get_header().compute_id(), Token(rand::random()));
-        let attempt =
-            Attempt::new_standby(id, self.validators[index].public_key, &token, Nonce([1; 16]));
-        let (attempt, transaction) =
-            (attempt.sign(&self.consortium.bank_keys[0]), transaction.clone());
-        DirectRequest::Attempt { goal: Goal::Vote, token, attempt, transaction }
+    /// Signs a request for the vote of validator `index`, with the key of the transaction's sender.
+    pub fn sign_vote_request(&self, index: usize, transaction: &Transaction) -> DirectRequest {
+        let mut keys = self.consortium.bank_keys.iter().chain(&self.consortium.validator_keys);
+        let key = keys.find(|key| key.get_public_key() == transaction.get_header().sender).unwrap();
+        let validator = self.validators[index].public_key;
+        DirectRequest::Vote(VoteRequest::sign(
+            key,
+            transaction.clone(),
+            Nonce([1; 16]),
+            validator,
+            None,
+        ))
     }
 
     /// Sends `request` as bank 0.
-    fn send_direct(&self, index: usize, request: &DirectRequest) -> DirectResult {
+    pub fn send_direct(
+        &self,
+        index: usize,
+        request: &DirectRequest,
+    ) -> Result<DirectResponse, RequestError> {
         self.send_direct_as(0, index, request)
     }
 
-    fn send_direct_as(&self, bank: usize, index: usize, request: &DirectRequest) -> DirectResult {
-        let mut stream = self.open_stream(index, Some(&self.consortium.bank_keys[bank]));
-        let (body, mut response) = (borsh::to_vec(request).unwrap(), Vec::new());
-        let fields = format!("accept: {BORSH_MEDIA_TYPE}\r\ncontent-length: {}", body.len());
-        write!(stream, "POST /v1/direct HTTP/1.0\r\n{fields}\r\n\r\n").unwrap();
-        stream.write_all(&body).unwrap();
-        stream.read_to_end(&mut response).unwrap();
-        let head_length = response.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap();
-        let body = &response[head_length + 4..];
-        if !response.starts_with(b"HTTP/1.0 200") {
-            return Err(serde_json::from_slice::<ApiError>(body).unwrap().code);
-        }
-        Ok(borsh::from_slice(body).unwrap())
+    fn send_direct_as(
+        &self,
+        bank: usize,
+        index: usize,
+        request: &DirectRequest,
+    ) -> Result<DirectResponse, RequestError> {
+        let endpoint = self.connect_as(index, Some(&self.consortium.bank_keys[bank]));
+        let response =
+            async { tokio::time::timeout(TIMEOUT, endpoint.send_direct_request(request)).await };
+        self.runtime.block_on(response).unwrap()
     }
 
-    fn request_vote(&self, index: usize, transaction: &Transaction) -> Option<Signed<Vote>> {
-        match self.send_direct(index, &self.sign_vote_request(index, transaction)) {
-            Ok(DirectResponse::Progress(Progress::Vote { vote, .. })) => Some(vote),
-            _ => None,
+    /// Obtains a receipt from the running validators. The answer of validator `index` decides on an error.
+    pub fn submit_to(
+        &self,
+        index: usize,
+        transaction: &Transaction,
+    ) -> Result<AdmissionProof, RequestError> {
+        let votes = self.query_quorum(index, |other| self.sign_vote_request(other, transaction))?;
+        if let [DirectResponse::Included(proof)] = &votes[..] {
+            return Ok(AdmissionProof::Inclusion(proof.clone()));
         }
+        let admission = build_admission(transaction, &votes);
+        let acks = self.query_quorum(index, |_| DirectRequest::Admission(admission.clone()))?;
+        let certificate = build_receipt_certificate(&acks);
+        Ok(AdmissionProof::Receipt(Box::new(Receipt { header: admission.header, certificate })))
+    }
+
+    /// Returns the responses of a quorum that includes validator `index`, or only its inclusion proof.
+    fn query_quorum(
+        &self,
+        index: usize,
+        build_request: impl Fn(usize) -> DirectRequest,
+    ) -> Result<Vec<DirectResponse>, RequestError> {
+        let mut responses = vec![self.send_direct(index, &build_request(index))?];
+        let is_included = matches!(responses[0], DirectResponse::Included(_));
+        let count =
+            if is_included { 1 } else { get_quorum_size(self.consortium.validator_keys.len()) };
+        let others =
+            (0..self.nodes.len()).filter(|&other| other != index && self.nodes[other].is_some());
+        super::wait_until(|| {
+            responses.truncate(1);
+            responses.extend(
+                others.clone().flat_map(|other| self.send_direct(other, &build_request(other))),
+            );
+            responses.len() >= count
+        });
+        responses.truncate(count);
+        Ok(responses)
     }
 
     /// Returns the ack as the certificate of a consortium of one validator.
     fn request_ack(&self, index: usize, admission: &Admission) -> Option<Certificate<Ack>> {
-        match self.send_direct(index, &DirectRequest::Admission(admission.clone())).ok()? {
-            DirectResponse::Progress(Progress::Ack { ack, .. }) => {
-                Some(self.build_certificate(&[ack]))
-            }
-            // On a slow machine a standby may have obtained the receipt meanwhile.
-            DirectResponse::Saved(certificate) => Some(certificate),
-            _ => None,
-        }
-    }
-
-    fn build_certificate<C: Clone>(&self, claims: &[Signed<C>]) -> Certificate<C> {
-        let signatures = claims
-            .iter()
-            .map(|&Signed { signer, signature, .. }| ValidatorSignature { signer, signature });
-        Certificate {
-            round: claims[0].round,
-            configuration_hash: self.consortium.build_genesis().get_hash(),
-            claim: claims[0].claim.clone(),
-            signatures: signatures.collect(),
-        }
+        let ack = self.send_direct(index, &DirectRequest::Admission(admission.clone())).ok()?;
+        Some(build_receipt_certificate(&[ack]))
     }
 
     /// Returns the admission of `transaction` in a consortium of one validator.
     fn collect_admission(&self, transaction: &Transaction) -> Option<Admission> {
-        let certificate = self.build_certificate(&[self.request_vote(0, transaction)?]);
-        Some(Admission { header: transaction.get_header().clone(), certificate })
+        let vote = self.send_direct(0, &self.sign_vote_request(0, transaction)).ok()?;
+        Some(build_admission(transaction, &[vote]))
     }
+}
+
+/// Each of `responses` is a verified vote or has a certificate.
+pub fn build_admission(transaction: &Transaction, responses: &[DirectResponse]) -> Admission {
+    let (header, mut certificate) = (transaction.get_header().clone(), None);
+    for response in responses.iter().cloned() {
+        match response {
+            DirectResponse::Progress(Progress::Admitted(certificate)) => {
+                return Admission { header, certificate };
+            }
+            DirectResponse::Progress(Progress::Vote { configuration_hash, vote }) => {
+                let (round, claim, signatures) = (vote.round, vote.claim, Vec::new());
+                let certificate = certificate.get_or_insert(AdmissionCertificate {
+                    round,
+                    configuration_hash,
+                    claim,
+                    signatures,
+                });
+                certificate.signatures.push(VoteSignature::new(vote.signer, false, vote.signature));
+                certificate.signatures.sort_by_key(|signature| signature.signer);
+            }
+            _ => panic!("expected a vote, got {response:?}"),
+        }
+    }
+    Admission { header, certificate: certificate.unwrap() }
+}
+
+fn build_receipt_certificate(responses: &[DirectResponse]) -> Certificate<Ack> {
+    let mut certificate = None;
+    for response in responses.iter().cloned() {
+        let DirectResponse::Progress(Progress::Ack { configuration_hash, ack }) = response else {
+            panic!("expected an ack, got {response:?}")
+        };
+        let (round, claim, signatures) = (ack.round, ack.claim, Vec::new());
+        let certificate =
+            certificate.get_or_insert(Certificate { round, configuration_hash, claim, signatures });
+        certificate
+            .signatures
+            .push(ValidatorSignature { signer: ack.signer, signature: ack.signature });
+        certificate.signatures.sort_by_key(|signature| signature.signer);
+    }
+    certificate.unwrap()
 }
 
 fn start_on_simulated_disk() -> (TestCluster, SimulatedDisk) {
@@ -122,44 +181,31 @@ fn records_an_acknowledged_transaction_after_a_power_loss() {
 
 /// The vote and the ack each have one commit, which is a write, a sync and a watermark.
 #[test]
-fn answers_with_no_signature_whose_write_or_sync_failed() {
-    for (distance, expects_vote) in [(0, false), (1, false), (3, true), (4, true)] {
-        let (cluster, disk) = start_on_simulated_disk();
+fn stops_without_releasing_a_signature_when_a_write_or_sync_fails() {
+    for (distance, error_number, expects_vote) in
+        [(0, ENOSPC, false), (1, EIO, false), (3, EIO, true), (4, ENOSPC, true)]
+    {
+        let (mut cluster, disk) = start_on_simulated_disk();
         let transaction = cluster.prove_score(0, 1);
-        disk.schedule_fault(distance, EIO);
+        disk.schedule_fault(distance, error_number);
         let admission = cluster.collect_admission(&transaction);
         assert_eq!(admission.is_some(), expects_vote, "operation {distance}");
         assert_eq!(admission.and_then(|admission| cluster.request_ack(0, &admission)), None);
         assert!(disk.has_reached_fault());
+        let error = cluster.nodes[0].take().unwrap().stop().unwrap_err();
+        let NodeError::Storage(StorageError::Io(cause)) = error else { panic!("{error}") };
+        assert_eq!(cause.raw_os_error(), Some(error_number));
     }
 }
 
 #[test]
-fn a_replayed_request_or_a_forwarded_attempt_gets_no_vote() {
-    for access in [ApiAccess::Members, ApiAccess::Plaintext] {
-        let mut cluster = TestCluster::new(4, access);
-        cluster.start_nodes(0..4);
-        let mut request = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
-        let is_vote =
-            |response| matches!(response, DirectResponse::Progress(Progress::Vote { .. }));
-        assert_eq!(
-            [(); 2].map(|()| is_vote(cluster.send_direct(0, &request).unwrap())),
-            [true, false]
-        );
-        // A peer to which the attempt is forwarded knows everything but the token.
-        if let DirectRequest::Attempt { token, .. } = &mut request {
-            *token = Token([0; 32]);
-        }
-        assert_eq!(cluster.send_direct(0, &request), Err(ErrorCode::MalformedRequest));
-    }
-}
-
-#[test]
-fn admits_the_standby_of_a_bank_that_sends_nothing_more() {
+fn a_forwarded_request_gets_no_vote() {
     let cluster = TestCluster::start(4);
-    let transaction = cluster.prove_score(0, 1);
-    cluster.request_vote(0, &transaction).unwrap();
-    assert_recorded(&cluster.finalize_round(1), &[&transaction]);
+    let request = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
+    assert_eq!(
+        cluster.send_direct(1, &request).unwrap_err().get_code(),
+        Some(ErrorCode::WrongGateway)
+    );
 }
 
 #[test]
@@ -171,7 +217,7 @@ fn an_invalid_certificate_demotes_its_client_and_no_other() {
         Admission { header: cluster.prove_score(1, 1).get_header().clone(), ..admission.clone() };
     forgery.certificate.claim.transaction_id = forgery.header.compute_id();
     let response = cluster.send_direct_as(1, 0, &DirectRequest::Admission(forgery));
-    assert_eq!(response, Err(ErrorCode::InvalidSignature));
+    assert_eq!(response.unwrap_err().get_code(), Some(ErrorCode::InvalidSignature));
     let demoted_request_counts = [0, 1].map(|bank| {
         cluster.send_direct_as(bank, 0, &DirectRequest::Admission(admission.clone())).unwrap();
         cluster.get_metrics().requests_past_quota.get()
@@ -203,29 +249,4 @@ fn every_response_names_the_newest_configuration() {
         let response = std::io::read_to_string(cluster.send_raw(request.as_bytes())).unwrap();
         assert!(response.contains(&expected), "{response}");
     }
-}
-
-struct RefusingDecorator;
-
-impl ResponseDecorator for RefusingDecorator {
-    fn decorate_response<'a>(
-        &'a self,
-        _: DirectRequest,
-        response: ResponseFuture<'a>,
-    ) -> ResponseFuture<'a> {
-        response.map(|_| Err(ApiError::new(ErrorCode::Late, "a false refusal"))).boxed()
-    }
-}
-
-#[test]
-fn a_decorator_can_refuse_a_request_that_the_validator_admits() {
-    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
-    let response_decorator = Some(Arc::new(RefusingDecorator) as _);
-    let environment = Environment { response_decorator, ..cluster.prepare_start() };
-    cluster.nodes[0] = Some(Node::start(&cluster.configs[0], environment).unwrap());
-    cluster.start_nodes([0]);
-    let transaction = cluster.prove_score(0, 1);
-    let error = cluster.send_direct(0, &cluster.sign_vote_request(0, &transaction)).unwrap_err();
-    assert_eq!(error, ErrorCode::Late);
-    assert_recorded(&cluster.finalize_round(1), &[&transaction]);
 }

@@ -4,83 +4,34 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use zkpot_api::{Availability, ErrorCode};
 use zkpot_client::RoundSelector;
-use zkpot_consensus::{Message, RoundMessage, Write};
+use zkpot_consensus::{Event, Message, Verdict};
 use zkpot_ledger::{PublicKey, Transaction};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
-use crate::storage::StoreWriter;
-use crate::storage::tests::simulated_disk::{EIO, ENOSPC, SimulatedDisk};
+use crate::storage::tests::simulated_disk::SimulatedDisk;
 use crate::{ApiAccess, Environment, MessageDecorator, Node, NodeError, StorageError};
 
-/// Records the name of each signed admission message that a validator sends.
-#[derive(Default)]
-pub struct SignatureMonitor(Mutex<Vec<&'static str>>);
-
-impl MessageDecorator for SignatureMonitor {
-    fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
-        match message {
-            Message::Round(_, RoundMessage::Vote(_)) => self.0.lock().push("vote"),
-            Message::Round(_, RoundMessage::Ack(_)) => self.0.lock().push("ack"),
-            _ => {}
-        }
-        vec![message.clone()]
-    }
-}
-
-pub fn start_on_disk(
-    cluster: &mut TestCluster,
-    index: usize,
-    disk: &SimulatedDisk,
-) -> Arc<SignatureMonitor> {
-    let monitor = Arc::new(SignatureMonitor::default());
-    let environment =
-        Environment { message_decorator: Some(monitor.clone()), ..cluster.prepare_start() };
-    let node = Node::start_with_files(&cluster.configs[index], environment, |_| disk.get_files());
+pub fn start_on_disk(cluster: &mut TestCluster, index: usize, disk: &SimulatedDisk) {
+    let node = Node::start_with_files(&cluster.configs[index], cluster.prepare_start(), |_| {
+        disk.get_files()
+    });
     cluster.nodes[index] = Some(node.unwrap());
-    monitor
-}
-
-/// An admission has two commits, and each is a write, a sync and a watermark. With two validators
-/// the gateway needs both signatures of the faulty one.
-#[test]
-fn stops_without_releasing_a_signature_when_a_write_or_sync_fails() {
-    let cases: [(_, _, &[&str]); 4] =
-        [(0, ENOSPC, &[]), (1, EIO, &[]), (3, EIO, &["vote"]), (4, ENOSPC, &["vote"])];
-    for (distance, error_number, expected_signatures) in cases {
-        let (mut cluster, disk) =
-            (TestCluster::new(2, ApiAccess::Plaintext), SimulatedDisk::default());
-        let monitor = start_on_disk(&mut cluster, 1, &disk);
-        cluster.start_nodes(0..2);
-        disk.schedule_fault(distance, error_number);
-        let request = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
-        let body = borsh::to_vec(&request).unwrap();
-        let head = format!("POST /v1/attempts HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len());
-        let _connection = cluster.send_raw(&[head.as_bytes(), &body].concat());
-
-        wait_until(|| cluster.nodes[1].as_ref().unwrap().has_failed());
-        let error = cluster.nodes[1].take().unwrap().stop().unwrap_err();
-        let NodeError::Storage(StorageError::Io(cause)) = error else { panic!("{error}") };
-        assert_eq!(cause.raw_os_error(), Some(error_number));
-        monitor.0.lock().dedup();
-        assert_eq!(*monitor.0.lock(), expected_signatures, "operation {distance}");
-    }
 }
 
 #[test]
 fn records_a_saved_submission_after_a_power_loss_on_all_validators() {
     let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
     let disks = [(); 4].map(|()| SimulatedDisk::default());
-    (0..4).for_each(|index| drop(start_on_disk(&mut cluster, index, &disks[index])));
+    (0..4).for_each(|index| start_on_disk(&mut cluster, index, &disks[index]));
     cluster.start_nodes(0..4);
     let transaction = cluster.prove_score(0, 1);
     cluster.submit_to(0, &transaction).unwrap();
     let disks = disks.map(|disk| disk.copy_after_power_loss());
     (0..4).for_each(|index| cluster.stop_node(index));
-    (0..4).for_each(|index| drop(start_on_disk(&mut cluster, index, &disks[index])));
+    (0..4).for_each(|index| start_on_disk(&mut cluster, index, &disks[index]));
     assert_recorded(&cluster.finalize_round(1), &[&transaction]);
 }
 
@@ -144,10 +95,10 @@ fn refuses_a_second_start_and_an_occupied_port() {
     assert!(error.to_string().starts_with("cannot listen on api_listen_address"), "{error}");
 }
 
-/// A stored transaction counts as verified, so storing a forgery imitates a faulty fast verifier.
+/// The test sends the first verdict, as a faulty fast verifier would.
 #[test]
 fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
-    let (mut cluster, disk) = (TestCluster::new(1, ApiAccess::Plaintext), SimulatedDisk::default());
+    let cluster = TestCluster::start(1);
     let (genesis, honest) = (cluster.consortium.build_genesis(), cluster.prove_score(0, 1));
     let mut statement = genesis.build_statement(honest.get_header()).unwrap();
     let score = &mut statement.score;
@@ -156,11 +107,12 @@ fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
     let (key, digest) = (&cluster.consortium.bank_keys[0], cluster.benchmark.get_digest().into());
     let forgery = Transaction::sign_submission(key, digest, &statement, honest.proof);
     let id = forgery.get_header().compute_id();
-    let writer = StoreWriter::open(disk.get_files(), genesis).unwrap();
-    writer.commit_writes(vec![Write::Transaction(1, id, forgery.clone())], || {}).unwrap();
-
-    start_on_disk(&mut cluster, 0, &disk);
-    cluster.start_nodes([0]);
+    let node = cluster.nodes[0].as_ref().unwrap();
+    node.workers.block_foreground_threads(|| {
+        cluster.send_raw(&super::limits::encode_post(&cluster.sign_vote_request(0, &forgery)));
+        wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_pending_verifications 1\n"));
+        node.inbox.send_event(Event::ProofVerified(id, Verdict::Valid));
+    });
     cluster.submit_to(0, &forgery).unwrap();
     cluster.pass_deadline(1);
     let fetch_reason = || cluster.fetch_json("/v1/status").1["stall_reason"].to_string();

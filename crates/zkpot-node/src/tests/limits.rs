@@ -5,17 +5,23 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use zkpot_api::{AttemptRequest, ErrorCode};
+use zkpot_api::ErrorCode;
 use zkpot_client::RoundSelector;
+use zkpot_ledger::DirectRequest;
 
 use super::cluster::{TestCluster, read_response};
 use super::{TIMEOUT, wait_until};
 use crate::{ApiAccess, Environment, Node, WallClock};
 
-const MAX_LENGTH: usize = AttemptRequest::MAX_ENCODED_LENGTH;
+const MAX_LENGTH: usize = DirectRequest::MAX_ENCODED_LENGTH;
 
 fn build_head(content_length: usize) -> Vec<u8> {
-    format!("POST /v1/attempts HTTP/1.0\r\ncontent-length: {content_length}\r\n\r\n").into_bytes()
+    format!("POST /v1/direct HTTP/1.0\r\ncontent-length: {content_length}\r\n\r\n").into_bytes()
+}
+
+pub fn encode_post(request: &DirectRequest) -> Vec<u8> {
+    let body = borsh::to_vec(request).unwrap();
+    [build_head(body.len()), body].concat()
 }
 
 fn read_error_code(stream: TcpStream) -> (u16, String) {
@@ -50,7 +56,7 @@ fn delivers_the_refusal_to_a_client_that_sends_its_oversized_body() {
 #[test]
 fn refuses_an_oversized_chunked_body() {
     let cluster = TestCluster::start(1);
-    let head = "POST /v1/attempts HTTP/1.1\r\nhost: a\r\ntransfer-encoding: chunked\r\n\r\n";
+    let head = "POST /v1/direct HTTP/1.1\r\nhost: a\r\ntransfer-encoding: chunked\r\n\r\n";
     let chunk = format!("10000\r\n{}\r\n", "a".repeat(0x10000));
     let request = head.to_owned() + &chunk.repeat(MAX_LENGTH / 0x10000 + 4);
     assert_eq!(read_error_code(cluster.send_raw(request.as_bytes())), (413, "too_large".into()));
@@ -66,9 +72,9 @@ fn refuses_an_oversized_header() {
 }
 
 #[test]
-fn refuses_a_body_that_is_not_exactly_one_attempt() {
+fn refuses_a_body_that_is_not_exactly_one_request() {
     let cluster = TestCluster::start(1);
-    let valid = borsh::to_vec(&cluster.sign_attempt(0, &cluster.prove_score(0, 1))).unwrap();
+    let valid = borsh::to_vec(&cluster.sign_vote_request(0, &cluster.prove_score(0, 1))).unwrap();
     let extended = [&valid[..], &[0]].concat();
     for body in [&[][..], &[0xff; 500], &valid[..valid.len() - 1], &extended] {
         let stream = cluster.send_raw(&[&build_head(body.len()), body].concat());
@@ -105,26 +111,26 @@ fn serves_a_bank_while_stalled_connections_exceed_the_limit() {
 }
 
 #[test]
-fn refuses_one_banks_attempts_past_its_rate_and_still_serves_its_reads_and_other_banks() {
+fn refuses_one_banks_vote_requests_past_its_rate_and_still_serves_its_reads_and_other_banks() {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
     cluster.start_nodes([0]);
-    let duplicate = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
-    let other_request = cluster.sign_attempt(0, &cluster.prove_score(1, 1));
+    let duplicate = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
+    let other_request = cluster.sign_vote_request(0, &cluster.prove_score(1, 1));
     // Each has connections of its own, and all share the key's quota.
     let endpoints = [(); 4].map(|()| cluster.connect_to(0));
     let send_duplicates = || {
         let attempts = endpoints.iter().cycle().take(120);
-        let attempts = attempts.map(|endpoint| endpoint.send_attempt(&duplicate, TIMEOUT));
+        let attempts = attempts.map(|endpoint| endpoint.send_direct_request(&duplicate));
         let results = cluster.runtime.block_on(join_all(attempts));
         results.into_iter().find_map(Result::err)?.get_code()
     };
     // The first ones are within the burst.
-    cluster.runtime.block_on(endpoints[0].send_attempt(&duplicate, TIMEOUT)).unwrap();
+    cluster.runtime.block_on(endpoints[0].send_direct_request(&duplicate)).unwrap();
     assert_eq!(send_duplicates(), None);
     assert_eq!((0..100).find_map(|_| send_duplicates()), Some(ErrorCode::Overloaded));
 
     let other_bank = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
-    cluster.runtime.block_on(other_bank.send_attempt(&other_request, TIMEOUT)).unwrap();
+    cluster.runtime.block_on(other_bank.send_direct_request(&other_request)).unwrap();
     let record = cluster.finalize_round(1);
     let reads = endpoints.iter().cycle().take(400);
     let reads = reads.map(|endpoint| endpoint.fetch_record(RoundSelector::Latest, TIMEOUT));
@@ -150,12 +156,14 @@ fn answers_every_poll_of_a_connection_past_its_quota() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn admits_the_attempt_of_a_client_that_closes_right_after_sending() {
+fn stores_the_admission_of_a_client_that_closes_right_after_sending() {
     let cluster = TestCluster::start(1);
     let transactions = [0, 1, 2, 3].map(|bank| cluster.prove_score(bank, 1));
     for transaction in &transactions {
-        let body = borsh::to_vec(&cluster.sign_attempt(0, transaction)).unwrap();
-        let head = format!("POST /v1/attempts HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
+        let vote = cluster.send_direct(0, &cluster.sign_vote_request(0, transaction)).unwrap();
+        let admission = super::direct::build_admission(transaction, &[vote]);
+        let body = borsh::to_vec(&DirectRequest::Admission(admission)).unwrap();
+        let head = format!("POST /v1/direct HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
         let mut stream = cluster.send_raw(head.as_bytes());
         std::thread::sleep(std::time::Duration::from_millis(50));
         // The end of the stream then arrives in the same segment as the body.
@@ -182,10 +190,9 @@ fn bounds_the_memory_of_complete_requests_that_wait_for_the_replica() {
     let environment = Environment { clock: clock.clone(), ..Environment::default() };
     cluster.nodes[0] = Some(Node::start(&cluster.configs[0], environment).unwrap());
     cluster.start_nodes([0]);
-    let mut attempt = cluster.sign_attempt(0, &cluster.prove_score(0, 1));
-    attempt.transaction.proof = vec![0; 1 << 20].into();
-    let body = borsh::to_vec(&attempt).unwrap();
-    let request = [build_head(body.len()), body].concat();
+    let mut transaction = cluster.prove_score(0, 1);
+    transaction.proof = vec![0; 1 << 20].into();
+    let request = encode_post(&cluster.sign_vote_request(0, &transaction));
 
     let _blocked = clock.1.lock();
     let mut streams: Vec<_> = (0..200).map(|_| cluster.send_raw(&[])).collect();

@@ -15,6 +15,7 @@ mod limits;
 mod reads;
 mod repair;
 mod saturation;
+mod streams;
 mod uploads;
 
 use std::time::Duration;

@@ -5,7 +5,6 @@ use zkpot_client::{prove_submission, verify_admission};
 use zkpot_ledger::{ConfigurationChain, Ed25519, Transaction};
 use zkpot_proof::Prover;
 
-use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded, read_response};
 
 #[test]
@@ -47,20 +46,6 @@ fn refuses_a_copied_proof() {
         Transaction::sign(copier, header.chain_id, 1, header.body.clone(), original.proof.clone());
     assert_eq!(cluster.submit_to(0, &copy).unwrap_err().get_code(), Some(ErrorCode::InvalidProof));
     assert_recorded(&cluster.finalize_round(1), &[]);
-}
-
-#[test]
-fn returns_the_current_boot_id_for_an_attempt_of_an_earlier_start() {
-    let mut cluster = TestCluster::start(1);
-    let transaction = cluster.prove_score(0, 1);
-    let stale_attempt = cluster.sign_attempt(0, &transaction);
-    cluster.stop_node(0);
-    cluster.start_nodes([0]);
-    let endpoint = cluster.connect_to(0);
-    let error = cluster.runtime.block_on(endpoint.send_attempt(&stale_attempt, TIMEOUT));
-    let Err(zkpot_client::RequestError::Api(error)) = error else { panic!("{error:?}") };
-    let boot_id = cluster.sign_attempt(0, &transaction).attempt.attempt.boot_id;
-    assert_eq!((error.code, error.boot_id), (ErrorCode::StaleBootId, Some(boot_id)));
 }
 
 #[test]
@@ -116,7 +101,7 @@ fn documents_every_route_and_every_referenced_schema() {
     use paths::*;
     let (_, document) = TestCluster::start(1).fetch_json(OPENAPI);
     let ledger_routes = [RECORDS, RECORD, RECORD_HEADER, INCLUSION_PROOF, TRANSACTION, BALANCES];
-    let other_routes = [GATEWAY, STATUS, ATTEMPTS, DIRECT, CONFIGURATIONS, BENCHMARK];
+    let other_routes = [GATEWAY, STATUS, DIRECT, CONFIGURATIONS, BENCHMARK];
     for route in ledger_routes.into_iter().chain(other_routes).chain([HEALTH, READINESS, METRICS]) {
         assert!(document["paths"][route].is_object(), "{route}");
         for operation in document["paths"][route].as_object().unwrap().values() {
@@ -136,7 +121,7 @@ fn counts_attempts_and_rounds_in_the_metrics() {
     cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
     cluster.finalize_round(1);
     let expected_lines = [
-        "zkpot_attempts_total{outcome=\"saved\"} 1",
+        "zkpot_attempts_total{outcome=\"ack\"} 1",
         "zkpot_verification_seconds_count 1",
         "zkpot_reported_round 1",
     ];

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use zkpot_api::{AttemptRequest, ErrorCode, NOTICE_HEADER};
+use zkpot_api::{ClientFrame, ErrorCode, NOTICE_HEADER};
 use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
-use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{FinalRecord, Transaction};
+use zkpot_ledger::{DirectRequest, FinalRecord, Notice, Transaction};
 
 use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
+use super::limits::encode_post;
 use crate::{ApiAccess, Environment, Node};
 
 const BANK_COUNT: usize = 7;
@@ -24,9 +24,7 @@ const LEAD_MS: u64 = 9_000;
 impl TestCluster {
     fn start_in_real_time(access: ApiAccess) -> Self {
         let mut cluster = Self::new(1, access);
-        let TestConsortium { settings, bank_keys, .. } = TestConsortium::new(1, 1, BANK_COUNT);
-        (cluster.consortium.settings.banks, cluster.consortium.bank_keys) =
-            (settings.banks, bank_keys);
+        cluster.set_bank_count(BANK_COUNT);
         let timing = &mut cluster.consortium.settings.timing;
         timing.round_duration_ms = ROUND_DURATION_MS;
         timing.start_time_ms = get_time_ms() + LEAD_MS - ROUND_DURATION_MS;
@@ -67,7 +65,7 @@ impl TestCluster {
         let client = Client::new(self.consortium.build_genesis(), Some(key));
         if let Some(offset_ms) = connect_ms {
             self.sleep_until_offset(offset_ms).await;
-            client.open_connections(1, &options);
+            client.open_connections(1);
         }
         self.sleep_until_offset(submit_ms).await;
         match client.submit(key, transaction, &options).await.unwrap().outcome {
@@ -83,15 +81,14 @@ impl TestCluster {
     }
 }
 
-fn write_attempt(stream: &mut impl Write, request: &AttemptRequest) {
-    let body = borsh::to_vec(request).unwrap();
-    let head = format!("POST /v1/attempts HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len());
-    stream.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+fn exchange_post(stream: &mut (impl Read + Write), request: &DirectRequest) -> String {
+    stream.write_all(&encode_post(request)).unwrap();
+    std::io::read_to_string(stream).unwrap()
 }
 
-fn exchange_attempt(stream: &mut (impl Read + Write), request: &AttemptRequest) -> String {
-    write_attempt(stream, request);
-    std::io::read_to_string(stream).unwrap()
+fn compute_notice(request: &DirectRequest) -> Notice {
+    let DirectRequest::Vote(request) = request else { panic!("expected a vote request") };
+    request.compute_attempt().compute_notice(request.validator)
 }
 
 fn check_blocked_api(access: ApiAccess) {
@@ -105,14 +102,14 @@ fn check_blocked_api(access: ApiAccess) {
         ("late on a new connection", (None, 100), Err(ErrorCode::Late)),
         ("late on a queued handshake", (Some(-1_800), 100), Err(ErrorCode::Late)),
     ];
-    // A client of release 0.1 sends no notice, and uses a connection that is open.
-    let request = cluster.sign_attempt(0, &transactions[6]);
+    // A simple client sends no notice, and uses a connection that is open.
+    let request = cluster.sign_vote_request(0, &transactions[6]);
     let mut stream = cluster.open_served_stream(Some(&cluster.consortium.bank_keys[6])).unwrap();
     let block_api = async {
         cluster.sleep_until_offset(-2_000).await;
         let _senders = cluster.block_api_threads();
         cluster.sleep_until_offset(-1_500).await;
-        write_attempt(&mut stream, &request);
+        stream.write_all(&encode_post(&request)).unwrap();
         cluster.sleep_until_offset(3_000).await;
     };
     let submissions = (cases.iter().enumerate())
@@ -123,6 +120,7 @@ fn check_blocked_api(access: ApiAccess) {
     assert_eq!(actual, cases.map(|(name, _, expected)| (name, expected)));
     let response = std::io::read_to_string(stream).unwrap();
     assert!(response.contains("HTTP/1.0 200"), "{response}");
+    cluster.submit_to(0, &transactions[6]).unwrap();
     assert_recorded(&cluster.fetch_first_record(), &[0, 1, 2, 3, 6].map(|i| &transactions[i]));
 }
 
@@ -137,11 +135,45 @@ fn blocked_api_threads_make_no_submission_late_on_plaintext() {
 }
 
 #[test]
+fn each_unread_frame_of_a_stream_keeps_its_own_arrival_time() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let transactions = [0, 1, 2, 3, 4].map(|bank| cluster.prove_score(bank, 1));
+    let requests =
+        transactions.each_ref().map(|transaction| cluster.sign_vote_request(0, transaction));
+    let get_frame = |index: usize| ClientFrame::Request(index as u32, requests[index].clone());
+    let mut streams = [0, 1].map(|bank| cluster.connect_bank(bank));
+    cluster.runtime.block_on(async {
+        cluster.sleep_until_offset(-2_000).await;
+        let _senders = cluster.block_api_threads();
+        cluster.sleep_until_offset(-1_500).await;
+        // The polls exceed the client's slots in the replica's queue, so reading pauses between the requests.
+        streams[0].send_frames(&[get_frame(0)]);
+        streams[0].send_frames(&vec![ClientFrame::Request(9, DirectRequest::Poll([0; 73])); 40]);
+        streams[0].send_frames(&[get_frame(1)]);
+        streams[1].send_frames(&[ClientFrame::Notice(compute_notice(&requests[3]))]);
+        cluster.sleep_until_offset(100).await;
+        streams[0].send_frames(&[get_frame(2)]);
+        streams[1].send_frames(&[get_frame(3), get_frame(4)]);
+        cluster.sleep_until_offset(3_000).await;
+    });
+    let stream_indexes = [0; 43].into_iter().chain([1; 2]);
+    let mut responses: Vec<_> =
+        stream_indexes.map(|index| streams[index].receive_response()).collect();
+    responses.sort_by_key(|(number, _)| *number);
+    let errors: Vec<_> = responses.into_iter().take(5).map(|(_, result)| result.err()).collect();
+    assert_eq!(errors, [None, None, Some(ErrorCode::Late), None, Some(ErrorCode::Late)]);
+    let expected = [0, 1, 3].map(|index| &transactions[index]);
+    expected.iter().for_each(|transaction| drop(cluster.submit_to(0, transaction).unwrap()));
+    assert_recorded(&cluster.fetch_first_record(), &expected);
+}
+
+#[test]
 fn a_notice_covers_only_its_transaction_and_a_silent_client_delays_the_record_briefly() {
     let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
     let transactions = [0, 1, 2].map(|bank| cluster.prove_score(bank, 1));
-    let requests = transactions.each_ref().map(|transaction| cluster.sign_attempt(0, transaction));
-    let notice = requests[0].attempt.attempt.compute_notice();
+    let requests =
+        transactions.each_ref().map(|transaction| cluster.sign_vote_request(0, transaction));
+    let notice = compute_notice(&requests[0]);
     cluster.runtime.block_on(cluster.sleep_until_offset(-700));
     // All three connections have the first transaction's notice. The last stays silent.
     let mut streams = [0, 1, 2].map(|bank| {
@@ -151,10 +183,11 @@ fn a_notice_covers_only_its_transaction_and_a_silent_client_delays_the_record_br
         stream
     });
     cluster.runtime.block_on(cluster.sleep_until_offset(100));
-    assert!(exchange_attempt(&mut streams[1], &requests[1]).contains("\"late\""));
-    assert!(exchange_attempt(&mut streams[0], &requests[0]).contains("HTTP/1.0 200"));
+    assert!(exchange_post(&mut streams[1], &requests[1]).contains("\"late\""));
+    assert!(exchange_post(&mut streams[0], &requests[0]).contains("HTTP/1.0 200"));
+    cluster.submit_to(0, &transactions[0]).unwrap();
     assert_recorded(&cluster.fetch_first_record(), &[&transactions[0]]);
-    // The drain timeout is 10 s.
+    // The settlement interval is 30 s.
     let delay_ms = cluster.get_deadline_offset_ms();
     assert!((1_300..6_000).contains(&delay_ms), "final after {delay_ms} ms");
 }

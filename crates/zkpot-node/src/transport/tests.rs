@@ -13,7 +13,9 @@ use zkpot_consensus::{Event, Message, RoundMessage};
 use zkpot_devnet::PortLease;
 use zkpot_ledger::testing::TestConsortium;
 
-use super::wire::{Hello, KEEPALIVE_TIMEOUT, Preamble, read_value, write_value};
+use super::wire::{
+    Hello, KEEPALIVE_TIMEOUT, Preamble, list_alpn_protocols, read_value, write_value,
+};
 use super::*;
 use crate::SystemClock;
 use crate::inbox::{Clock, Envelope, InboxReceiver, Input};
@@ -104,13 +106,24 @@ impl TestNetwork {
         genesis_hash: ConfigurationHash,
         class: TrafficClass,
     ) -> std::io::Result<TlsStream<TcpStream>> {
+        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class };
+        self.dial_with_alpn(claimed_index, actual_index, hello, list_alpn_protocols()).await
+    }
+
+    async fn dial_with_alpn(
+        &self,
+        claimed_index: u8,
+        actual_index: u8,
+        hello: Hello,
+        protocols: Vec<Vec<u8>>,
+    ) -> std::io::Result<TlsStream<TcpStream>> {
         let mut stream = TcpStream::connect(self.get_address(0)).await?;
         write_value(&mut stream, Preamble::new(get_key(claimed_index))).await?;
         let config =
             zkpot_tls::create_client_config(Some(&create_identity(actual_index)), get_key(0).0);
         let connector = TlsConnector::from(Arc::new(config));
-        let mut connection = connector.connect(zkpot_tls::get_server_name(), stream).await?;
-        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class };
+        let mut connection =
+            connector.with_alpn(protocols).connect(zkpot_tls::get_server_name(), stream).await?;
         write_value(&mut connection, hello).await?;
         read_value::<BootId>(&mut connection, size_of::<BootId>()).await?;
         Ok(connection)
@@ -251,9 +264,9 @@ fn rejects_another_protocol_version() {
     assert!(matches!(result, Err(ConnectionError::WrongVersion { .. })));
 }
 
-/// Returns a message of wire version 3, and then one of version 2 in the same traffic class.
+/// Returns a message of wire version 4, and then one of version 3 in the same traffic class.
 fn build_messages_of_both_versions() -> [Message; 2] {
-    [Message::Round(1, RoundMessage::Announcement(Default::default())), Message::RecordRequest(5)]
+    [Message::Round(1, RoundMessage::Announcement([0; 32].into())), Message::RecordRequest(5)]
 }
 
 #[test]
@@ -265,7 +278,7 @@ fn negotiates_the_newest_wire_version() {
     assert_eq!([(); 2].map(|()| receiver.receive_message().1), messages);
 }
 
-/// The listener is that of release 0.1, which has no ALPN. `dial_as` is its dialer.
+/// The listener is that of release 0.2.
 #[test]
 fn skips_newer_messages_on_a_link_of_the_oldest_wire_version() {
     let network = TestNetwork::new();
@@ -273,7 +286,8 @@ fn skips_newer_messages_on_a_link_of_the_oldest_wire_version() {
     let mut connections = sender.runtime.block_on(async {
         let listener = bind_listener(network.get_address(1)).unwrap();
         let policy = zkpot_tls::ClientPolicy::Optional;
-        let config = zkpot_tls::create_server_config(&create_identity(1), policy);
+        let mut config = zkpot_tls::create_server_config(&create_identity(1), policy);
+        config.alpn_protocols = vec![b"zkpot/3".to_vec()];
         let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(config)), BTreeMap::new());
         while connections.len() < TrafficClass::ALL.len() {
             let (mut stream, _) = listener.accept().await.unwrap();
@@ -315,6 +329,29 @@ fn closes_a_connection_that_announces_an_oversized_frame() {
 #[test]
 fn closes_a_connection_that_sends_an_undecodable_frame() {
     assert_closes_after(&[2, 0, 0, 0, 0xff, 0xff]);
+}
+
+#[test]
+fn refuses_wire_version_2_and_skips_the_obsolete_messages_of_version_3() {
+    let network = TestNetwork::new();
+    let listener = network.start_peer(0, &[1]);
+    let hello = Hello {
+        genesis_hash: GENESIS_HASH,
+        boot_id: BootId([0; 16]),
+        class: TrafficClass::Control,
+    };
+    let dial =
+        |protocols| listener.runtime.block_on(network.dial_with_alpn(1, 1, hello, protocols));
+    assert!(dial(Vec::new()).is_err());
+    let (mut connection, message) =
+        (dial(vec![b"zkpot/3".to_vec()]).unwrap(), Message::RecordRequest(5));
+    let frames = [
+        &[2, 0, 0, 0, 0, 0xff][..],
+        &PeerMessage::Consensus(message.clone()).encode_frame().unwrap(),
+    ]
+    .concat();
+    listener.runtime.block_on(connection.write_all(&frames)).unwrap();
+    assert_eq!(listener.receive_message().1, message);
 }
 
 #[test]

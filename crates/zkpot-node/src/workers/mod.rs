@@ -210,6 +210,12 @@ pub(crate) mod testing {
     use crate::storage::StoreWriter;
     use crate::storage::tests::simulated_disk::SimulatedDisk;
 
+    impl WorkerPool {
+        pub fn block_foreground_threads(&self, run: impl FnOnce()) {
+            self.foreground.apply_edit(|_| run());
+        }
+    }
+
     /// Returns a job without a proof, whose transaction id repeats `id_byte`.
     pub fn build_job(id_byte: u8) -> VerificationJob {
         let consortium = TestConsortium::new(1, 1, 1);

@@ -250,6 +250,16 @@ mod tests {
     }
 
     #[test]
+    fn orders_proofs_by_due_time_and_then_by_insertion() {
+        let mut queue = JobQueue::new(1);
+        for (id, due_ms) in [(1, 90), (2, 10), (3, 90), (4, 50)] {
+            let job = VerificationJob { due_at: Duration::from_millis(due_ms), ..build_job(id) };
+            queue.push_proof(QueuedProof { job, queue_time: Instant::now() });
+        }
+        assert_eq!(run_batches(&mut queue), [[2, 4, 1, 3]]);
+    }
+
+    #[test]
     fn removes_only_a_queued_proof() {
         let mut queue = JobQueue::new(1);
         push_proofs(&mut queue, 1..=4, Priority::Receipt, 1);

@@ -1,0 +1,180 @@
+//! Admission on streams, frame by frame.
+
+use std::io::{Read, Write};
+
+use zkpot_api::{ClientFrame, ErrorCode, STREAM_PROTOCOL, ServerFrame};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{
+    DirectRequest, DirectResponse, Intent, Progress, SecretKey, SignedIntent, Transaction,
+};
+
+use super::cluster::{TestCluster, assert_recorded};
+use super::connections::{BlockingStream, start_with_tls};
+use super::direct::build_admission;
+use crate::ApiAccess;
+
+pub struct FrameStream(Box<dyn BlockingStream>);
+
+impl FrameStream {
+    pub fn send_frames(&mut self, frames: &[ClientFrame]) {
+        let encode = |frame| borsh::to_vec(&borsh::to_vec(frame).unwrap()).unwrap();
+        self.0.write_all(&frames.iter().flat_map(encode).collect::<Vec<_>>()).unwrap();
+    }
+
+    /// Returns `None` once the validator has closed the stream.
+    pub fn receive_frame(&mut self) -> Option<ServerFrame> {
+        let mut length = [0; 4];
+        if let Err(error) = self.0.read_exact(&mut length) {
+            assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "no frame within the timeout");
+            return None;
+        }
+        let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
+        self.0.read_exact(&mut bytes).unwrap();
+        Some(borsh::from_slice(&bytes).unwrap())
+    }
+
+    /// Returns the next response, and asserts that the configuration precedes exactly the errors.
+    pub fn receive_response(&mut self) -> (u32, Result<DirectResponse, ErrorCode>) {
+        if let ServerFrame::Response(number, result) = self.receive_frame().unwrap() {
+            return (number, Ok(result.unwrap()));
+        }
+        let Some(ServerFrame::Response(number, result)) = self.receive_frame() else {
+            panic!("expected a response")
+        };
+        (number, Err(result.unwrap_err().code))
+    }
+
+    pub fn exchange_request(
+        &mut self,
+        request: DirectRequest,
+    ) -> Result<DirectResponse, ErrorCode> {
+        self.send_frames(&[ClientFrame::Request(7, request)]);
+        let (number, result) = self.receive_response();
+        assert_eq!(number, 7);
+        result
+    }
+
+    pub fn is_ping_answered(&mut self) -> bool {
+        self.send_frames(&[ClientFrame::Ping]);
+        self.receive_frame()
+            .inspect(|frame| assert!(matches!(frame, ServerFrame::Configuration(_)), "{frame:?}"))
+            .is_some()
+    }
+}
+
+impl TestCluster {
+    /// Opens a stream to validator 0.
+    pub fn open_frame_stream(&self, key: Option<&SecretKey>) -> FrameStream {
+        FrameStream(self.open_stream_with_alpn(0, key, vec![STREAM_PROTOCOL.to_vec()]))
+    }
+
+    /// Returns a stream of `bank` whose handshake is complete.
+    pub fn connect_bank(&self, bank: usize) -> FrameStream {
+        let mut stream = self.open_frame_stream(Some(&self.consortium.bank_keys[bank]));
+        assert!(stream.is_ping_answered());
+        stream
+    }
+}
+
+#[test]
+fn one_stream_admits_in_several_rounds_and_settles_a_resend_from_the_record() {
+    let cluster = start_with_tls();
+    let mut stream = cluster.connect_bank(0);
+    for round in [1, 2] {
+        let transaction = cluster.prove_score(0, round);
+        let request = cluster.sign_vote_request(0, &transaction);
+        let admission =
+            build_admission(&transaction, &[stream.exchange_request(request.clone()).unwrap()]);
+        let ack = stream.exchange_request(DirectRequest::Admission(admission));
+        assert!(matches!(ack, Ok(DirectResponse::Progress(Progress::Ack { .. }))), "{ack:?}");
+        assert_recorded(&cluster.finalize_round(round), &[&transaction]);
+        assert!(matches!(stream.exchange_request(request), Ok(DirectResponse::Included(_))));
+    }
+}
+
+#[test]
+fn a_verdict_follows_an_unverified_vote_on_a_stream_and_precedes_the_response_over_http() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Members);
+    cluster.configs[0].parameters.max_verify_first_count = 0;
+    cluster.start_nodes(0..4);
+    for bank in [0, 1] {
+        let response =
+            cluster.send_direct(0, &cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
+        assert!(matches!(response, Ok(DirectResponse::Progress(Progress::Vote { .. }))));
+    }
+    let (valid, copier) = (cluster.prove_score(2, 1), &cluster.consortium.bank_keys[3]);
+    let header = valid.get_header();
+    let copy =
+        Transaction::sign(copier, header.chain_id, 1, header.body.clone(), valid.proof.clone());
+    for (bank, transaction, expected) in
+        [(2, &valid, Ok(true)), (3, &copy, Err(ErrorCode::InvalidProof))]
+    {
+        let mut stream = cluster.connect_bank(bank);
+        let first = stream.exchange_request(cluster.sign_vote_request(0, transaction));
+        assert!(matches!(first, Ok(DirectResponse::Progress(Progress::UnverifiedVote { .. }))));
+        let is_vote =
+            |response| matches!(response, DirectResponse::Progress(Progress::Vote { .. }));
+        assert_eq!(stream.receive_response().1.map(is_vote), expected);
+    }
+}
+
+#[test]
+fn intents_get_no_response_and_do_not_stay_open() {
+    let cluster = start_with_tls();
+    let (mut stream, request) =
+        (cluster.connect_bank(1), cluster.sign_vote_request(0, &cluster.prove_score(1, 1)));
+    let DirectRequest::Vote(vote_request) = &request else { unreachable!() };
+    let (key, attempt) = (&cluster.consortium.bank_keys[1], vote_request.compute_attempt());
+    let intent = SignedIntent::sign(key, 1, attempt, vote_request.validator, Intent::Renew);
+    for _ in 0..10 {
+        stream.send_frames(&vec![ClientFrame::Request(1, DirectRequest::Intent(intent)); 10]);
+        stream.exchange_request(request.clone()).unwrap();
+    }
+}
+
+#[test]
+fn names_the_fault_of_a_frame_before_it_closes_the_stream() {
+    let cluster = start_with_tls();
+    let cases: [(&[u8], _); 4] = [
+        (&[0xff; 4], ErrorCode::TooLarge),
+        (&[0; 4], ErrorCode::MalformedRequest),
+        (&[1, 0, 0, 0, 9], ErrorCode::MalformedRequest),
+        (&[2, 0, 0, 0, 2, 0], ErrorCode::MalformedRequest),
+    ];
+    for (bytes, expected) in cases {
+        let mut stream = cluster.connect_bank(0);
+        stream.0.write_all(bytes).unwrap();
+        assert_eq!((stream.receive_response(), stream.receive_frame()), ((0, Err(expected)), None));
+    }
+}
+
+#[test]
+fn refuses_the_requests_of_a_non_member_and_closes_its_idle_stream() {
+    let cluster = start_with_tls();
+    let request = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
+    for key in [None, Some(&derive_key(0, "non-member", 0))] {
+        let mut stream = cluster.open_frame_stream(key);
+        assert_eq!(stream.exchange_request(request.clone()), Err(ErrorCode::Unauthorized));
+        assert!(!stream.is_ping_answered());
+    }
+}
+
+/// Members' connections have earned the address credits for handshakes in the foreground.
+#[test]
+fn stalled_handshakes_from_a_members_address_do_not_evict_its_connections() {
+    const BANK_COUNT: usize = 16;
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.set_bank_count(BANK_COUNT);
+    cluster.start_nodes([0]);
+    let (mut stream, keys) = (cluster.connect_bank(1), &cluster.consortium.bank_keys);
+    let mut http_stream = cluster.open_served_stream(Some(&keys[1])).unwrap();
+    assert!(
+        keys.iter().cycle().take(1_200).all(|key| cluster.open_served_stream(Some(key)).is_some())
+    );
+    let _stalled_streams: Vec<_> = (0..1_200).map(|_| cluster.send_raw(&[])).collect();
+    // The validator accepts connections in order.
+    cluster.connect_bank(2);
+    assert!(stream.is_ping_answered());
+    http_stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(http_stream).unwrap().ends_with("ready\n"));
+}
