@@ -5,9 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-if ! command -v valgrind >/dev/null; then
-  apt-get update --quiet && apt-get install --quiet --yes valgrind
-fi
+.ci/install-packages valgrind
 test_binary=$(cargo test --release --workspace --lib --no-run 2>&1 | grep -oE '[^(]*/zkpot_proof-[0-9a-f]+')
 
 readonly LEAK_STATUS=42

@@ -3,8 +3,5 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-if ! command -v chromium >/dev/null; then
-  apt-get update --quiet
-  apt-get install --yes --quiet --no-install-recommends chromium
-fi
+.ci/install-packages chromium
 pytest --quiet tests/browser

@@ -3,10 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-if ! hash prometheus promtool systemd-analyze 2>/dev/null; then
-  apt-get update --quiet
-  apt-get install --yes --quiet --no-install-recommends prometheus systemd
-fi
+.ci/install-packages prometheus systemd
 promtool check config deploy/prometheus/prometheus.yml
 promtool test rules deploy/prometheus/alerts-test.yml
 

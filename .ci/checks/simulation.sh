@@ -6,5 +6,5 @@ cd "$(dirname "$0")/../.."
 for patch_file in crates/zkpot-simulator/mutants/*.patch; do
   patch --silent --dry-run --strip 1 --input "$patch_file"
 done
-cargo run --release --bin zkpot-simulator -- run --seeds 50000
-cargo run --release --bin zkpot-simulator -- run --seeds 200 --validators 31
+target/release/zkpot-simulator run --seeds 50000
+target/release/zkpot-simulator run --seeds 200 --validators 31

@@ -4,5 +4,4 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 scripts/build-release-0.2.sh
-cargo build --release --workspace
 scripts/check_upgrade.py --old target/release-0.2/zkpot --validators 7 --down 1 --banks 6 --round-seconds 2

@@ -4,7 +4,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-cargo build --release --workspace
 bench=target/release/zkpot-bench
 directory=$(mktemp --directory)
 host_process_ids=()
