@@ -34,7 +34,7 @@ arrivals = [{{ share = 0.95, from = -3.9, to = 0.0 }}, {{ share = 0.05, from = 0
 traffic = [
   {{ kind = "read", count = 60, from = -3.9, to = 0.5 }},
   {{ kind = "duplicate", count = 10, from = -2.0, to = 1.5 }},
-  {{ kind = "single_gateway", count = 10, from = -2.0, to = 0.3 }},
+  {{ kind = "single_validator", count = 10, from = -2.0, to = 0.3 }},
   {{ kind = "inflated_score", count = 2, from = -2.0, to = 0.0 }},
 ]"""
 

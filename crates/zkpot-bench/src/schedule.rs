@@ -191,7 +191,7 @@ impl TrafficGenerator<'_> {
         let ScheduledRequest { round, bank, key_generation, .. } = request;
         let mut proof = ProofSpec { round, bank, key_generation, model_variant: 0 };
         match kind {
-            Resubmission | SingleGateway | CrashedBank | WithheldCertificate => {
+            Resubmission | SingleValidator | CrashedBank | RestartedBank | WithheldCertificate => {
                 let variant_count = self.variant_counts.entry(bank).or_default();
                 *variant_count += 1;
                 proof.model_variant = *variant_count;
@@ -215,7 +215,7 @@ impl TrafficGenerator<'_> {
             }
             Duplicate | InflatedScore | CorruptProof | Read | Poll => {}
         }
-        if matches!(kind, Duplicate | SingleGateway | Read | Poll) {
+        if matches!(kind, Duplicate | SingleValidator | Read | Poll) {
             request.validator = rng.random_range(0..workload.validator_count) as ValidatorIndex;
         }
         ScheduledRequest { proof: (!matches!(kind, Read | Poll)).then_some(proof), ..request }

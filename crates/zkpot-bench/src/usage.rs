@@ -1,6 +1,7 @@
-//! The CPU time and peak memory of the validators' processes.
+//! The CPU time and peak memory of the validators and the load generators.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io::BufReader;
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,6 +16,7 @@ use crate::clock::get_time_us;
 
 /// The index of `utime` among the fields of `/proc/PID/stat` that follow the command name.
 const USER_TIME_FIELD: usize = 11;
+pub const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the successive processes of one validator consumed.
@@ -36,6 +38,14 @@ impl Usage {
         self.cpu_samples.push((get_time_us(), self.get_cpu_seconds() + increase));
         self.last_process = (process_id, cpu_seconds);
         self.peak_rss_mib = self.peak_rss_mib.max(peak_rss_mib);
+    }
+
+    /// Samples this process until it is cancelled.
+    pub async fn sample_own_process(&mut self) -> Infallible {
+        loop {
+            self.sample_process(std::process::id());
+            tokio::time::sleep(SAMPLING_INTERVAL).await;
+        }
     }
 
     pub fn get_cpu_seconds(&self) -> f64 {

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use zkpot_client::Route;
 use zkpot_ledger::{ACTIVATION_DELAY, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
 use zkpot_model::MAX_ROW_COUNT;
 
@@ -54,8 +53,6 @@ pub struct Workload {
     /// How long before its honest submission a bank connects, as it does while it proves.
     #[serde(default)]
     pub connect_ahead_seconds: f64,
-    /// By default the client's choice.
-    pub route: Option<Route>,
     #[serde(default)]
     pub loss_percent: f64,
     pub models: Vec<ModelShare>,
@@ -132,8 +129,11 @@ pub enum TrafficKind {
     /// A valid submission of another model, which in a holdout round is unregistered.
     Resubmission,
     /// A resubmission to one random validator, which may be in a minority partition.
-    SingleGateway,
+    #[serde(alias = "single_gateway")]
+    SingleValidator,
     CrashedBank,
+    /// A crashed bank that sends the same transaction again.
+    RestartedBank,
     WithheldCertificate,
     /// Another bank's commitment, score and proof, signed by the sender.
     CopiedProof,
@@ -211,24 +211,36 @@ pub enum Behavior {
     Withhold,
     /// Half of the validators get another manifest, a malformed proposal and conflicting ballots.
     Equivocate,
-    /// Refusals instead of votes, no acks, an empty manifest and a malformed proposal.
+    /// No admissions, an empty manifest and a malformed proposal.
     Censor,
-    /// A manifest and an inventory of transactions that do not exist.
+    /// An announcement, a manifest and an inventory of transactions that do not exist.
     FakeIds,
     /// `Closed` before the deadline.
     CloseEarly,
-    /// Corrupted proofs, acks and records, and heartbeats that claim a later round.
+    /// Corrupted proofs, admissions and records, and heartbeats that claim a later round.
     CorruptData,
+    /// No `Closed` and no manifest, but it takes part in everything else.
+    DelaySeal,
 }
 
-/// How a Byzantine validator responds to a bank's transaction.
+/// How a Byzantine validator responds to a bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClientBehavior {
-    /// It never answers.
+    /// It never answers a submission.
     Stall,
     /// False votes, acks, certificates, receipts and refusals.
     Lie,
+    /// Validly signed votes and acks for everything, unchecked: false verdicts and false witnesses.
+    VoteForAll,
+    /// The same, but no vote carries a verdict.
+    WithholdVerdicts,
+    /// It never answers a read or a download.
+    StallReads,
+    /// It answers them at 2.5 KB/s.
+    TrickleReads,
+    /// It changes their bodies.
+    CorruptReads,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -25,7 +25,7 @@ pub struct WorkloadOptions {
 
 impl WorkloadOptions {
     pub fn load_scenario(&self) -> anyhow::Result<Arc<Scenario>> {
-        let overrides = self.overrides.iter().cloned().flatten().collect();
+        let overrides = self.overrides.iter().flat_map(Clone::clone).collect();
         let mut workload = Workload::read_file(&self.workload, overrides)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         Scenario::new(workload).map(Arc::new)

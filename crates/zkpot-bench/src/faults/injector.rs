@@ -14,14 +14,13 @@ use zkpot_ledger::Round;
 
 use super::FaultPlan;
 use crate::clock::{get_duration_until, get_time_us};
-use crate::usage::UsageLog;
+use crate::usage::{SAMPLING_INTERVAL, UsageLog};
 use crate::validator::Conditions;
 use crate::workload::{FaultKind, Workload};
 
 const KILLING_KINDS: [FaultKind; 3] = [FaultKind::Kill, FaultKind::Wipe, FaultKind::Rollback];
 /// SIGSTOP is asynchronous, so a copy of the data directory waits this long after it.
 const STOP_DELAY: Duration = Duration::from_millis(20);
-const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the command that runs this executable as a validator of `workload`.
 pub fn create_launcher(workload: &Workload) -> anyhow::Result<Launcher> {

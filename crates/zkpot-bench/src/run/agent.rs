@@ -11,15 +11,11 @@ use super::Session;
 /// The agent repeats a failed step after this time.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Keeps the connections of `client` open until it is cancelled. Release 0.2 cannot: its agent
-/// connects while it proves, which `connect_ahead_seconds` models.
-pub async fn keep_connections(_: Client) {}
-
 /// Reads the result of a saved transaction, from its round's deadline on.
 pub async fn read_result(client: &Client, header: &Header) -> anyhow::Result<()> {
     client.wait_for_round(header.round).await?;
-    let record = client.fetch_record(header.round).await?.into_inner().record;
-    anyhow::ensure!(record.find_entry_index(header.compute_id()).is_some(), "it is absent");
+    let entry = client.fetch_inclusion_proof(header.round, header.compute_id()).await?;
+    anyhow::ensure!(entry.is_some(), "the record lacks the transaction");
     Ok(())
 }
 

@@ -1,28 +1,29 @@
 //! Open-loop load: each request starts at its scheduled time, whatever became of the earlier ones.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{try_join_all, try_join3};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use zkpot_client::admission::SubmissionMachine;
-use zkpot_client::{Client, RequestError, SubmitOptions, SubmitOutcome};
+use zkpot_api::ErrorCode;
+use zkpot_client::{Client, RequestError, SubmissionMachine, SubmitOutcome};
+use zkpot_ledger::Transaction;
 
 use super::session::{ReadScope, Session, SubmitResult};
 use super::transfers::{self, Transfer};
-use super::{agent, flood, get_connection_offsets_us};
+use super::{flood, get_connection_offsets_us};
 use crate::clock::{get_duration_until, get_time_us};
 use crate::network::ByteCounter;
 use crate::requests::Request;
 use crate::schedule::{Purpose, ScheduledRequest};
+use crate::usage::Usage;
 use crate::workload::{Connections, TrafficKind};
 
 const SAVED: &str = "saved";
@@ -37,8 +38,8 @@ pub struct Measurement {
     pub end_us: u64,
     /// `saved`, `answered`, `unknown`, `unreachable` or an error code.
     pub outcome: String,
-    /// Why no validator could be reached.
-    pub unreachable_cause: Option<String>,
+    /// Why no validator, or no quorum, could be reached.
+    pub failure_cause: Option<String>,
     pub is_refused: bool,
     /// The index in the history's submissions; `None` for a read.
     pub submission_index: Option<usize>,
@@ -58,6 +59,8 @@ pub struct LoadRecord {
     pub measurements: Vec<Measurement>,
     pub downloads: Vec<Transfer>,
     pub flood_connection_count: usize,
+    /// Indexed by generator.
+    pub generator_usages: Vec<Usage>,
     /// The limits of a load generator that make the run invalid.
     pub generator_errors: Vec<String>,
 }
@@ -67,11 +70,17 @@ pub async fn generate_load(
     session: &Arc<Session>,
     requests: Vec<Request>,
 ) -> anyhow::Result<LoadRecord> {
-    let (measurements, downloads, flood_connection_count) = tokio::try_join!(
+    let mut usage = Usage::default();
+    let load = try_join3(
         send_requests(session, requests),
         transfers::download_holdouts(session),
         flood::send_flood(session),
-    )?;
+    );
+    let (measurements, downloads, flood_connection_count) = tokio::select! {
+        result = load => result?,
+        never = usage.sample_own_process() => match never {},
+    };
+    usage.sample_process(std::process::id());
     let error_count = session.links.get_descriptor_error_count();
     let error = (error_count > 0).then(|| {
         format!(
@@ -81,8 +90,14 @@ pub async fn generate_load(
             getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
         )
     });
-    let generator_errors = Vec::from_iter(error);
-    Ok(LoadRecord { measurements, downloads, flood_connection_count, generator_errors })
+    let (generator_errors, generator_usages) = (Vec::from_iter(error), vec![usage]);
+    Ok(LoadRecord {
+        measurements,
+        downloads,
+        flood_connection_count,
+        generator_usages,
+        generator_errors,
+    })
 }
 
 /// The client of one or more requests of a bank.
@@ -118,22 +133,21 @@ async fn send_requests(
     requests: Vec<Request>,
 ) -> anyhow::Result<Vec<Measurement>> {
     let (mut lasting_senders, mut connections) = (BTreeMap::new(), JoinSet::new());
-    for request in &requests {
-        let Some(key) = find_lasting_key(session, &request.scheduled) else { continue };
-        lasting_senders.entry(key).or_insert_with(|| {
-            let sender = Sender::new(session, request, true);
-            let (client, workload) = (sender.client.clone(), &session.scenario.workload);
-            let offset_us = match request.scheduled {
-                ScheduledRequest { is_flood: true, offset_us, .. } => offset_us,
-                ScheduledRequest { key_generation: 1.., round, .. } => {
-                    workload.get_offset_us(round - 1, 0.0)
-                }
-                _ => rand::random_range(get_connection_offsets_us(workload)),
+    for request @ Request { scheduled, .. } in &requests {
+        let Some(key) = find_lasting_key(session, scheduled) else { continue };
+        let sender =
+            lasting_senders.entry(key).or_insert_with(|| Sender::new(session, request, true));
+        if scheduled.purpose == Purpose::Honest {
+            // Like the agent, a bank completes its connections when a round opens.
+            let (client, round) = (sender.client.clone(), scheduled.round);
+            let workload = &session.scenario.workload;
+            let offset_us = match round {
+                1 => rand::random_range(get_connection_offsets_us(workload)),
+                _ => workload.get_offset_us(round - 1, 0.0),
             };
             let start = tokio::time::sleep(get_duration_until(session.get_time_us(offset_us)));
-            connections.spawn(start.then(|()| agent::keep_connections(client)));
-            sender
-        });
+            connections.spawn(start.map(move |()| client.open_connections(round)));
+        }
     }
     let (session, runtime) = (Arc::clone(session), Handle::current());
     let (task_sender, task_receiver) = oneshot::channel();
@@ -162,17 +176,9 @@ async fn send_request(
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
     let scheduled_us = session.get_time_us(scheduled.offset_us);
-    let uplink_mbit_s =
-        workload.bank_uplink_mbit_s.and_then(|rate| NonZeroU32::new(rate.ceil() as u32));
-    let mut options =
-        SubmitOptions { route: workload.route, uplink_mbit_s, ..SubmitOptions::default() };
-    if let Purpose::Extra(TrafficKind::Duplicate | TrafficKind::SingleGateway) = scheduled.purpose {
-        options.allowed_gateways = vec![scheduled.validator];
-        options.retry_timeout = Some(Duration::ZERO);
-    }
     if workload.connect_ahead_seconds > 0.0 {
         if scheduled.purpose == Purpose::Honest {
-            client.open_connections(scheduled.round, &options);
+            client.open_connections(scheduled.round);
         }
         tokio::time::sleep(get_duration_until(scheduled_us)).await;
     }
@@ -183,7 +189,7 @@ async fn send_request(
         start_us,
         end_us: start_us,
         outcome: "answered".into(),
-        unreachable_cause: None,
+        failure_cause: None,
         is_refused: false,
         submission_index: None,
         result: None,
@@ -196,17 +202,18 @@ async fn send_request(
     };
     let cutoff_record_hash = session.fetch_cutoff_record_hash(scheduled.round).await;
     let transaction = &transaction.bind_to_cutoff(&request.key, cutoff_record_hash);
-    let should_stop = |machine: &_| has_bank_stopped(scheduled.purpose, machine);
-    let is_authentic = request.is_authentic();
-    let SubmitResult { outcome, end_us, submission_index } = session
-        .submit_transaction(&client, &request.key, transaction, &options, is_authentic, should_stop)
-        .await?;
+    let SubmitResult { outcome, end_us, submission_index } =
+        send_transaction(&session, &client, &request, transaction).await?;
     measurement.is_refused = matches!(outcome, SubmitOutcome::Refused(_));
     measurement.outcome = match outcome {
         SubmitOutcome::Saved(_) => SAVED,
-        SubmitOutcome::Refused(error) => error.code.into(),
+        SubmitOutcome::Refused(error) => {
+            measurement.failure_cause =
+                (error.code == ErrorCode::NoQuorum).then_some(error.message);
+            error.code.into()
+        }
         SubmitOutcome::Unreachable(error) => {
-            measurement.unreachable_cause = Some(error.to_string());
+            measurement.failure_cause = Some(error.to_string());
             "unreachable"
         }
         SubmitOutcome::Unknown { .. } => "unknown",
@@ -223,11 +230,33 @@ async fn send_request(
     Ok(Measurement { end_us, submission_index: Some(submission_index), ..measurement })
 }
 
+async fn send_transaction(
+    session: &Session,
+    client: &Client,
+    request @ Request { scheduled, key, .. }: &Request,
+    transaction: &Transaction,
+) -> anyhow::Result<SubmitResult> {
+    use TrafficKind::{Duplicate, RestartedBank, SingleValidator};
+    if let Purpose::Extra(Duplicate | SingleValidator) = scheduled.purpose {
+        let validator = get_process_index(session, scheduled);
+        return Ok(session.request_single_vote(client, key, transaction, validator).await);
+    }
+    let should_stop = |machine: &_| has_bank_stopped(scheduled.purpose, machine);
+    let is_authentic = request.is_authentic();
+    let result =
+        session.submit_transaction(client, key, transaction, is_authentic, should_stop).await?;
+    if scheduled.purpose != Purpose::Extra(RestartedBank) {
+        return Ok(result);
+    }
+    let client = session.create_client(key);
+    session.submit_transaction(&client, key, transaction, is_authentic, |_| false).await
+}
+
 /// A crashing bank stops at its first vote, and a withholding one when it has the certificate.
 fn has_bank_stopped(purpose: Purpose, machine: &SubmissionMachine) -> bool {
     match purpose {
-        Purpose::Extra(TrafficKind::CrashedBank) => {
-            machine.get_attempts().iter().any(|attempt| attempt.vote_time.is_some())
+        Purpose::Extra(TrafficKind::CrashedBank | TrafficKind::RestartedBank) => {
+            machine.get_requests().iter().any(|request| request.vote_time.is_some())
         }
         Purpose::Extra(TrafficKind::WithheldCertificate) => {
             machine.get_certificate_time().is_some()
@@ -236,13 +265,17 @@ fn has_bank_stopped(purpose: Purpose, machine: &SubmissionMachine) -> bool {
     }
 }
 
+/// Returns the recipient of a request that goes to only one validator.
+fn get_process_index(session: &Session, request: &ScheduledRequest) -> usize {
+    session.scenario.workload.get_committee_processes(request.round)[usize::from(request.validator)]
+}
+
 async fn send_read(
     session: &Session,
     client: &Client,
     request: &ScheduledRequest,
 ) -> Result<(), RequestError> {
-    let processes = session.scenario.workload.get_committee_processes(request.round);
-    let validator = processes[usize::from(request.validator)];
+    let validator = get_process_index(session, request);
     if request.purpose == Purpose::Extra(TrafficKind::Poll) {
         return client.get_endpoint(&session.validators[validator]).fetch_status().await.map(drop);
     }

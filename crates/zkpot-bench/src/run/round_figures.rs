@@ -13,6 +13,7 @@ use crate::clock::compute_interval_ms;
 use crate::scenario::Scenario;
 use crate::schedule::Purpose;
 use crate::statistics::{Percentiles, format_value};
+use crate::usage::Usage;
 
 #[derive(Serialize)]
 pub struct RoundFigures {
@@ -22,6 +23,7 @@ pub struct RoundFigures {
     result_bytes_per_bank: Option<u64>,
     result_reads: TransferCounts,
     validator_cpu_ms_per_receipt: Percentiles,
+    client_cpu_ms_per_receipt: Percentiles,
     holdout_ready_ms: Option<Percentiles>,
     holdout_downloads: TransferCounts,
     holdout_traffic_ratio: Option<f64>,
@@ -61,15 +63,20 @@ impl RoundFigures {
         let payload_length = payload_lengths.sum::<usize>() * scenario.workload.bank_count;
         let received_length: u64 = downloads.iter().map(|entry| entry.received_length).sum();
         let has_holdout = !downloads.is_empty();
-        let rounds = 1..=scenario.workload.last_round;
+        let bursts =
+            (1..=scenario.workload.last_round).filter_map(|round| Burst::new(&receipts, round));
         Self {
             last_receipt_ms: receipt_times.reduce(f64::max),
             last_result_ms: result_ms.max,
             result_ms,
             result_bytes_per_bank: results.iter().map(|result| result.received_length).max(),
             result_reads: TransferCounts::new(&results),
-            validator_cpu_ms_per_receipt: rounds
-                .flat_map(|round| compute_cpu_ms_per_receipt(record, &receipts, round))
+            validator_cpu_ms_per_receipt: bursts
+                .clone()
+                .flat_map(|burst| burst.compute_validator_cpu_ms(record))
+                .collect(),
+            client_cpu_ms_per_receipt: bursts
+                .filter_map(|burst| burst.compute_client_cpu_ms(record))
                 .collect(),
             holdout_ready_ms: has_holdout.then(|| compute_end_times(history, downloads, 1)),
             holdout_downloads: TransferCounts::new(downloads),
@@ -92,23 +99,45 @@ fn compute_end_times(history: &History, transfers: &[Transfer], round_count: Rou
     times.collect()
 }
 
-/// Returns one value for each validator that had no fault from the first submission of `round`
-/// until its last receipt.
-fn compute_cpu_ms_per_receipt(
-    record: &RunRecord,
-    receipts: &[&Measurement],
-    round: Round,
-) -> Vec<f64> {
-    let receipts = receipts.iter().filter(|receipt| receipt.request.round == round);
-    let start_us = receipts.clone().map(|receipt| receipt.scheduled_us).min().unwrap_or(0);
-    let end_us = receipts.clone().map(|receipt| receipt.end_us).max().unwrap_or(0);
-    let (time, receipt_count) = (TimeRange { start_us, end_us }, receipts.count());
-    let usages = record.injections.usage.lock_entries();
-    let values = usages
-        .iter()
-        .filter(|(index, _)| record.history.iterate_effects(**index, time).next().is_none())
-        .filter_map(|(_, usage)| usage.compute_cpu_seconds(time));
-    values.map(|seconds| 1000.0 * seconds / receipt_count as f64).collect()
+/// The time from the first submission of a round until its last receipt.
+struct Burst {
+    time: TimeRange,
+    receipt_count: usize,
+}
+
+impl Burst {
+    fn new(receipts: &[&Measurement], round: Round) -> Option<Self> {
+        let receipts = receipts.iter().filter(|receipt| receipt.request.round == round);
+        let start_us = receipts.clone().map(|receipt| receipt.scheduled_us).min()?;
+        let end_us = receipts.clone().map(|receipt| receipt.end_us).max()?;
+        Some(Self { time: TimeRange { start_us, end_us }, receipt_count: receipts.count() })
+    }
+
+    fn compute_cpu_ms_per_receipt(&self, usage: &Usage) -> Option<f64> {
+        Some(1000.0 * usage.compute_cpu_seconds(self.time)? / self.receipt_count as f64)
+    }
+
+    /// Returns one value for each validator that had no fault.
+    fn compute_validator_cpu_ms(&self, record: &RunRecord) -> Vec<f64> {
+        let usages = record.injections.usage.lock_entries();
+        let values = usages
+            .iter()
+            .filter(|(index, _)| {
+                record.history.iterate_effects(**index, self.time).next().is_none()
+            })
+            .filter_map(|(_, usage)| self.compute_cpu_ms_per_receipt(usage));
+        values.collect()
+    }
+
+    /// Returns the sum over the load generators, whose simulated links and other traffic it includes.
+    fn compute_client_cpu_ms(&self, record: &RunRecord) -> Option<f64> {
+        record
+            .load
+            .generator_usages
+            .iter()
+            .map(|usage| self.compute_cpu_ms_per_receipt(usage))
+            .sum()
+    }
 }
 
 impl fmt::Display for TransferCounts {
@@ -133,6 +162,7 @@ impl fmt::Display for RoundFigures {
             write_row("result_ms", &self.result_ms)?;
             write_row("result_bytes_per_bank", &length)?;
         }
-        write_row("validator_cpu_ms_per_receipt", &self.validator_cpu_ms_per_receipt)
+        write_row("validator_cpu_ms_per_receipt", &self.validator_cpu_ms_per_receipt)?;
+        write_row("client_cpu_ms_per_receipt", &self.client_cpu_ms_per_receipt)
     }
 }

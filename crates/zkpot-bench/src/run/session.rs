@@ -1,21 +1,25 @@
 //! What all client tasks of a run share.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{OnceCell, watch};
-use zkpot_client::admission::SubmissionMachine;
+use zkpot_api::AdmissionProof;
 use zkpot_client::{
-    Answer, Client, Connector, RequestError, RoundSelector, SubmitOptions, SubmitOutcome,
-    TcpConnector,
+    Answer, Client, Connector, RequestError, RoundSelector, SubmissionMachine, SubmitOptions,
+    SubmitOutcome, TcpConnector,
 };
 use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
     SubmissionOutcome, TimeRange,
 };
-use zkpot_ledger::{Body, Configuration, RecordHash, Round, SecretKey, Transaction, Validator};
+use zkpot_ledger::{
+    Body, Configuration, DirectRequest, DirectResponse, Nonce, Progress, RecordHash, Round,
+    SecretKey, Transaction, Validator, VoteRequest,
+};
 
 use super::Shard;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
@@ -176,41 +180,40 @@ impl Session {
         client: &Client,
         key: &SecretKey,
         transaction: &Transaction,
-        options: &SubmitOptions,
         is_authentic: bool,
         should_stop: impl Fn(&SubmissionMachine) -> bool,
     ) -> anyhow::Result<SubmitResult> {
-        let start_us = options.allowed_gateways.is_empty().then(get_time_us);
-        let report = client.submit_until(key, transaction, options, should_stop).await?;
-        let end_us = get_time_us();
-        let header = transaction.get_header().clone();
+        let (start_us, has_crashed) = (get_time_us(), AtomicBool::new(false));
+        let should_stop = |machine: &_| {
+            has_crashed.store(should_stop(machine), Ordering::Relaxed);
+            has_crashed.load(Ordering::Relaxed)
+        };
+        let options = SubmitOptions::default();
+        let report = client.submit_until(key, transaction, &options, should_stop).await?;
         let convert_offset = |offset| convert_instant(report.start_time + offset);
-        let attempts = report.attempts.iter().filter_map(|attempt| {
-            let answer = match &attempt.answer {
-                Answer::NotSent(_) => return None,
+        let attempts = report.requests.iter().map(|request| {
+            let answer = match &request.answer {
                 Answer::Saved => AttemptAnswer::Saved,
                 Answer::Accepted => AttemptAnswer::Accepted,
                 Answer::Refused(error) | Answer::Unknown(RequestError::Api(error)) => {
                     AttemptAnswer::Error(error.code)
                 }
-                Answer::Unknown(_) | Answer::Cancelled => AttemptAnswer::Unanswered,
+                Answer::Unknown(_) | Answer::Pending => AttemptAnswer::Unanswered,
             };
-            // Without a receipt, the client waits for an accepted attempt until the call ends.
+            // Without a receipt, the client waits for an accepted request until the call ends.
             let is_awaited = answer == AttemptAnswer::Accepted
                 && !matches!(report.outcome, SubmitOutcome::Saved(_));
-            let end_time = if is_awaited { report.end_time } else { attempt.end_time };
-            let [start_us, end_us] = [attempt.start_time, end_time].map(convert_offset);
-            let gateway = self
-                .validators
-                .iter()
-                .position(|v| v.public_key == attempt.gateway)
-                .expect("every validator has a process");
-            Some(AttemptEvent {
-                gateway,
+            let end_time = request.end_time.filter(|_| !is_awaited).unwrap_or(report.end_time);
+            let [start_us, end_us] = [request.start_time, end_time].map(convert_offset);
+            let mut validators = self.validators.iter();
+            AttemptEvent {
+                validator: validators
+                    .position(|validator| validator.public_key == request.validator)
+                    .expect("every validator has a process"),
                 time: TimeRange { start_us, end_us },
                 answer,
-                vote_us: attempt.vote_time.map(convert_offset),
-            })
+                vote_us: request.vote_time.map(convert_offset),
+            }
         });
         let outcome = match &report.outcome {
             SubmitOutcome::Saved(proof) => SubmissionOutcome::Saved(proof.clone()),
@@ -225,22 +228,79 @@ impl Session {
             _ => None,
         };
         let event = SubmissionEvent {
-            header,
+            header: transaction.get_header().clone(),
             is_authentic,
             attempts: attempts.collect(),
             outcome,
             refusal,
-            start_us,
+            start_us: Some(start_us),
             notice_us: Some(convert_offset(Duration::ZERO)),
             certificate_us: report.certificate_time.map(convert_offset),
+            has_disclosed_votes: report.requests.iter().any(|request| request.has_witnesses),
+            has_crashed: has_crashed.into_inner(),
         };
-        let submissions = &mut self.lock_history().submissions;
+        Ok(self.record_submission(event, report.outcome))
+    }
+
+    /// Asks one validator for its vote, and records the call. A single vote admits nothing, so the
+    /// checker treats the call as refused unless the transaction was already admitted.
+    pub async fn request_single_vote(
+        &self,
+        client: &Client,
+        key: &SecretKey,
+        transaction: &Transaction,
+        validator: usize,
+    ) -> SubmitResult {
+        let (recipient, nonce) = (&self.validators[validator], Nonce(rand::random()));
+        let request =
+            VoteRequest::sign(key, transaction.clone(), nonce, recipient.public_key, None);
+        let (request, start_us) = (DirectRequest::Vote(request), get_time_us());
+        let result = client.get_endpoint(recipient).send_direct_request(&request).await;
+        let time = TimeRange { start_us, end_us: get_time_us() };
+        let mut event = SubmissionEvent {
+            header: transaction.get_header().clone(),
+            is_authentic: true,
+            attempts: Vec::new(),
+            outcome: SubmissionOutcome::Refused,
+            refusal: result.as_ref().err().and_then(RequestError::get_code),
+            start_us: None,
+            notice_us: None,
+            certificate_us: None,
+            has_disclosed_votes: false,
+            has_crashed: false,
+        };
+        let mut attempt =
+            AttemptEvent { validator, time, answer: AttemptAnswer::Accepted, vote_us: None };
+        let mut outcome = SubmitOutcome::Unknown { refusal: None };
+        match result {
+            Ok(DirectResponse::Included(proof)) => {
+                let proof = AdmissionProof::Inclusion(proof);
+                attempt.answer = AttemptAnswer::Saved;
+                event.outcome = SubmissionOutcome::Saved(proof.clone());
+                outcome = SubmitOutcome::Saved(proof);
+            }
+            Ok(DirectResponse::Progress(Progress::Admitted(_))) => {
+                event.outcome = SubmissionOutcome::Unknown;
+                event.certificate_us = Some(time.end_us);
+            }
+            Ok(_) => attempt.vote_us = Some(time.end_us),
+            Err(error @ RequestError::NotSent(_)) => {
+                return self.record_submission(event, SubmitOutcome::Unreachable(error));
+            }
+            Err(RequestError::Api(error)) => {
+                attempt.answer = AttemptAnswer::Error(error.code);
+                outcome = SubmitOutcome::Refused(error);
+            }
+            Err(_) => attempt.answer = AttemptAnswer::Unanswered,
+        }
+        event.attempts.push(attempt);
+        self.record_submission(event, outcome)
+    }
+
+    fn record_submission(&self, event: SubmissionEvent, outcome: SubmitOutcome) -> SubmitResult {
+        let (end_us, submissions) = (get_time_us(), &mut self.lock_history().submissions);
         submissions.push(event);
-        Ok(SubmitResult {
-            outcome: report.outcome,
-            end_us,
-            submission_index: submissions.len() - 1,
-        })
+        SubmitResult { outcome, end_us, submission_index: submissions.len() - 1 }
     }
 
     /// Submits an operator's or curator's `body`. It is a failure of the run if that is not saved.
@@ -252,9 +312,9 @@ impl Session {
         body: Body,
     ) -> anyhow::Result<()> {
         let transaction = Transaction::sign(key, self.genesis.chain_id, round, body, Bytes::new());
-        let (client, options) = (self.create_client(key), SubmitOptions::default());
+        let client = self.create_client(key);
         let SubmitResult { outcome, .. } =
-            self.submit_transaction(&client, key, &transaction, &options, true, |_| false).await?;
+            self.submit_transaction(&client, key, &transaction, true, |_| false).await?;
         if !matches!(outcome, SubmitOutcome::Saved(_)) {
             let failure = format!("the {name} of round {round} was not saved: {outcome:?}");
             self.lock_history().failures.push(failure);

@@ -83,6 +83,7 @@ pub fn merge_shards(record: &mut RunRecord, count: usize, directory: &Path) -> a
         record.load.measurements.extend(load.measurements);
         record.load.downloads.extend(load.downloads);
         record.load.flood_connection_count += load.flood_connection_count;
+        record.load.generator_usages.extend(load.generator_usages);
         record.load.generator_errors.extend(load.generator_errors);
     }
     record.load.measurements.sort_by_key(|measurement| measurement.scheduled_us);

@@ -41,7 +41,7 @@ pub struct Summary {
     validator_peak_rss_mib: Option<f64>,
     receipt_ms_by_group: BTreeMap<String, Percentiles>,
     send_lag_ms: Percentiles,
-    unreachable_causes: BTreeMap<String, usize>,
+    failure_causes: BTreeMap<String, usize>,
     flood_connections_per_second: Option<f64>,
     #[serde(flatten)]
     round_figures: RoundFigures,
@@ -158,9 +158,9 @@ impl Summary {
         }
         let on_time = sample.count_class(Class::OnTime);
         let round_figures = RoundFigures::new(scenario, record);
-        let mut unreachable_causes = BTreeMap::new();
-        for cause in measurements.iter().filter_map(|entry| entry.unreachable_cause.clone()) {
-            *unreachable_causes.entry(cause).or_default() += 1;
+        let mut failure_causes = BTreeMap::new();
+        for cause in measurements.iter().filter_map(|entry| entry.failure_cause.clone()) {
+            *failure_causes.entry(cause).or_default() += 1;
         }
         let usages = injections.usage.lock_entries();
         let usages = usages.values();
@@ -186,7 +186,7 @@ impl Summary {
             validator_peak_rss_mib: usages.map(|usage| usage.peak_rss_mib).reduce(f64::max),
             receipt_ms_by_group: compute_group_figures(scenario, measurements, &sample),
             send_lag_ms: lags.collect(),
-            unreachable_causes,
+            failure_causes,
             flood_connections_per_second: workload.connection_flood.map(|flood| {
                 *flood_connection_count as f64
                     / (flood.to - flood.from)
@@ -299,8 +299,8 @@ impl fmt::Display for Summary {
         if let Some(rate) = self.flood_connections_per_second {
             write_row("flood_connections_per_second", &rate.round())?;
         }
-        for (cause, count) in &self.unreachable_causes {
-            write_row("unreachable", &format_args!("{count}: {cause}"))?;
+        for (cause, count) in &self.failure_causes {
+            write_row("failure_cause", &format_args!("{count}: {cause}"))?;
         }
         self.generator_errors.iter().try_for_each(|error| write_row("generator_error", error))?;
         for (label, ClassCounts { count, missing }) in [

@@ -16,7 +16,7 @@ pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
         let get_offset_ms = |time_us| compute_interval_ms(scheduled_us, time_us);
         let attempts = submission.attempts.iter().map(|attempt| {
             json!({
-                "gateway": attempt.gateway,
+                "validator": attempt.validator,
                 "start_ms": get_offset_ms(attempt.time.start_us),
                 "end_ms": get_offset_ms(attempt.time.end_us),
                 "vote_ms": attempt.vote_us.map(get_offset_ms),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
-use zkpot_consensus::{DeclineReason, IdSet, Message, Proposal, RoundMessage, SignedBallot};
+use zkpot_consensus::{IdSet, Message, Proposal, RoundMessage, SignedBallot};
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify};
 use zkpot_ledger::{
     Claim, Committee, Configuration, Ed25519, PublicKey, RecordHash, Round, SecretKey, Signed,
@@ -62,10 +62,10 @@ impl Adversary {
     ) -> Vec<RoundMessage> {
         use RoundMessage as M;
         match (behavior, message) {
-            (Behavior::Censor, M::Vote(Signed { claim, .. })) => {
-                vec![M::Decline(claim.transaction_id, claim.attempt_id, DeclineReason::Late)]
+            (Behavior::Censor, M::Admissions(_))
+            | (Behavior::DelaySeal, M::Closed(_) | M::ClosedCertificate(_) | M::Manifest(_)) => {
+                Vec::new()
             }
-            (Behavior::Censor, M::Ack(_) | M::Admissions(_)) => Vec::new(),
             (Behavior::Censor | Behavior::Equivocate, M::Manifest(_)) => {
                 self.forge_manifest(round, IdSet::default())
             }
@@ -82,16 +82,14 @@ impl Adversary {
                 manifests.pop();
                 vec![M::Proposal(view, Proposal::Fresh(manifests))]
             }
-            (Behavior::CloseEarly, message @ M::Vote(_)) => {
-                self.sign_claim(round, Closed).map(M::Closed).into_iter().chain([message]).collect()
+            (Behavior::FakeIds, M::Announcement(_)) => {
+                vec![M::Announcement(create_fake_ids().compute_hash()), M::IdSet(create_fake_ids())]
             }
-            (Behavior::CorruptData, M::Attempt(attempt, mut transaction)) => {
-                transaction.proof = invert_bytes(&transaction.proof);
-                vec![M::Attempt(attempt, transaction)]
-            }
-            (Behavior::CorruptData, M::Ack(mut signed)) => {
-                signed.signature.0[0] ^= 1;
-                vec![M::Ack(signed)]
+            (Behavior::CorruptData, M::Admissions(mut admissions)) => {
+                let votes =
+                    admissions.iter_mut().flat_map(|entry| &mut entry.certificate.signatures);
+                votes.for_each(|vote| vote.signature.0[0] ^= 1);
+                vec![M::Admissions(admissions)]
             }
             (_, message) => vec![message],
         }
@@ -113,6 +111,12 @@ impl MessageDecorator for Adversary {
             {
                 let messages = self.rewrite_round_message(behavior, round, message);
                 messages.into_iter().map(|message| Message::Round(round, message)).collect()
+            }
+            (Some(Behavior::CloseEarly), Message::Heartbeat(heartbeat)) => {
+                let round = heartbeat.final_round + 1;
+                let closed = self.sign_claim(round, Closed).map(RoundMessage::Closed);
+                let closed = closed.map(|closed| Message::Round(round, closed));
+                closed.into_iter().chain([Message::Heartbeat(heartbeat)]).collect()
             }
             (Some(Behavior::CorruptData), message) => vec![corrupt_history(message)],
             (Some(_), message @ Message::Heartbeat(_)) => vec![message],

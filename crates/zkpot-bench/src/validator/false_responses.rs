@@ -4,12 +4,12 @@ use std::sync::{Arc, RwLock};
 
 use rand::seq::IndexedRandom;
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_ledger::claims::{Ack, Vote};
+use zkpot_ledger::claims::{Ack, UnverifiedVote, Vote};
 use zkpot_ledger::{
-    Attempt, AttemptId, Certificate, Claim, Committee, Configuration, ConfigurationHash,
-    DirectRequest, DirectResponse, Ed25519, Progress, SecretKey, Signed, ValidatorSignature,
+    AdmissionCertificate, AttemptId, Certificate, Claim, Committee, Configuration,
+    ConfigurationHash, DirectRequest, DirectResponse, Ed25519, Progress, PublicKey, SecretKey,
+    Signed, ValidatorSignature, VoteSignature,
 };
-use zkpot_node::{ResponseDecorator, ResponseFuture};
 
 use crate::workload::ClientBehavior;
 
@@ -38,32 +38,93 @@ impl ResponseForger {
         *self.behavior.write().expect("no holder panics") = behavior;
     }
 
-    /// Returns a random false response, or `None` for an error. None of them counts toward a quorum.
-    fn forge_response(&self, request: &DirectRequest) -> Option<DirectResponse> {
-        let committee = Committee::new(request.get_round(), Arc::clone(&self.genesis), &Ed25519);
-        let transaction_id = request.get_transaction_id();
-        let attempt_id = match request {
-            DirectRequest::Attempt { attempt, transaction, .. } => {
-                let sender = transaction.get_header().sender;
-                Attempt::new_direct(transaction_id, sender, attempt.attempt.nonce).compute_id()
-            }
-            _ => AttemptId(rand::random()),
-        };
-        let vote = self.sign_wrongly(&committee, Vote { transaction_id, attempt_id })?;
-        let ack = self.sign_wrongly(&committee, Ack { transaction_id })?;
+    /// Returns the behavior towards `client`. The run's own auditor always gets true answers.
+    pub fn get_behavior(&self, client: &PublicKey) -> Option<ClientBehavior> {
+        let behavior = *self.behavior.read().expect("no holder panics");
+        behavior.filter(|_| self.genesis.find_bank_id(client).is_some())
+    }
+
+    /// Returns a validly signed vote or ack, without any check of `request`.
+    pub fn sign_unchecked(
+        &self,
+        request: &DirectRequest,
+        has_verdict: bool,
+    ) -> Option<DirectResponse> {
+        let committee = self.get_committee(request);
         let configuration_hash = committee.get_configuration_hash();
-        let progress = match rand::random_range(0..9) {
+        let claim = build_vote(request);
+        Some(DirectResponse::Progress(match request {
+            DirectRequest::Vote(_) if has_verdict => {
+                Progress::Vote { configuration_hash, vote: self.sign_claim(&committee, claim)? }
+            }
+            DirectRequest::Vote(_) => {
+                let vote = self.sign_claim(&committee, UnverifiedVote(claim))?;
+                Progress::UnverifiedVote { configuration_hash, vote }
+            }
+            DirectRequest::Admission(_) => {
+                let ack =
+                    self.sign_claim(&committee, Ack { transaction_id: claim.transaction_id })?;
+                Progress::Ack { configuration_hash, ack }
+            }
+            _ => return None,
+        }))
+    }
+
+    /// Returns a random false response or error. None of them counts toward a quorum.
+    pub fn draw_lie(&self, request: &DirectRequest) -> Result<DirectResponse, ApiError> {
+        let code = *FALSE_ERROR_CODES.choose(&mut rand::rng()).expect("there are codes");
+        self.forge_response(request).ok_or(ApiError::new(code, "forged"))
+    }
+
+    fn get_committee(&self, request: &DirectRequest) -> Committee {
+        Committee::new(request.get_round(), Arc::clone(&self.genesis), &Ed25519)
+    }
+
+    fn forge_response(&self, request: &DirectRequest) -> Option<DirectResponse> {
+        let (committee, claim) = (self.get_committee(request), build_vote(request));
+        let transaction_id = claim.transaction_id;
+        let vote = self.sign_wrongly(&committee, claim)?;
+        let ack = self.sign_wrongly(&committee, Ack { transaction_id })?;
+        let (round, configuration_hash) =
+            (committee.get_round(), committee.get_configuration_hash());
+        // A forged certificate attributes one signature to a quorum of signers.
+        let signers = (0..).take(committee.get_quorum_size());
+        let progress = match rand::random_range(0..10) {
             0 => Progress::Vote { configuration_hash, vote },
             1 => Progress::Ack { configuration_hash, ack },
             2 => Progress::Vote { configuration_hash: ConfigurationHash(rand::random()), vote },
             3 => {
                 let claim = Vote { transaction_id, attempt_id: AttemptId(rand::random()) };
-                let vote = committee.sign_claim(&self.key, claim)?.into_inner();
-                Progress::Vote { configuration_hash, vote }
+                Progress::Vote { configuration_hash, vote: self.sign_claim(&committee, claim)? }
             }
             4 => Progress::Pending,
-            5 => Progress::Admitted(forge_certificate(&committee, vote)),
-            6 => return Some(DirectResponse::Saved(forge_certificate(&committee, ack))),
+            5 => {
+                let signatures = signers
+                    .map(|signer| VoteSignature::new(signer, false, vote.signature))
+                    .collect();
+                Progress::Admitted(AdmissionCertificate {
+                    round,
+                    configuration_hash,
+                    claim,
+                    signatures,
+                })
+            }
+            6 => {
+                let Signed { claim, signature, .. } = ack;
+                let signatures =
+                    signers.map(|signer| ValidatorSignature { signer, signature }).collect();
+                return Some(DirectResponse::Saved(Certificate {
+                    round,
+                    configuration_hash,
+                    claim,
+                    signatures,
+                }));
+            }
+            // An unverified vote that poses as a verified one.
+            7 => {
+                let signature = self.sign_claim(&committee, UnverifiedVote(claim))?.signature;
+                Progress::Vote { configuration_hash, vote: Signed { signature, ..vote } }
+            }
             _ => return None,
         };
         Some(DirectResponse::Progress(progress))
@@ -71,39 +132,22 @@ impl ResponseForger {
 
     /// Changes the signature's scalar, so that it decodes and fails only the final equation.
     fn sign_wrongly<C: Claim>(&self, committee: &Committee, claim: C) -> Option<Signed<C>> {
-        let mut signed = committee.sign_claim(&self.key, claim)?.into_inner();
+        let mut signed = self.sign_claim(committee, claim)?;
         signed.signature.0[32] ^= 1;
         Some(signed)
     }
-}
 
-/// Attributes one signature to a quorum of signers.
-fn forge_certificate<C>(committee: &Committee, signed: Signed<C>) -> Certificate<C> {
-    let signers = (0..).take(committee.get_quorum_size());
-    let signatures =
-        signers.map(|signer| ValidatorSignature { signer, signature: signed.signature });
-    Certificate {
-        round: committee.get_round(),
-        configuration_hash: committee.get_configuration_hash(),
-        signatures: signatures.collect(),
-        claim: signed.claim,
+    fn sign_claim<C: Claim>(&self, committee: &Committee, claim: C) -> Option<Signed<C>> {
+        Some(committee.sign_claim(&self.key, claim)?.into_inner())
     }
 }
 
-impl ResponseDecorator for ResponseForger {
-    fn decorate_response<'a>(
-        &'a self,
-        request: DirectRequest,
-        response: ResponseFuture<'a>,
-    ) -> ResponseFuture<'a> {
-        match *self.behavior.read().expect("no holder panics") {
-            None => response,
-            Some(ClientBehavior::Stall) => Box::pin(std::future::pending()),
-            Some(ClientBehavior::Lie) => {
-                let code = *FALSE_ERROR_CODES.choose(&mut rand::rng()).expect("there are codes");
-                let result = self.forge_response(&request).ok_or(ApiError::new(code, "forged"));
-                Box::pin(std::future::ready(result))
-            }
-        }
+fn build_vote(request: &DirectRequest) -> Vote {
+    match request {
+        DirectRequest::Vote(request) => request.compute_attempt().compute_claim(),
+        _ => Vote {
+            transaction_id: request.get_transaction_id(),
+            attempt_id: AttemptId(rand::random()),
+        },
     }
 }

@@ -4,6 +4,7 @@
 //! starts after the first line.
 
 mod byzantine;
+mod client_streams;
 mod false_responses;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use zkpot_ledger::{Configuration, PublicKey, SecretKey};
 use zkpot_node::{Environment, LogFormat, ValidatorConfig, WallClock};
 
 use self::byzantine::Adversary;
+use self::client_streams::ClientStreams;
 use self::false_responses::ResponseForger;
 use crate::network::{LinkConditions, Network};
 use crate::workload::{Behavior, ClientBehavior};
@@ -79,7 +81,7 @@ pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Resu
         clock: clock.clone(),
         stream_decorator: Some(network.clone()),
         message_decorator: adversary.clone().map(|adversary| adversary as _),
-        response_decorator: forger.clone().map(|forger| forger as _),
+        client_stream_decorator: forger.clone().map(|forger| Arc::new(ClientStreams(forger)) as _),
         ..Environment::default()
     };
     let apply_conditions = move |conditions: Conditions| {
