@@ -255,7 +255,7 @@ fn activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception
     });
     let submit_command = format!("submit {} --model model-0", select_bank(0));
     cluster.run_command(&submit_command).unwrap();
-    cluster.write_text("future.toml", "[[edits]]\nset_rules_version = 3");
+    cluster.write_text("future.toml", "[[edits]]\nset_rules_version = 1000");
     let propose_command = format!("change propose future.toml {OPERATOR} --output future");
     let failure = cluster.get_failure(&propose_command);
     assert!(failure.contains(r#""validator-2" runs release"#), "{failure}");
