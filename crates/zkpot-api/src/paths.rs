@@ -26,6 +26,9 @@ pub const TRANSACTION: &str = "/v1/records/{round}/transactions/{id}";
 /// `GET` with [`TransactionQuery`](crate::TransactionQuery) returns a Borsh list of
 /// [`Transaction`](zkpot_ledger::Transaction).
 pub const TRANSACTIONS: &str = "/v1/records/{round}/transactions";
+/// `GET` returns the optional [`Commitment`](zkpot_ledger::Commitment) that the holdout of one of
+/// the next two rounds admits for a bank.
+pub const ADMITTED_COMMITMENT: &str = "/v1/rounds/{round}/registrations/{bank_id}";
 /// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
 pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few

@@ -3,11 +3,12 @@
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use zkpot_client::{Client, Session, SessionError};
-use zkpot_ledger::{Commitment, Round, Signer};
+use zkpot_ledger::{BankId, Commitment, Round, Signer, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_proof::compute_commitment;
 use zkpot_secrets::{Keyring, SecretDirectory};
@@ -41,6 +42,10 @@ pub struct Bank {
     pub(crate) report_progress: Arc<dyn Fn(Progress) + Send + Sync>,
     /// Held by the running proof, which stops shortly after its future is dropped.
     pub(crate) prover_lock: Arc<Mutex<()>>,
+    /// A submission that was proved before its round, and has not been stored.
+    pub(crate) prepared_submission: Arc<Mutex<Option<Transaction>>>,
+    /// The submissions up to this round have been pruned.
+    pub(crate) pruned_round: Arc<AtomicU64>,
 }
 
 impl Bank {
@@ -55,7 +60,14 @@ impl Bank {
         let session = Arc::new(Session::open_with_keyring(path, keyring.clone())?);
         let models = Arc::new(SecretDirectory::new(session.get_state_path("models"), keyring));
         session.get_key()?;
-        Ok(Self { session, models, report_progress: Arc::new(drop), prover_lock: Arc::default() })
+        Ok(Self {
+            session,
+            models,
+            report_progress: Arc::new(drop),
+            prover_lock: Arc::default(),
+            prepared_submission: Arc::default(),
+            pruned_round: Arc::default(),
+        })
     }
 
     /// Returns this bank, calling `report_progress` at each step of a long operation.
@@ -88,12 +100,13 @@ impl Bank {
         round: Round,
         model: &PrivateModel,
     ) -> Result<Commitment, BankError> {
+        Ok(Commitment(compute_commitment(model, self.get_id(round)?)))
+    }
+
+    pub(crate) fn get_id(&self, round: Round) -> Result<BankId, BankError> {
         let key = self.session.get_key()?.get_public_key();
         let bank_id = self.get_client().get_configuration(round).find_bank_id(&key);
-        Ok(Commitment(compute_commitment(
-            model,
-            bank_id.ok_or(BankError::UnknownBank { key, round })?,
-        )))
+        bank_id.ok_or(BankError::UnknownBank { key, round })
     }
 
     pub(crate) fn check_model_size(

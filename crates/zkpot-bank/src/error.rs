@@ -4,7 +4,9 @@
 
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{ChainError, Digest, HeaderError, PublicKey, Round, ScheduledSchema};
+use zkpot_ledger::{
+    ChainError, Commitment, Digest, HeaderError, PublicKey, Round, ScheduledSchema,
+};
 use zkpot_proof::ProveError;
 
 /// Why an operation of a [`Bank`](crate::Bank) failed.
@@ -35,6 +37,13 @@ pub enum BankError {
          state directory or by someone else who had the key; registering again"
     )]
     ReplacedRegistration(Round),
+    #[error("the bank had registered no model by cut-off round {0}")]
+    Unregistered(Round),
+    #[error(
+        "the round admits only the model with commitment {commitment}, which was registered by \
+         cut-off round {cutoff_round}, but its copy cannot be read: {cause}"
+    )]
+    RegisteredModelMissing { commitment: Commitment, cutoff_round: Round, cause: Box<BankError> },
     #[error("no benchmark is scheduled for round {0}")]
     NoBenchmark(Round),
     #[error(

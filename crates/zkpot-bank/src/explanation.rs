@@ -4,9 +4,10 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_client::treasury::format_time;
-use zkpot_client::{ReadError, Session};
+use zkpot_client::{Client, ReadError, Session};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ChangeResult, Header, Outcome, Record, RecordHash, Round, TransactionId,
+    ACTIVATION_DELAY, ChangeResult, Entry, Header, Metric, Outcome, RecordHash, RecordHeader,
+    Round, TransactionId,
 };
 
 use crate::ScoreReport;
@@ -48,49 +49,84 @@ impl Explanation {
     }
 }
 
-/// Looks `header` up in its round's verified record.
+/// Looks `header` up in its round's whole record, which shows ties and the number of ranks.
 pub async fn explain_transaction(
     session: &Session,
     header: &Header,
 ) -> Result<Explanation, ReadError> {
-    let (client, round, submission_id) = (session.get_client(), header.round, header.compute_id());
-    let deadline = format_time(client.get_configuration(round).timing.get_deadline_ms(round));
-    let describe_score =
-        |metric| header.get_submission().map(|s| ScoreReport::new(metric, s.score));
-    let pending = Explanation {
+    let client = session.get_client();
+    let record = match client.fetch_record(header.round).await {
+        Err(ReadError::Absent { .. }) => return Ok(describe_pending(client, header)),
+        result => result?.into_inner().record,
+    };
+    let index = record.find_entry_index(header.compute_id());
+    let outcome = index.map(|index| record.entries[index].outcome);
+    Ok(describe_final(client, header, &record.header, outcome, Some(&record.entries)))
+}
+
+/// Waits until the round of `header` is final, and reads only that transaction's entry.
+pub(crate) async fn explain_result(
+    client: &Client,
+    header: &Header,
+) -> Result<Explanation, ReadError> {
+    let outcome = client.wait_for_result(header).await?.map(|proof| proof.entry.outcome);
+    let final_header = client.fetch_header(header.round).await?;
+    Ok(describe_final(client, header, &final_header.header, outcome, None))
+}
+
+fn describe_pending(client: &Client, header: &Header) -> Explanation {
+    let (round, configuration) = (header.round, client.get_configuration(header.round));
+    let deadline = format_time(configuration.timing.get_deadline_ms(round));
+    Explanation {
         status: Status::Pending,
         round,
-        submission_id,
-        score: describe_score(client.get_configuration(round).reward_rule.metric),
+        submission_id: header.compute_id(),
+        score: describe_score(header, configuration.reward_rule.metric),
         record_hash: None,
         rank: None,
         reward: None,
         explanation: format!("The round is not final yet. Its deadline is {deadline}."),
+    }
+}
+
+/// `outcome` is `None` if the record lacks the transaction. `entries` are all of the record's.
+fn describe_final(
+    client: &Client,
+    header: &Header,
+    record: &RecordHeader,
+    outcome: Option<Outcome>,
+    entries: Option<&[Entry]>,
+) -> Explanation {
+    let absent = Explanation {
+        status: Status::Absent,
+        score: describe_score(header, record.metric),
+        record_hash: Some(record.compute_hash()),
+        explanation: "The final record does not contain it.".to_owned(),
+        ..describe_pending(client, header)
     };
-    let record = match client.fetch_record(round).await {
-        Err(ReadError::Absent { .. }) => return Ok(pending),
-        result => result?.into_inner().record,
-    };
-    let pending = Explanation { score: describe_score(record.header.metric), ..pending };
-    let record_hash = Some(record.header.compute_hash());
-    let Some(index) = record.find_entry_index(submission_id) else {
-        let explanation = "The final record does not contain it.".to_owned();
-        return Ok(Explanation { status: Status::Absent, record_hash, explanation, ..pending });
-    };
-    let outcome = record.entries[index].outcome;
+    let Some(outcome) = outcome else { return absent };
     let (rank, reward) = match outcome {
         Outcome::Scored { rank, reward, .. } => (rank, Some(reward)),
         _ => (None, None),
     };
-    let explanation =
-        format!("The final record contains it. {}", explain_outcome(&record, header, outcome));
-    Ok(Explanation { status: Status::Included, record_hash, rank, reward, explanation, ..pending })
+    let text = explain_outcome(record, entries, header, outcome);
+    let explanation = format!("The final record contains it. {text}");
+    Explanation { status: Status::Included, rank, reward, explanation, ..absent }
 }
 
-fn explain_outcome(record: &Record, header: &Header, outcome: Outcome) -> String {
+fn describe_score(header: &Header, metric: Metric) -> Option<ScoreReport> {
+    header.get_submission().map(|submission| ScoreReport::new(metric, submission.score))
+}
+
+fn explain_outcome(
+    record: &RecordHeader,
+    entries: Option<&[Entry]>,
+    header: &Header,
+    outcome: Outcome,
+) -> String {
     let text = match outcome {
         Outcome::Scored { rank: Some(rank), reward, .. } => {
-            return explain_reward(record, header, rank, reward);
+            return explain_reward(record, entries, header, rank, reward);
         }
         Outcome::Change(ChangeResult::Applied) => {
             return format!(
@@ -114,16 +150,22 @@ fn explain_outcome(record: &Record, header: &Header, outcome: Outcome) -> String
     text.to_owned()
 }
 
-fn explain_reward(record: &Record, header: &Header, rank: u32, reward: u64) -> String {
-    let ranks: Vec<_> = (record.entries.iter())
+fn explain_reward(
+    record: &RecordHeader,
+    entries: Option<&[Entry]>,
+    header: &Header,
+    rank: u32,
+    reward: u64,
+) -> String {
+    let ranks: Vec<_> = (entries.into_iter().flatten())
         .filter_map(|entry| match entry.outcome {
             Outcome::Scored { rank, .. } => rank,
             _ => None,
         })
         .collect();
-    let (metric, pool) = (record.header.metric, record.header.reward_pool);
+    let (metric, pool) = (record.metric, record.reward_pool);
     let tie = match ranks.iter().filter(|other| **other == rank).count() {
-        1 => String::new(),
+        0 | 1 => String::new(),
         count => format!(", in a tie of {count} banks that share the reward of their positions"),
     };
     let is_eligible =
@@ -133,11 +175,8 @@ fn explain_reward(record: &Record, header: &Header, rank: u32, reward: u64) -> S
         (0, true) => "no reward at that rank".to_owned(),
         _ => format!("{reward} of the pool of {pool}"),
     };
-    format!(
-        "It ranks {rank} of {} by {}{tie}, and earns {payment}.",
-        ranks.len(),
-        metric.get_label()
-    )
+    let total = entries.map(|_| format!(" of {}", ranks.len())).unwrap_or_default();
+    format!("It ranks {rank}{total} by {}{tie}, and earns {payment}.", metric.get_label())
 }
 
 impl fmt::Display for Explanation {

@@ -1,4 +1,5 @@
-//! Takes a model to a receipt in one call, whatever the kind of the round's benchmark.
+//! Supplies the facts for [`Situation::choose_next_step`], and takes a model to a receipt in one
+//! call, whatever the kind of the round's benchmark.
 //!
 //! A program that imports its model again draws a new blinding seed, and so has a new commitment.
 //! These operations take the seed of an equal model from the state directory instead, so that a
@@ -8,10 +9,21 @@ use std::time::Duration;
 
 use zkpot_api::ErrorCode;
 use zkpot_client::{TransactionKind, get_time_ms};
-use zkpot_ledger::{Commitment, Round};
+use zkpot_ledger::{Round, RoundBenchmark};
+use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
+use crate::next_step::{AdmittedModel, Goal, NextStep, RegistrationStatus, Situation};
 use crate::{Bank, BankError, OutcomeName, Progress, SendOptions, SendReport};
+
+/// What to do in a round, once the facts have been read.
+pub(crate) struct Plan {
+    /// It is neither of the steps that read a fact.
+    pub step: NextStep,
+    pub situation: Situation,
+    /// The round's benchmark, if it has one and the goal needs it.
+    pub benchmark: Option<RoundBenchmark>,
+}
 
 /// Returns whether two models differ at most in their blinding seeds.
 pub fn have_equal_parameters(first: &ModelFile, second: &ModelFile) -> bool {
@@ -31,38 +43,46 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         self.try_synchronize().await?;
         let model_file = self.reuse_stored_model(model_file)?;
-        let (model, mut has_registered) = (model_file.get_private_model(), false);
+        let model = model_file.get_private_model();
+        let (mut refused_cutoff_round, mut has_registered) = (None, false);
+        self.wait_for_deadline(0).await?;
         loop {
             let round = self.session.get_next_round();
-            let commitment = self.compute_commitment(round, model)?;
-            if !self.is_admitted(round, commitment).await? {
-                let schema_round = self.find_schema_round(round, model)?;
-                if self.find_registration(schema_round).await? == Some(commitment) {
-                    let last_round = self.find_last_registration_round()?;
-                    if last_round.is_some_and(|last_round| self.has_holdout_ahead(last_round)) {
-                        self.wait_for_next_round(round).await?;
-                        continue;
-                    }
-                } else if !has_registered && self.has_holdout_ahead(round) {
-                    let report = self.send_registration(&model_file, options).await?;
+            let plan =
+                self.plan_round(Goal::SubmitModel, round, model, refused_cutoff_round).await?;
+            match plan.step {
+                NextStep::Register => {
+                    let report = self.resend_or_register(&model_file, options).await?;
                     if report.outcome != OutcomeName::Saved {
                         return Ok(report);
                     }
                     (self.report_progress)(Progress::Registered { round: report.header.round });
                     has_registered = true;
-                    continue;
                 }
-                // Waiting cannot help. The model may have been registered from another directory.
-            }
-            self.check_model_size(round, model)?;
-            self.store_model(commitment, &model_file)?;
-            // A proof that misses its round is repeated for one with perhaps another benchmark.
-            match self.submit_model(model, options).await {
-                Err(BankError::NoBenchmark(other_round)) if other_round > round => {}
-                Ok(report)
-                    if report.header.round > round
-                        && report.get_error_code() == Some(ErrorCode::UnregisteredCommitment) => {}
-                result => return result,
+                NextStep::Submit(commitment) => {
+                    self.check_model_size(round, model)?;
+                    self.store_model(commitment, &model_file)?;
+                    let report = match self.submit_model(model, options).await {
+                        // A proof that misses its round is repeated for the next one.
+                        Err(BankError::NoBenchmark(other_round)) if other_round > round => continue,
+                        result => result?,
+                    };
+                    let cutoff_round = plan.benchmark.and_then(|b| b.scheduled.get_cutoff_round());
+                    if report.get_error_code() != Some(ErrorCode::UnregisteredCommitment) {
+                        self.try_prune_state().await;
+                        return Ok(report);
+                    } else if report.header.round == round {
+                        // A competing process that keeps registering must not prolong this call.
+                        if has_registered || cutoff_round <= refused_cutoff_round {
+                            return Ok(report);
+                        }
+                        refused_cutoff_round = cutoff_round;
+                    }
+                }
+                _ => {
+                    (self.report_progress)(Progress::AwaitingHoldout { round });
+                    self.wait_for_deadline(round).await?;
+                }
             }
         }
     }
@@ -76,35 +96,88 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         self.try_synchronize().await?;
         let model_file = self.reuse_stored_model(model_file)?;
-        let round = self.session.get_next_round();
-        let commitment = self.compute_commitment(round, model_file.get_private_model())?;
-        let stored =
-            self.session.get_send_log().list_transactions(TransactionKind::Registration, round)?;
-        let registrations = stored
-            .iter()
-            .filter_map(|sent| Some((sent.get_header().body.get_registration()?, sent)));
-        match registrations.max_by_key(|(body, _)| body.sequence_number) {
-            Some((body, transaction)) if body.commitment == commitment => {
-                Ok(options.send_transaction(&self.session, transaction).await?)
+        self.resend_or_register(&model_file, options).await
+    }
+
+    /// Reads the facts that the decision for `goal` in `round` needs, and returns that decision.
+    pub(crate) async fn plan_round(
+        &self,
+        goal: Goal,
+        round: Round,
+        model: &PrivateModel,
+        refused_cutoff_round: Option<Round>,
+    ) -> Result<Plan, BankError> {
+        let mut situation = Situation {
+            goal,
+            round,
+            commitment: self.compute_commitment(round, model)?,
+            refused_cutoff_round,
+            admitted_model: None,
+            registration: None,
+        };
+        let mut benchmark = None;
+        loop {
+            match situation.choose_next_step() {
+                NextStep::ReadAdmittedModel => {
+                    benchmark = match self.fetch_round_benchmark(round).await {
+                        Err(BankError::NoBenchmark(_)) => None,
+                        result => Some(result?),
+                    };
+                    situation.admitted_model =
+                        Some(self.read_admitted_model(round, benchmark).await?);
+                }
+                NextStep::ReadRegistration => {
+                    situation.registration = Some(self.read_registration(round, model).await?);
+                }
+                step => return Ok(Plan { step, situation, benchmark }),
             }
-            _ => self.send_registration(&model_file, options).await,
         }
     }
 
-    /// Returns whether `round` has a benchmark that admits `commitment`, by the stored registrations.
-    async fn is_admitted(&self, round: Round, commitment: Commitment) -> Result<bool, BankError> {
-        let cutoff_round = match self.fetch_round_benchmark(round).await {
-            Err(BankError::NoBenchmark(_)) => return Ok(false),
-            result => result?.scheduled.get_cutoff_round(),
+    async fn read_admitted_model(
+        &self,
+        round: Round,
+        benchmark: Option<RoundBenchmark>,
+    ) -> Result<AdmittedModel, BankError> {
+        let Some(benchmark) = benchmark else { return Ok(AdmittedModel::NoBenchmark) };
+        let Some(cutoff_round) = benchmark.scheduled.get_cutoff_round() else {
+            return Ok(AdmittedModel::Any);
         };
-        let Some(cutoff_round) = cutoff_round else { return Ok(true) };
-        Ok(self.find_registration(cutoff_round).await? == Some(commitment))
+        let commitment = match self.find_registration(cutoff_round).await? {
+            Some((_, commitment)) => Ok(Some(commitment)),
+            // The bank may have registered from another state directory.
+            None => self.get_client().fetch_admitted_commitment(round, self.get_id(round)?).await,
+        };
+        Ok(match commitment {
+            Ok(Some(commitment)) => AdmittedModel::Registered { cutoff_round, commitment },
+            Ok(None) => AdmittedModel::Unregistered { cutoff_round },
+            Err(_) => AdmittedModel::Unknown,
+        })
     }
 
-    async fn wait_for_next_round(&self, round: Round) -> Result<(), BankError> {
-        (self.report_progress)(Progress::AwaitingHoldout { round });
+    async fn read_registration(
+        &self,
+        round: Round,
+        model: &PrivateModel,
+    ) -> Result<RegistrationStatus, BankError> {
+        let configuration = self.get_client().get_chain().get_newest().clone();
+        let upcoming = configuration.schedule.iter().filter(|entry| entry.first_round > round);
+        let last_cutoff_round = match configuration.has_curators() {
+            true => Some(Round::MAX),
+            false => upcoming.filter_map(|entry| entry.get_cutoff_round()).max(),
+        };
+        let saved = match last_cutoff_round {
+            Some(_) => self.find_registration(self.find_schema_round(round, model)?).await?,
+            None => None,
+        };
+        Ok(RegistrationStatus { saved, last_cutoff_round })
+    }
+
+    /// Waits until `round` has closed. The deadline of round 0 is the ledger's start.
+    async fn wait_for_deadline(&self, round: Round) -> Result<(), BankError> {
         let deadline_ms = self.get_client().get_configuration(round).timing.get_deadline_ms(round);
-        tokio::time::sleep(Duration::from_millis(deadline_ms.saturating_sub(get_time_ms()))).await;
+        let Some(remaining_ms) = deadline_ms.checked_sub(get_time_ms()) else { return Ok(()) };
+        tokio::time::sleep(Duration::from_millis(remaining_ms)).await;
         self.try_synchronize().await
     }
 
@@ -115,13 +188,7 @@ impl Bank {
         let mut commitments = Vec::new();
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
             let Some(last_round) = send_log.list_rounds(kind)?.pop() else { continue };
-            commitments.extend(send_log.list_transactions(kind, last_round)?.iter().filter_map(
-                |sent| {
-                    let header = sent.get_header();
-                    let registered = header.body.get_registration().map(|body| body.commitment);
-                    registered.or(header.get_submission().map(|body| body.commitment))
-                },
-            ));
+            commitments.extend(self.list_commitments(kind, last_round)?);
         }
         if commitments.contains(&self.compute_commitment(round, model_file.get_private_model())?) {
             return Ok(model_file.clone());

@@ -2,11 +2,12 @@
 
 use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, SessionError, TransactionKind, prove_submission};
+use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms, prove_submission};
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
     Submission, Transaction,
@@ -15,11 +16,16 @@ use zkpot_model::{Benchmark, PrivateModel, ProofVersion};
 use zkpot_proof::{CancellationGuard, Prover};
 
 use crate::memory::check_prover_memory;
+use crate::proving_time::pad_proving_time;
 use crate::round_choice::prove_before_deadline;
 use crate::{Bank, BankError, Progress};
 
 /// The time that the default round of [`Bank::prove_model`] leaves for sending the submission.
 const SUBMIT_MARGIN_MS: u64 = 1_000;
+/// A delayed submission is sent this long before the deadline at the latest, or a quarter of a round.
+const RELEASE_MARGIN_MS: u64 = 10_000;
+/// With less time until a round opens, a failed download of its benchmark is left to that round.
+const MIN_PREFETCH_INTERVAL_MS: u64 = 2_000;
 
 /// The inputs of a submission that can change within one round. A stored submission can stand in
 /// for a new proof only if all of them are equal.
@@ -60,7 +66,8 @@ impl Bank {
     ) -> Result<Transaction, BankError> {
         self.try_synchronize().await?;
         let prove = |round| async move {
-            self.create_submission(round, self.fetch_round_benchmark(round).await?, model).await
+            let benchmark = self.fetch_round_benchmark(round).await?;
+            Ok(self.create_submission(round, benchmark, model).await?.0)
         };
         let Some(round) = round else {
             let timing = self.get_client().get_chain().get_newest().timing;
@@ -87,11 +94,61 @@ impl Bank {
             proof_version: self.get_client().get_configuration(round).get_proof_version(),
         };
         let send_log = self.session.get_send_log();
-        let mut stored =
-            send_log.list_transactions(TransactionKind::Submission, round)?.into_iter();
-        match stored.find(|stored| Binding::from_header(stored.get_header()) == Some(expected)) {
-            Some(transaction) => Ok(transaction),
-            None => self.create_submission(round, benchmark, model).await,
+        let stored = send_log.list_transactions(TransactionKind::Submission, round)?;
+        let prepared = self.prepared_submission.lock().await.clone();
+        let mut candidates = stored.into_iter().chain(prepared);
+        let is_expected = |header: &Header| {
+            header.round == round && Binding::from_header(header) == Some(expected)
+        };
+        if let Some(transaction) = candidates.find(|candidate| is_expected(candidate.get_header()))
+        {
+            return Ok(transaction);
+        }
+        let (transaction, release_time) = self.create_submission(round, benchmark, model).await?;
+        // A proof that ends before its round opens needs no delay, and none may make it late.
+        let timing = self.get_client().get_configuration(round).timing;
+        let [opening_time, last_time] =
+            [(round - 1, 0), (round, RELEASE_MARGIN_MS.min(timing.round_duration_ms / 4))].map(
+                |(round, margin_ms)| {
+                    let time_ms = timing.get_deadline_ms(round).saturating_sub(margin_ms);
+                    Instant::now() + Duration::from_millis(time_ms.saturating_sub(get_time_ms()))
+                },
+            );
+        if opening_time <= Instant::now() {
+            sleep_until(release_time.min(last_time)).await;
+        }
+        Ok(transaction)
+    }
+
+    /// Keeps the submission for `round`, which has not opened, in memory for `load_submission`.
+    pub(crate) async fn prove_ahead(
+        &self,
+        round: Round,
+        benchmark: RoundBenchmark,
+        model: &PrivateModel,
+    ) -> Result<(), BankError> {
+        let transaction = self.load_submission(round, benchmark, model).await?;
+        *self.prepared_submission.lock().await = Some(transaction);
+        Ok(())
+    }
+
+    /// Downloads and stores the benchmark that `round`, the next one, starts to use.
+    pub(crate) async fn prefetch_benchmark(&self, round: Round) -> Result<(), BankError> {
+        let Some(digest) = self.get_client().wait_for_download_time(round).await? else {
+            return Ok(());
+        };
+        loop {
+            let timing = self.get_client().get_configuration(round).timing;
+            let result = self.session.load_benchmark(digest).await;
+            let remaining_ms = timing.get_deadline_ms(round - 1).saturating_sub(get_time_ms());
+            match result {
+                // The rows of a scheduled benchmark may be released as late as its first round.
+                Err(SessionError::Read(_)) if remaining_ms < MIN_PREFETCH_INTERVAL_MS => {
+                    return Ok(());
+                }
+                Err(SessionError::Read(_)) => sleep(Duration::from_millis(remaining_ms / 2)).await,
+                result => return Ok(result.map(drop)?),
+            }
         }
     }
 
@@ -105,12 +162,13 @@ impl Bank {
             .ok_or(BankError::NoBenchmark(round))
     }
 
+    /// Also returns the first time at which sending the submission reveals nothing about `model`.
     async fn create_submission(
         &self,
         round: Round,
         RoundBenchmark { scheduled, cutoff_record_hash }: RoundBenchmark,
         model: &PrivateModel,
-    ) -> Result<Transaction, BankError> {
+    ) -> Result<(Transaction, Instant), BankError> {
         let benchmark = self.session.load_benchmark(scheduled.digest).await;
         let benchmark = benchmark.map_err(|error| match error {
             SessionError::Read(error @ ReadError::Absent { .. }) => {
@@ -120,6 +178,8 @@ impl Bank {
             error => error.into(),
         })?;
         let guard = Arc::clone(&self.prover_lock).lock_owned().await;
+        let (start_time, shape, row_count) =
+            (Instant::now(), model.model.get_shape(), benchmark.get_row_count());
         let (bank, model) = (self.clone(), model.clone());
         let cancellation = CancellationGuard::default();
         let token = cancellation.create_token();
@@ -132,7 +192,7 @@ impl Bank {
         let key = self.session.get_key()?;
         let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
         key.check_signatures().map_err(SessionError::from)?;
-        Ok(transaction)
+        Ok((transaction, start_time + pad_proving_time(&shape, row_count, start_time.elapsed())))
     }
 
     fn run_prover(

@@ -5,11 +5,22 @@ use std::cmp::Reverse;
 use zkpot_client::{TransactionKind, get_time_ms};
 use zkpot_ledger::{
     AdvanceRegistration, Body, Commitment, Digest, Header, Registration, Round, ScheduledBenchmark,
+    Transaction,
 };
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::{Bank, BankError, SendOptions, SendReport};
+
+/// Returns the name of a model's copy in the state directory.
+pub(crate) fn format_model_name(commitment: Commitment) -> String {
+    format!("{commitment}.zkm")
+}
+
+/// Returns the name of the copy of the agent's last model for a feature schema.
+pub(crate) fn format_schema_model_name(schema_digest: Digest) -> String {
+    format!("schema-{schema_digest}.zkm")
+}
 
 impl Bank {
     /// Stores a copy of the model, which a later round needs even if the file has been replaced by
@@ -21,10 +32,38 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         self.models.unlock::<ModelFile>()?;
         self.try_synchronize().await?;
+        let report = self.send_registration(model_file, options).await?;
+        self.try_prune_state().await;
+        Ok(report)
+    }
+
+    /// Registers the model. If it is the open round's last registration, that one is sent again, so
+    /// that repetitions do not use up the round's limit.
+    pub(crate) async fn resend_or_register(
+        &self,
+        model_file: &ModelFile,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let round = self.session.get_next_round();
+        let commitment = self.compute_commitment(round, model_file.get_private_model())?;
+        let stored =
+            self.session.get_send_log().list_transactions(TransactionKind::Registration, round)?;
+        let registrations = stored
+            .iter()
+            .filter_map(|sent| Some((sent.get_header().body.get_registration()?, sent)));
+        if let Some((body, transaction)) =
+            registrations.max_by_key(|(body, _)| body.sequence_number)
+            && body.commitment == commitment
+        {
+            let report = options.send_transaction(&self.session, transaction).await?;
+            if !report.has_missed_deadline(&self.session) {
+                return Ok(report);
+            }
+        }
         self.send_registration(model_file, options).await
     }
 
-    pub(crate) async fn send_registration(
+    async fn send_registration(
         &self,
         model_file: &ModelFile,
         options: &SendOptions,
@@ -69,20 +108,20 @@ impl Bank {
         commitment: Commitment,
         model_file: &ModelFile,
     ) -> Result<(), BankError> {
-        Ok(self.models.write_file(&format!("{commitment}.zkm"), model_file)?)
+        Ok(self.models.write_file(&format_model_name(commitment), model_file)?)
     }
 
     /// Reads a copy that [`Bank::store_model`] has stored.
     pub(crate) fn load_model(&self, commitment: Commitment) -> Result<ModelFile, BankError> {
-        Ok(self.models.read_file(&format!("{commitment}.zkm"))?)
+        Ok(self.models.read_file(&format_model_name(commitment))?)
     }
 
-    /// Returns the commitment that stands at the end of `last_round`, among those registered from
-    /// this state directory for that round's feature schema.
+    /// Returns the round and commitment of the registration that stands at the end of `last_round`,
+    /// among those from this state directory for that round's feature schema.
     pub(crate) async fn find_registration(
         &self,
         last_round: Round,
-    ) -> Result<Option<Commitment>, BankError> {
+    ) -> Result<Option<(Round, Commitment)>, BankError> {
         let send_log = self.session.get_send_log();
         let rounds = send_log.list_rounds(TransactionKind::Registration)?;
         let configuration = self.get_client().get_configuration(last_round);
@@ -116,28 +155,24 @@ impl Bank {
                 }
             }
             if let Some((_, _, commitment)) = saved.into_iter().max() {
-                return Ok(Some(commitment));
+                return Ok(Some((round, commitment)));
             }
         }
         Ok(None)
     }
 
-    /// Returns the last round in which a registration from this state directory was saved.
-    pub(crate) fn find_last_registration_round(&self) -> Result<Option<Round>, BankError> {
-        let (send_log, kind) = (self.session.get_send_log(), TransactionKind::Registration);
-        for round in send_log.list_rounds(kind)?.into_iter().rev() {
-            let transactions = send_log.list_transactions(kind, round)?;
-            if transactions.iter().any(|t| send_log.get_receipt_path(t.get_header()).exists()) {
-                return Ok(Some(round));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns whether a registration in `round` can count for a holdout benchmark.
-    pub(crate) fn has_holdout_ahead(&self, round: Round) -> bool {
-        self.find_next_holdout(round).is_some()
-            || self.get_client().get_chain().get_newest().has_curators()
+    /// Returns the commitments in the stored transactions of `kind` in `round`.
+    pub(crate) fn list_commitments(
+        &self,
+        kind: TransactionKind,
+        round: Round,
+    ) -> Result<Vec<Commitment>, BankError> {
+        let transactions = self.session.get_send_log().list_transactions(kind, round)?;
+        let commitments = transactions.iter().map(Transaction::get_header).filter_map(|header| {
+            let registered = header.body.get_registration().map(|body| body.commitment);
+            registered.or(header.get_submission().map(|body| body.commitment))
+        });
+        Ok(commitments.collect())
     }
 
     /// Returns the first holdout benchmark whose cut-off is in `round` or later.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
-use zkpot_client::admission::ON_TIME_MARGIN;
+use zkpot_client::admission::{ON_TIME_MARGIN, is_invalid};
 use zkpot_client::{Session, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{Header, Round, TransactionId};
 
@@ -125,6 +125,13 @@ impl SendReport {
     /// Returns the validators' error code, unless it is saved or none of them was reached.
     pub fn get_error_code(&self) -> Option<ErrorCode> {
         if let Some(FailureCode::Refusal(code)) = self.error_code { Some(code) } else { None }
+    }
+
+    /// Returns whether sending it again cannot change the outcome.
+    pub(crate) fn is_final(&self) -> bool {
+        let is_final =
+            |code| is_invalid(code) || matches!(code, ErrorCode::Late | ErrorCode::SubmissionLimit);
+        self.outcome == OutcomeName::Saved || self.get_error_code().is_some_and(is_final)
     }
 
     /// Returns whether it was refused because the round closed before validators accepted it. For a

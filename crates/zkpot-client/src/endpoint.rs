@@ -20,8 +20,8 @@ use zkpot_api::{
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, FinalHeader, FinalRecord, InclusionProof, MAX_HEADER_LENGTH,
-    Round, Transaction, TransactionId, Validator,
+    BankId, BenchmarkDigest, Commitment, Configuration, FinalHeader, FinalRecord, InclusionProof,
+    MAX_HEADER_LENGTH, Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_tls::Identity;
@@ -226,6 +226,16 @@ impl Endpoint {
         id: TransactionId,
     ) -> Result<InclusionProof, RequestError> {
         let request = self.build_get(paths::INCLUSION_PROOF, &[&round, &id]);
+        self.fetch_value(request, SMALL_RESPONSE).await
+    }
+
+    /// Returns the commitment that the holdout of `round` admits for `bank_id`.
+    pub async fn fetch_admitted_commitment(
+        &self,
+        round: Round,
+        bank_id: BankId,
+    ) -> Result<Option<Commitment>, RequestError> {
+        let request = self.build_get(paths::ADMITTED_COMMITMENT, &[&round, &bank_id]);
         self.fetch_value(request, SMALL_RESPONSE).await
     }
 

@@ -1,4 +1,4 @@
-//! The two ways to ask the validators: any one of them, or a quorum.
+//! The ways to ask the validators: any one of them, f + 1 that agree, or a quorum.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use crate::{Client, Endpoint, RequestError};
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// How long to wait for a quorum once f + 1 validators, so at least one correct one, have answered.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long f + 1 validators get to agree before all others are asked.
+const AGREEMENT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// Why no validator supplied something.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,6 +127,48 @@ impl Client {
             return Err(ReadError::Contradicted { validator, cause });
         }
         Ok(read)
+    }
+
+    /// Returns the first answer that f + 1 validators give, so at least one correct one.
+    pub(crate) async fn query_agreement<T: Eq, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        resource: String,
+        fetch: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T, ReadError> {
+        let mut endpoints = self.get_endpoints();
+        endpoints.shuffle(&mut rand::rng());
+        let (validator_count, required_count) =
+            (endpoints.len(), get_fault_limit(endpoints.len()) + 1);
+        let mut unasked = endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch));
+        let (mut requests, mut answers, mut failures) =
+            (FuturesUnordered::new(), Vec::new(), Vec::new());
+        let (hedge_time, mut end_time) = (Instant::now() + AGREEMENT_HEDGE_DELAY, None);
+        let mut best_count = 0;
+        while best_count + requests.len() + unasked.len() >= required_count {
+            let missing_count = required_count.saturating_sub(best_count + requests.len());
+            requests.extend(unasked.by_ref().take(missing_count));
+            if answers.len() + failures.len() >= get_quorum_size(validator_count) {
+                end_time.get_or_insert_with(|| Instant::now() + QUORUM_TIMEOUT);
+            }
+            let timeout_time = if unasked.len() > 0 { Some(hedge_time) } else { end_time };
+            match receive_until(&mut requests, timeout_time).await {
+                Some(Ok(answer)) => {
+                    let count = 1 + answers.iter().filter(|other| **other == answer).count();
+                    if count == required_count {
+                        return Ok(answer);
+                    }
+                    best_count = best_count.max(count);
+                    answers.push(answer);
+                }
+                Some(Err(failure)) => failures.push(failure),
+                None if unasked.len() > 0 => requests.extend(unasked.by_ref()),
+                None => break,
+            }
+        }
+        if failures.is_empty() || best_count > 0 {
+            return Err(ReadError::Unconfirmed { answer_count: best_count, validator_count });
+        }
+        Err(summarize_failures(resource, failures))
     }
 
     /// Runs [`Client::query_any`] for a `resource` that is known to exist, so it is never absent.

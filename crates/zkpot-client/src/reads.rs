@@ -168,6 +168,16 @@ impl Client {
         }
     }
 
+    /// Waits, without a timeout, until the round of `header` is final, and returns its entry, or
+    /// `None` if the record has none.
+    pub async fn wait_for_result(
+        &self,
+        header: &Header,
+    ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
+        self.wait_for_round(header.round).await?;
+        self.fetch_inclusion_proof(header.round, header.compute_id()).await
+    }
+
     /// Returns the entry of `id` in the final record of `round`, or `None` if it has none.
     pub async fn fetch_inclusion_proof(
         &self,

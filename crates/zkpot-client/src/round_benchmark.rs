@@ -1,13 +1,46 @@
-//! Finding the benchmark of a round that is not final yet.
+//! What a round that is not final yet admits: its benchmark, and each bank's model.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
-use zkpot_ledger::{ACTIVATION_DELAY, ChainError, Round, RoundBenchmark};
+use tokio::time::{sleep, timeout};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BankId, BenchmarkDigest, ChainError, Commitment, Round, RoundBenchmark,
+};
 
-use crate::{Client, ReadError, get_time_ms};
+use crate::{Client, Endpoint, ReadError, get_time_ms};
 
 impl Client {
+    /// Waits until a bank should download the benchmark that `round`, the next one, starts to use.
+    /// Returns `None`, without that wait, if `round` starts to use none.
+    ///
+    /// The time is random within the first half of what is left until `round` opens, so that all
+    /// banks' downloads are spread out, and each has the second half to finish.
+    pub async fn wait_for_download_time(
+        &self,
+        round: Round,
+    ) -> Result<Option<BenchmarkDigest>, ReadError> {
+        let benchmark = self.fetch_round_benchmark(round).await?.map(|b| b.scheduled);
+        let Some(benchmark) = benchmark.filter(|b| b.first_round == round) else { return Ok(None) };
+        let opening_ms = self.get_configuration(round).timing.get_deadline_ms(round - 1);
+        let delay_ms = rand::random_range(0..=opening_ms.saturating_sub(get_time_ms()) / 2);
+        sleep(Duration::from_millis(delay_ms)).await;
+        Ok(Some(benchmark.digest))
+    }
+
+    /// Returns the commitment that the holdout of `round`, which is not final, admits for `bank_id`.
+    /// No record commits to it, so f + 1 validators must give the same answer.
+    pub async fn fetch_admitted_commitment(
+        &self,
+        round: Round,
+        bank_id: BankId,
+    ) -> Result<Option<Commitment>, ReadError> {
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            endpoint.fetch_admitted_commitment(round, bank_id).await
+        };
+        self.query_agreement(format!("the registration for round {round}"), fetch).await
+    }
+
     /// Returns what a submission to `round` must name, or `None` if the round has no benchmark.
     ///
     /// For a holdout this reads an earlier record. If `round` is the open or the next round, it

@@ -124,6 +124,11 @@ impl RoundContext {
         self.benchmark?.cutoff_record_hash
     }
 
+    /// Returns the commitment that `bank_id` had registered by the cut-off of the round's holdout.
+    pub fn get_cutoff_commitment(&self, bank_id: BankId) -> Option<Commitment> {
+        self.cutoff_registrations.get(&bank_id).map(|(_, registration)| registration.commitment)
+    }
+
     /// Checks everything about a transaction except that its proof proves its statement.
     pub fn verify_transaction(
         &self,
@@ -249,8 +254,7 @@ impl RoundContext {
         self.get_configuration().check_model_size(&submission.shape)?;
         let commitment = submission.commitment;
         if let Some(cutoff_round) = benchmark.get_cutoff_round()
-            && self.cutoff_registrations.get(&bank_id).map(|(_, entry)| entry.commitment)
-                != Some(commitment)
+            && self.get_cutoff_commitment(bank_id) != Some(commitment)
         {
             return Err(HeaderError::UnregisteredCommitment { commitment, cutoff_round });
         }

@@ -24,6 +24,10 @@ pub enum Step {
     Submit,
     /// Looks the submissions of a closed round up in its record.
     CheckInclusion,
+    /// Downloads the next round's benchmark, and proves a forest for that round.
+    Prepare,
+    /// Removes the files that no later round needs from the state directory.
+    Prune,
 }
 
 /// One line of the agent's JSON output.
@@ -42,6 +46,13 @@ pub enum Event {
     MissedRound {
         /// The round.
         round: Round,
+    },
+    /// The round's holdout had its cut-off before the bank's first registration.
+    AwaitingHoldout {
+        /// The round.
+        round: Round,
+        /// The cut-off round of its holdout.
+        cutoff_round: Round,
     },
     /// A step failed, and will be repeated.
     Error {
@@ -70,6 +81,11 @@ impl fmt::Display for Event {
                 write!(formatter, "[broken promise: keep the receipt as evidence]\n{explanation}")
             }
             Self::MissedRound { round } => write!(formatter, "[missed round] round {round}"),
+            Self::AwaitingHoldout { round, cutoff_round } => write!(
+                formatter,
+                "[awaiting holdout] round {round} admits only models that were registered by round \
+                 {cutoff_round}"
+            ),
             Self::Error { round, step, message } => {
                 write!(formatter, "[error] round {round}, step {step}: {message}")
             }

@@ -46,10 +46,10 @@ struct OpenRound {
     has_tried_synchronization: bool,
     /// The inputs with which each step was last completed.
     completed_steps: BTreeMap<Step, InputVersion>,
-    /// The submissions that were saved or refused.
+    /// The submissions whose outcome is final.
     reported_ids: BTreeSet<TransactionId>,
     /// A failure that repeats is reported once per round.
-    last_errors: BTreeMap<Step, String>,
+    reported_failures: BTreeSet<String>,
 }
 
 /// Takes part in every round with the model in one file.
@@ -59,6 +59,8 @@ pub struct Agent {
     configuration_hash: ConfigurationHash,
     input_version: InputVersion,
     open_round: OpenRound,
+    /// The last round whose preparation has started.
+    prepared_round: Round,
     unchecked_rounds: BTreeSet<Round>,
     missed_rounds: MissedRounds,
     running_steps: BTreeSet<(Step, Round)>,
@@ -76,11 +78,18 @@ impl Agent {
         let chain = session.get_client().get_chain();
         stored_rounds.retain(|round| chain.get_committee(*round).is_ok());
         Ok(Self {
-            context: StepContext { bank, model_file, preparation_lock: Arc::default() },
+            context: StepContext {
+                start_round: session.get_client().get_open_round(),
+                bank,
+                model_file,
+                preparation_lock: Arc::default(),
+                refused_cutoff_round: None,
+            },
             reloader: Reloader::new(model_path),
             configuration_hash: chain.get_newest().get_hash(),
             input_version: 0,
             open_round: OpenRound::default(),
+            prepared_round: 0,
             unchecked_rounds: stored_rounds.into_iter().rev().take(2).collect(),
             missed_rounds: MissedRounds::default(),
             running_steps: BTreeSet::new(),
@@ -97,6 +106,16 @@ impl Agent {
         mut report_event: impl FnMut(Event) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut next_step_time = Instant::now();
+        let start_round = self.context.start_round;
+        for round in self.unchecked_rounds.clone() {
+            if (round..=round + 1).contains(&start_round) {
+                self.start_step(
+                    Step::Submit,
+                    round,
+                    self.context.clone().resend_submissions(round),
+                );
+            }
+        }
         while self.open_round.round <= last_round
             || self.unchecked_rounds.range(..=last_round).next().is_some()
         {
@@ -138,6 +157,16 @@ impl Agent {
             }
             self.start_sending();
         }
+        // Before the ledger's start, the next round is round 1.
+        let open_round = self.context.bank.get_client().get_open_round();
+        if self.prepared_round <= open_round
+            && open_round < last_round
+            && self.can_prepare(open_round)
+        {
+            self.prepared_round = open_round + 1;
+            let preparation = self.context.clone().prepare_round(self.prepared_round);
+            self.start_step(Step::Prepare, self.prepared_round, preparation);
+        }
         if let Some(&closed_round) = self.unchecked_rounds.range(..round).next()
             && !self.running_steps.contains(&(Step::Submit, closed_round))
         {
@@ -145,12 +174,21 @@ impl Agent {
             self.start_step(Step::CheckInclusion, closed_round, check);
         }
         let timing = self.context.bank.get_client().get_configuration(round).timing;
-        let remaining_ms = timing.get_deadline_ms(round).saturating_sub(get_time_ms());
+        let remaining_ms = timing.get_deadline_ms(open_round).saturating_sub(get_time_ms());
         Instant::now() + STEP_INTERVAL.min(Duration::from_millis(remaining_ms))
+    }
+
+    /// Returns whether the round after `open_round` can be prepared without delaying its proof.
+    fn can_prepare(&self, open_round: Round) -> bool {
+        self.open_round.has_tried_synchronization
+            && !self.running_steps.contains(&(Step::Prepare, open_round))
     }
 
     /// Starts the open round's registration and submission, unless they are complete.
     fn start_sending(&mut self) {
+        if self.context.bank.get_client().get_open_round() == 0 {
+            return;
+        }
         let OpenRound { round, has_tried_synchronization, ref completed_steps, .. } =
             self.open_round;
         let [needs_registration, needs_submission] = [Step::Register, Step::Submit].map(|step| {
@@ -161,7 +199,8 @@ impl Agent {
         {
             self.start_step(Step::Register, round, self.context.clone().register_model(round));
         }
-        if needs_submission {
+        // The preparation is downloading the same rows, or making the same proof.
+        if needs_submission && !self.running_steps.contains(&(Step::Prepare, round)) {
             let reported_ids = self.open_round.reported_ids.clone();
             self.start_step(
                 Step::Submit,
@@ -189,34 +228,18 @@ impl Agent {
 
     fn finish_step(&mut self, Completion { step, round, input_version, result }: Completion) {
         self.running_steps.remove(&(step, round));
-        let StepReport { is_complete, events } = result.unwrap_or_else(|error| {
-            let has_no_benchmark = matches!(error, BankError::NoBenchmark(_));
-            if has_no_benchmark {
-                self.missed_rounds.settle_round(round);
-            }
-            // With curators, a round without a benchmark means that the last holdout has expired.
-            let configuration = self.context.bank.get_client().get_configuration(round);
-            if has_no_benchmark && !configuration.has_curators() {
-                return StepReport::COMPLETE;
-            }
-            self.report_error(step, round, error);
-            StepReport::default()
-        });
-        for event in events {
-            let is_saved = match &event {
-                Event::Submission(report) => report.outcome == OutcomeName::Saved,
-                Event::Result(explanation) => explanation.status == Status::Included,
-                _ => false,
-            };
-            if is_saved {
-                self.missed_rounds.settle_round(round);
-            }
-            if let Event::Submission(report) = &event
-                && report.outcome != OutcomeName::Unknown
-            {
-                self.open_round.reported_ids.insert(report.header.compute_id());
-            }
-            self.unreported_events.push(event);
+        let StepReport { is_complete, is_round_excused, refused_cutoff_round, events } = result
+            .unwrap_or_else(|error| {
+                self.report_error(step, round, error);
+                StepReport::default()
+            });
+        if is_round_excused {
+            self.missed_rounds.settle_round(round);
+        }
+        events.into_iter().for_each(|event| self.report_event(round, event));
+        if refused_cutoff_round > self.context.refused_cutoff_round {
+            self.context.refused_cutoff_round = refused_cutoff_round;
+            self.input_version += 1;
         }
         // Any request may have learned a configuration.
         let hash = self.context.bank.get_client().get_chain().get_newest().get_hash();
@@ -229,16 +252,42 @@ impl Agent {
         } else if is_complete && is_open {
             self.open_round.completed_steps.insert(step, input_version);
         }
-        if step == Step::Synchronize && is_open && !self.open_round.has_tried_synchronization {
-            self.open_round.has_tried_synchronization = true;
+        let is_first_synchronization = step == Step::Synchronize
+            && is_open
+            && !std::mem::replace(&mut self.open_round.has_tried_synchronization, true);
+        if is_first_synchronization || (step == Step::Prepare && is_open) {
             self.start_sending();
         }
     }
 
     fn report_error(&mut self, step: Step, round: Round, error: BankError) {
-        let message = error.to_string();
-        if self.open_round.last_errors.insert(step, message.clone()).as_ref() != Some(&message) {
-            self.unreported_events.push(Event::Error { round, step, message });
+        self.report_event(round, Event::from_error(round, step, &error));
+    }
+
+    /// Queues an `event` of `round`, unless it repeats a failure since the last deadline.
+    fn report_event(&mut self, round: Round, event: Event) {
+        let is_saved = match &event {
+            Event::Submission(report) => report.outcome == OutcomeName::Saved,
+            Event::Result(explanation) => explanation.status == Status::Included,
+            _ => false,
+        };
+        if is_saved {
+            self.missed_rounds.settle_round(round);
+        }
+        if let Event::Submission(report) = &event
+            && report.is_final()
+        {
+            self.open_round.reported_ids.insert(report.header.compute_id());
+        }
+        let failure = match &event {
+            Event::Submission(report) | Event::Registration(report) if !report.is_final() => {
+                Some(format!("{} {:?}", report.header.compute_id(), report.get_error_code()))
+            }
+            Event::Error { .. } | Event::AwaitingHoldout { .. } => Some(event.to_string()),
+            _ => None,
+        };
+        if failure.is_none_or(|failure| self.open_round.reported_failures.insert(failure)) {
+            self.unreported_events.push(event);
         }
     }
 

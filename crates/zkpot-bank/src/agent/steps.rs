@@ -7,12 +7,16 @@ use std::sync::Arc;
 use tokio::sync::Mutex;
 use zkpot_api::ErrorCode;
 use zkpot_client::{SubmitOptions, TransactionKind};
-use zkpot_ledger::{Round, ScheduledBenchmark, TransactionId};
-use zkpot_model::PrivateModel;
+use zkpot_ledger::{Round, RoundBenchmark, Signer, TransactionId};
+use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
 
 use super::{Event, Step};
-use crate::{Bank, BankError, OutcomeName, SendOptions, SendReport, Status, explain_transaction};
+use crate::explanation::explain_result;
+use crate::next_step::{AdmittedModel, Goal, NextStep};
+use crate::participation::Plan;
+use crate::registration::format_schema_model_name;
+use crate::{Bank, BankError, SendOptions, SendReport, Status};
 
 /// What a step has done.
 #[derive(Debug, Default)]
@@ -20,15 +24,20 @@ pub(super) struct StepReport {
     /// Whether the round needs this step again only after the key, the model or the configuration
     /// has changed.
     pub is_complete: bool,
+    /// Whether the round cannot count as missed, because it could admit no model of this bank.
+    pub is_round_excused: bool,
+    /// The cut-off round at which the validators did not hold the submitted model's registration.
+    pub refused_cutoff_round: Option<Round>,
     pub events: Vec<Event>,
 }
 
 impl StepReport {
-    pub const COMPLETE: Self = Self { is_complete: true, events: Vec::new() };
+    fn complete(events: impl IntoIterator<Item = Event>) -> Self {
+        Self { is_complete: true, events: Vec::from_iter(events), ..Self::default() }
+    }
 
     fn from_send_report(report: SendReport, create_event: fn(SendReport) -> Event) -> Self {
-        let is_complete = report.outcome != OutcomeName::Unknown;
-        Self { is_complete, events: vec![create_event(report)] }
+        Self { is_complete: report.is_final(), ..Self::complete([create_event(report)]) }
     }
 }
 
@@ -39,6 +48,10 @@ pub(super) struct StepContext {
     pub model_file: Arc<ModelFile>,
     /// Held from a submission's start until it is proved, so that slow rounds do not accumulate.
     pub preparation_lock: Arc<Mutex<()>>,
+    /// The round that was open when the agent started, or 0 before the ledger's start.
+    pub start_round: Round,
+    /// The greatest [`StepReport::refused_cutoff_round`] so far.
+    pub refused_cutoff_round: Option<Round>,
 }
 
 impl StepContext {
@@ -51,21 +64,39 @@ impl StepContext {
         let notice = next_schema
             .filter(|next| is_complete && next.schema_digest.0 != model_schema)
             .map(|next| Event::from_error(round, Step::ReadModel, &BankError::SchemaChange(next)));
-        Ok(StepReport { is_complete, events: Vec::from_iter(notice) })
+        Ok(StepReport { is_complete, ..StepReport::complete(notice) })
     }
 
     pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
-        let Self { bank, model_file, .. } = self;
-        if !bank.has_holdout_ahead(round) {
-            return Ok(StepReport::COMPLETE);
+        let Plan { step, situation, .. } = self.plan_round(Goal::KeepRegistered, round).await?;
+        if step != NextStep::Register {
+            return Ok(StepReport::complete([]));
         }
-        let commitment = bank.compute_commitment(round, model_file.get_private_model())?;
-        let schema_round = bank.find_schema_round(round, model_file.get_private_model())?;
-        if bank.find_registration(schema_round).await? == Some(commitment) {
-            return Ok(StepReport::COMPLETE);
+        let saved = situation.registration.and_then(|registration| registration.saved);
+        let is_replaced = saved.is_some_and(|(_, commitment)| commitment == situation.commitment);
+        let cause = self.refused_cutoff_round.filter(|_| is_replaced).map(|cutoff_round| {
+            Event::from_error(round, Step::Register, &BankError::ReplacedRegistration(cutoff_round))
+        });
+        let report =
+            self.bank.resend_or_register(&self.model_file, &SendOptions::default()).await?;
+        let mut step_report = StepReport::from_send_report(report, Event::Registration);
+        step_report.events.splice(0..0, cause);
+        Ok(step_report)
+    }
+
+    /// Downloads the benchmark of `round`, which is the next one, at a random time. It also proves a
+    /// forest, so that the time of the submission does not depend on the proof's.
+    pub async fn prepare_round(self, round: Round) -> Result<StepReport, BankError> {
+        self.bank.prefetch_benchmark(round).await?;
+        // `submit_model` reports any failure, if it persists once the round is open.
+        if let Ok(plan) = self.plan_round(Goal::EnterRound, round).await
+            && let Ok(Some((benchmark, model))) = self.select_model(&plan)
+            && matches!(model.model.get_shape(), ModelShape::Forest(_))
+        {
+            let _preparation = self.preparation_lock.lock().await;
+            let _ = self.bank.prove_ahead(round, benchmark, &model).await;
         }
-        let report = bank.send_registration(&model_file, &SendOptions::default()).await?;
-        Ok(StepReport::from_send_report(report, Event::Registration))
+        Ok(StepReport::complete([]))
     }
 
     /// Submits the model for `round`, unless its submission is among `reported_ids`.
@@ -79,55 +110,57 @@ impl StepContext {
         if bank.get_client().get_open_round() != round {
             return Ok(StepReport::default());
         }
-        let benchmark = bank.fetch_round_benchmark(round).await?;
-        let model = self.select_model(round, &benchmark.scheduled).await?;
+        let plan = self.plan_round(Goal::EnterRound, round).await?;
+        let (benchmark, model) = match self.select_model(&plan) {
+            Ok(Some(selection)) => selection,
+            Ok(None) => return Ok(self.explain_skipped_round(&plan)),
+            Err(error @ BankError::RegisteredModelMissing { .. }) => {
+                return Ok(StepReport::complete([Event::from_error(round, Step::Submit, &error)]));
+            }
+            Err(error) => return Err(error),
+        };
         bank.get_client().open_connections(round, &SubmitOptions::default());
         let transaction = bank.load_submission(round, benchmark, &model).await?;
         drop(preparation);
         if reported_ids.contains(&transaction.get_header().compute_id()) {
-            return Ok(StepReport::COMPLETE);
+            return Ok(StepReport::complete([]));
         }
         let report = options.send_transaction(&bank.session, &transaction).await?;
         let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
-        let mut step_report = StepReport::from_send_report(report, Event::Submission);
-        if is_unregistered && let Some(cutoff_round) = benchmark.scheduled.get_cutoff_round() {
-            let events = self.restore_registration(round, cutoff_round).await;
-            let report_error = |error| vec![Event::from_error(round, Step::Register, &error)];
-            step_report.events.extend(events.unwrap_or_else(report_error));
-        }
-        Ok(step_report)
+        let cutoff_round = benchmark.scheduled.get_cutoff_round();
+        Ok(StepReport {
+            is_round_excused: is_unregistered
+                && plan.situation.admitted_model == Some(AdmittedModel::Unknown)
+                && cutoff_round <= Some(self.start_round),
+            refused_cutoff_round: cutoff_round.filter(|_| is_unregistered),
+            ..StepReport::from_send_report(report, Event::Submission)
+        })
     }
 
-    /// Registers again, if the ledger lacked this state directory's newest registration at
-    /// `cutoff_round`. The new one is later than that, so one holdout causes at most one.
-    async fn restore_registration(
-        &self,
-        round: Round,
-        cutoff_round: Round,
-    ) -> Result<Vec<Event>, BankError> {
-        let last_round = self.bank.find_last_registration_round()?;
-        if last_round.is_none_or(|last| last > cutoff_round) || !self.bank.has_holdout_ahead(round)
-        {
-            return Ok(Vec::new());
+    /// Sends the submissions of `round` that an earlier run left without an answer. The validators
+    /// that got one in time still admit it after the deadline.
+    pub async fn resend_submissions(self, round: Round) -> Result<StepReport, BankError> {
+        let (session, options) = (&self.bank.session, SendOptions::default());
+        let (send_log, key) = (session.get_send_log(), session.get_key()?.get_public_key());
+        let mut events = Vec::new();
+        for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
+            let header = transaction.get_header();
+            if header.sender == key && send_log.is_unanswered(header)? {
+                events.push(Event::Submission(
+                    options.send_transaction(session, &transaction).await?,
+                ));
+            }
         }
-        let cause = Event::from_error(
-            round,
-            Step::Register,
-            &BankError::ReplacedRegistration(cutoff_round),
-        );
-        let report = self.bank.send_registration(&self.model_file, &SendOptions::default()).await?;
-        Ok(vec![cause, Event::Registration(report)])
+        Ok(StepReport { events, ..StepReport::default() })
     }
 
     pub async fn check_inclusion(self, round: Round) -> Result<StepReport, BankError> {
-        let (session, mut events) = (&self.bank.session, Vec::new());
-        let send_log = session.get_send_log();
-        for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
+        let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
+        let (transactions, mut events) =
+            (send_log.list_transactions(TransactionKind::Submission, round)?, Vec::new());
+        for transaction in &transactions {
             let header = transaction.get_header();
-            let explanation = explain_transaction(session, header).await?;
-            if explanation.status == Status::Pending {
-                return Ok(StepReport::default());
-            }
+            let explanation = explain_result(client, header).await?;
             if send_log.is_unanswered(header)? {
                 send_log.settle_transaction(header).await?;
             }
@@ -137,26 +170,74 @@ impl StepContext {
                 _ => Event::Result(explanation),
             });
         }
-        Ok(StepReport { is_complete: true, events })
+        if !transactions.is_empty()
+            && let Err(error) = self.bank.prune_state(round).await
+        {
+            events.push(Event::from_error(round, Step::Prune, &error));
+        }
+        Ok(StepReport::complete(events))
     }
 
-    /// Returns the model that was registered by the cut-off round of `benchmark`. Without a stored
-    /// registration, the current model may have been registered elsewhere.
-    async fn select_model(
+    async fn plan_round(&self, goal: Goal, round: Round) -> Result<Plan, BankError> {
+        let model = self.model_file.get_private_model();
+        self.bank.plan_round(goal, round, model, self.refused_cutoff_round).await
+    }
+
+    fn explain_skipped_round(&self, Plan { situation, .. }: &Plan) -> StepReport {
+        let round = situation.round;
+        let report_error = |error| Event::from_error(round, Step::Submit, &error);
+        let event = match situation.admitted_model {
+            // The agent ran for the whole cut-off round, so its registration has failed.
+            Some(AdmittedModel::Unregistered { cutoff_round })
+                if cutoff_round > self.start_round =>
+            {
+                return StepReport::complete([report_error(BankError::Unregistered(cutoff_round))]);
+            }
+            Some(AdmittedModel::Unregistered { cutoff_round }) => {
+                Some(Event::AwaitingHoldout { round, cutoff_round })
+            }
+            // With curators, a round without a benchmark means that no holdout is in force.
+            _ => (self.bank.get_client().get_configuration(round).has_curators())
+                .then(|| report_error(BankError::NoBenchmark(round))),
+        };
+        StepReport { is_round_excused: true, ..StepReport::complete(event) }
+    }
+
+    /// Returns the benchmark and the model of the submission in `plan`, if it has one.
+    fn select_model(
+        &self,
+        &Plan { step, situation, benchmark }: &Plan,
+    ) -> Result<Option<(RoundBenchmark, PrivateModel)>, BankError> {
+        let (NextStep::Submit(commitment), Some(benchmark)) = (step, benchmark) else {
+            return Ok(None);
+        };
+        let model = match situation.admitted_model {
+            Some(AdmittedModel::Registered { cutoff_round, .. })
+                if commitment != situation.commitment =>
+            {
+                let model_file = self.bank.load_model(commitment).map_err(|cause| {
+                    let cause = Box::new(cause);
+                    BankError::RegisteredModelMissing { commitment, cutoff_round, cause }
+                });
+                model_file?.into_private_model()
+            }
+            Some(AdmittedModel::Registered { .. }) => self.model_file.get_private_model().clone(),
+            _ => self.select_schema_model(situation.round, benchmark)?,
+        };
+        Ok(Some((benchmark, model)))
+    }
+
+    /// Returns the last model for the schema of `benchmark`. The file may be replaced with a model
+    /// for the next schema while rounds still need this one.
+    fn select_schema_model(
         &self,
         round: Round,
-        benchmark: &ScheduledBenchmark,
+        benchmark: RoundBenchmark,
     ) -> Result<PrivateModel, BankError> {
-        if let Some(cutoff_round) = benchmark.get_cutoff_round()
-            && let Some(commitment) = self.bank.find_registration(cutoff_round).await?
-        {
-            return Ok(self.bank.load_model(commitment)?.into_private_model());
-        }
-        // The file may be replaced with a model for the next schema while rounds still need this one.
-        let (session, model) = (&self.bank.session, self.model_file.get_private_model());
+        let (client, model) = (self.bank.get_client(), self.model_file.get_private_model());
         let schema_digest =
-            session.get_client().get_configuration(round).get_benchmark_schema(benchmark);
-        let name = format!("schema-{schema_digest}.zkm");
+            client.get_configuration(round).get_benchmark_schema(&benchmark.scheduled);
+        let name = format_schema_model_name(schema_digest);
         let stored = self.bank.models.read_file(&name).ok().map(ModelFile::into_private_model);
         if model.schema_digest != schema_digest.0 {
             return stored.ok_or(BankError::WrongSchema {

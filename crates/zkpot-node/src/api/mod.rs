@@ -8,6 +8,7 @@ mod handshake_queue;
 mod ledger;
 mod operations;
 mod quota;
+mod registrations;
 mod request;
 mod response;
 mod server;
@@ -134,6 +135,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::list_transactions))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(ledger::list_transitions))
+        .routes(routes!(registrations::get_admitted_commitment))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))
         .route_layer(middleware::from_fn_with_state(Arc::clone(api), require_member));
     let statement_routes = OpenApiRouter::new()

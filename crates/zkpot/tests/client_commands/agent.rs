@@ -1,5 +1,6 @@
 //! The unattended agent.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::Value;
@@ -7,6 +8,7 @@ use zkpot_train::SyntheticPopulation;
 
 use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
 use crate::holdout::CURATOR;
+use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
 
 fn find_event(agent: &Process, event: &str, min_round: u64) -> Option<Value> {
     let is_match = |line: &Value| {
@@ -15,6 +17,10 @@ fn find_event(agent: &Process, event: &str, min_round: u64) -> Option<Value> {
             && line["error_code"].is_null()
     };
     agent.read_lines().into_iter().find(is_match)
+}
+
+fn get_commitment(report: &Value) -> Option<String> {
+    report["receipt"]["header"]["body"]["registration"]["commitment"].as_str().map(str::to_owned)
 }
 
 pub fn wait_for_event(agent: &Process, event: &str, min_round: u64) -> Value {
@@ -62,18 +68,62 @@ fn survives_a_restart_and_proves_the_registered_model_in_a_holdout_round() {
 }
 
 #[test]
-fn a_refused_submission_is_not_reported_as_absent() {
+fn a_new_bank_neither_proves_nor_misses_a_round_whose_cutoff_has_passed() {
     let workspace = Workspace::with_generated_data();
     let holdout = workspace.read_benchmark("holdout");
     let cluster =
-        Cluster::start_with(workspace, 1, |consortium| consortium.schedule_holdout(&holdout, 3, 1));
+        Cluster::start_with(workspace, 4, |consortium| consortium.schedule_holdout(&holdout, 5, 3));
+    // Bank 1 registers, and then loses its state directory.
+    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-1/bank.key'");
+    cluster.run_command("model register model-1 --config other.toml").unwrap();
     cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
-    let round = cluster.wait_for_next_round();
-    let command = format!("agent {} --model model-0 --last-round {round}", select_bank(0));
-    let mut agent = cluster.spawn_command(command);
-    let result = agent.wait_for_result().unwrap();
-    assert_eq!(agent.read_lines()[0]["error_code"], "unregistered_commitment");
-    assert_eq!((&result["event"], &result["status"]), (&"result".into(), &"refused".into()));
+    let round = 5.max(cluster.get_open_round() + 1);
+    cluster.wait_until_open(round);
+    let mut agents = [0, 1].map(|index| {
+        let options = format!("--model model-{index} --last-round {}", round + 1);
+        cluster.spawn_command(format!("agent {} {options}", select_bank(index)))
+    });
+    let [new, restored] = agents.each_mut().map(|agent| agent.wait_for_result().unwrap());
+    assert_eq!((&new["round"], &new["cutoff_round"]), (&(round + 1).into(), &3.into()));
+    let events = agents[0].read_lines();
+    assert!(events.iter().all(|event| event["event"] == "awaiting_holdout"), "{events:?}");
+    assert_eq!(
+        (&restored["round"], &restored["status"]),
+        (&(round + 1).into(), &"included".into())
+    );
+}
+
+#[test]
+fn removes_the_copies_of_models_that_no_round_can_admit() {
+    let cluster = start_cluster(1, 1000, 0);
+    let bank = select_bank(0);
+    let register_model = |index| {
+        let command = format!("model train holdout.csv --benchmark public --output next-{index}");
+        cluster.run_command(command).unwrap();
+        cluster.run_command(format!("model register next-{index} {bank}")).unwrap()
+    };
+    let list_copies = || {
+        let entries = fs::read_dir(cluster.get_path("bank-0/state/models")).unwrap();
+        BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()))
+    };
+    let get_name = |report: &Value| format!("{}.zkm", get_commitment(report).unwrap());
+    let [first, second, admitted] = [0, 1, 2].map(register_model);
+    write_files(&cluster, "rows", 0..1);
+    let curator = spawn_curator(&cluster, "");
+    wait_until("the file is released", || !list_events(&curator, "released").is_empty());
+    let [replaced, current] = [3, 4].map(register_model);
+
+    let agent = cluster.spawn_command(format!("agent {bank} --model next-4"));
+    let submitted = wait_for_event(&agent, "submission", 1);
+    let path = cluster.get_path(submitted["submission_file"].as_str().unwrap());
+    let round = submitted["round"].as_u64().unwrap();
+    let result = wait_for_event(&agent, "result", round + 17);
+    assert_eq!(result["status"], "included");
+    let copies = list_copies();
+    let is_kept =
+        [first, second, admitted, replaced, current].map(|r| copies.contains(&get_name(&r)));
+    assert_eq!(is_kept, [false, false, true, false, true]);
+    assert!(!path.exists() && path.with_extension("receipt").exists());
 }
 
 #[test]
@@ -93,10 +143,9 @@ fn registers_again_after_another_process_has_replaced_its_registration() {
     let mut agent = cluster.spawn_command(format!("agent {bank} --model model-0 --last-round 6"));
     agent.wait_for_result().unwrap();
 
-    let get_commitment = |report: &Value| {
-        let body = &report["receipt"]["header"]["body"];
-        body["registration"]["commitment"].as_str().map(str::to_owned)
-    };
     let commitments: Vec<_> = agent.read_lines().iter().filter_map(get_commitment).collect();
     assert_eq!(commitments, [get_commitment(&first).unwrap()]);
+    // A refused submission has no receipt, so its absence is no broken promise.
+    let result = wait_for_event(&agent, "result", 5);
+    assert_eq!(result["status"], "refused");
 }

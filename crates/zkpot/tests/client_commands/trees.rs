@@ -1,9 +1,11 @@
 //! Tree ensembles on a running cluster, beside networks.
 
 use std::fs;
+use std::sync::mpsc;
 use std::time::Instant;
 
 use serde_json::{Map, Value};
+use zkpot_bank::{Agent, Bank, Progress};
 use zkpot_devnet::{Consortium, KeySource};
 use zkpot_ledger::ModelLimit;
 
@@ -38,6 +40,31 @@ fn agent_registers_trees_and_proves_them_in_public_and_holdout_rounds() {
     cluster.assert_score(&result, "trees", "holdout");
     let audit = cluster.run_command(format!("audit {AUDITOR}")).unwrap();
     assert!(audit["proof_count"].as_u64().unwrap() >= 2, "{audit}");
+}
+
+/// The time of a proof depends on the forest's secret size, and that of a submission is visible.
+#[test]
+fn agent_proves_a_forest_before_its_round_opens() {
+    let cluster = Cluster::start_with(create_workspace(), 1, |_| {});
+    let (sender, receiver) = mpsc::channel();
+    let bank = Bank::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
+    let client = bank.get_client().clone();
+    let bank = bank.with_progress(move |progress| {
+        if let Progress::Proving { round, .. } = progress {
+            sender.send((client.get_open_round(), round)).unwrap();
+        }
+    });
+    let round = cluster.get_open_round() + 3;
+    let mut last_event = None;
+    let agent = Agent::new(bank, &cluster.get_path("trees")).unwrap().run_rounds(round, |event| {
+        last_event = Some(serde_json::to_value(event)?);
+        Ok::<_, serde_json::Error>(())
+    });
+    tokio::runtime::Runtime::new().unwrap().block_on(agent).unwrap();
+    let proofs = Vec::from_iter(receiver.try_iter().filter(|proof| proof.1 == round));
+    assert_eq!(proofs, [(round - 1, round)]);
+    let result = last_event.unwrap();
+    assert_eq!((&result["round"], &result["status"]), (&round.into(), &"included".into()));
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl AgentMetrics {
                 raise(&self.last_missed_round, *round);
             }
             Event::BrokenPromise(_) => _ = self.broken_promises.inc(),
-            Event::Result(_) => {}
+            Event::Result(_) | Event::AwaitingHoldout { .. } => {}
         }
     }
 

@@ -1,0 +1,159 @@
+//! Removes the secret copies of models that no round can admit any more, and the proofs of old
+//! submissions, which the ledger holds. Receipts and registrations stay.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, io};
+
+use tokio::task::spawn_blocking;
+use zkpot_client::TransactionKind;
+use zkpot_files::{FileError, attach_path};
+use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
+
+use crate::registration::{format_model_name, format_schema_model_name};
+use crate::{Bank, BankError};
+
+/// The rounds for which a submission's file is kept after its round.
+const KEPT_ROUND_COUNT: Round = 16;
+/// How long pruning may delay the result of a command.
+const PRUNE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Bank {
+    /// Prunes after a command that has stored a model. The next one makes up for a failure.
+    pub(crate) async fn try_prune_state(&self) {
+        let round = self.get_client().get_open_round().saturating_sub(ACTIVATION_DELAY);
+        if round > 0 {
+            let _ = tokio::time::timeout(PRUNE_TIMEOUT, self.prune_state(round)).await;
+        }
+    }
+
+    /// Removes what no round after `final_round` needs.
+    pub(crate) async fn prune_state(&self, final_round: Round) -> Result<(), BankError> {
+        let mut names = self.list_models_before(final_round)?;
+        // The last copy is kept in any case, which spares a bank with one model the read.
+        if names.len() > 1 {
+            let header = self.get_client().fetch_header(final_round).await?;
+            names = &names - &self.list_needed_models(&header.header).await?;
+        } else {
+            names.clear();
+        }
+        let bank = self.clone();
+        let removal = spawn_blocking(move || {
+            bank.remove_models(names)?;
+            bank.remove_proofs(final_round.saturating_sub(KEPT_ROUND_COUNT))
+        });
+        removal.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    /// Returns the names of the copies that were last written before `round` opened. A newer one may
+    /// belong to a transaction that another process is about to store.
+    fn list_models_before(&self, round: Round) -> Result<BTreeSet<String>, FileError> {
+        let opening_ms =
+            self.get_client().get_configuration(round).timing.get_deadline_ms(round - 1);
+        let (directory, mut names) = (self.session.get_state_path("models"), BTreeSet::new());
+        attach_path(&directory, || {
+            for entry in ignore_absence(fs::read_dir(&directory))?.into_iter().flatten() {
+                let entry = entry?;
+                if let Some(metadata) = ignore_absence(entry.metadata())?
+                    && metadata.modified()? < UNIX_EPOCH + Duration::from_millis(opening_ms)
+                {
+                    names.extend(
+                        entry.file_name().into_string().ok().filter(|name| name.ends_with(".zkm")),
+                    );
+                }
+            }
+            Ok(names)
+        })
+    }
+
+    /// Returns the names of the copies that a round after that of `header` may need. A holdout that
+    /// neither `header` nor the configuration names yet will have a later cut-off.
+    async fn list_needed_models(
+        &self,
+        header: &RecordHeader,
+    ) -> Result<BTreeSet<String>, BankError> {
+        let (chain, round) = (self.get_client().get_chain(), header.round);
+        let configuration = chain.get_newest();
+        let mut benchmarks = configuration.get_benchmarks_from(round).to_vec();
+        benchmarks.extend(header.benchmark);
+        let rolling = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+        benchmarks.extend(rolling.map(|holdout| holdout.to_scheduled()));
+        let schema_rounds = configuration.schema_changes.iter().map(|change| change.first_round);
+        let deciding_rounds = (benchmarks.iter())
+            .map(|benchmark| {
+                benchmark.get_cutoff_round().unwrap_or(benchmark.first_round.max(round))
+            })
+            .chain(schema_rounds.filter(|first_round| *first_round > round))
+            .chain([round]);
+
+        let (mut names, mut commitments) = (BTreeSet::new(), Vec::new());
+        for round in BTreeSet::from_iter(deciding_rounds) {
+            names.insert(format_schema_model_name(configuration.get_schema_digest(round)));
+            commitments.extend(self.find_registration(round).await?.map(|(_, saved)| saved));
+        }
+        for kind in [TransactionKind::Registration, TransactionKind::Submission] {
+            let rounds = self.session.get_send_log().list_rounds(kind)?;
+            // The last submission also names the seed that a second run reuses.
+            let last_round = rounds.last().filter(|_| kind == TransactionKind::Submission);
+            for &later in rounds.iter().filter(|r| **r > round).chain(last_round) {
+                commitments.extend(self.list_commitments(kind, later)?);
+            }
+        }
+        names.extend(commitments.into_iter().map(format_model_name));
+        Ok(names)
+    }
+
+    /// Removes those of `names` that this chain has used. Another chain may share the directory.
+    fn remove_models(&self, mut names: BTreeSet<String>) -> Result<(), BankError> {
+        let remove_model = |names: &mut BTreeSet<String>, name: String| match names.remove(&name) {
+            true => remove_file(&self.session.get_state_path("models").join(name)),
+            false => Ok(()),
+        };
+        let configuration = self.get_client().get_chain().get_newest().clone();
+        let schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
+        for schema_digest in schemas.chain([configuration.schema_digest]) {
+            remove_model(&mut names, format_schema_model_name(schema_digest))?;
+        }
+        for kind in [TransactionKind::Registration, TransactionKind::Submission] {
+            for round in self.session.get_send_log().list_rounds(kind)?.into_iter().rev() {
+                if names.is_empty() {
+                    return Ok(());
+                }
+                for commitment in self.list_commitments(kind, round)? {
+                    remove_model(&mut names, format_model_name(commitment))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the files of the submissions up to `last_round` whose outcome is known.
+    fn remove_proofs(&self, last_round: Round) -> Result<(), BankError> {
+        let (send_log, kind) = (self.session.get_send_log(), TransactionKind::Submission);
+        let rounds = self.pruned_round.load(Ordering::Relaxed) + 1..=last_round;
+        for round in send_log.list_rounds(kind)?.into_iter().filter(|round| rounds.contains(round))
+        {
+            for transaction in send_log.list_transactions(kind, round)? {
+                if !send_log.is_unanswered(transaction.get_header())? {
+                    remove_file(&send_log.get_transaction_path(transaction.get_header()))?;
+                }
+            }
+        }
+        self.pruned_round.fetch_max(last_round, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+fn remove_file(path: &Path) -> Result<(), FileError> {
+    attach_path(path, || Ok(ignore_absence(fs::remove_file(path)).map(drop)?))
+}
+
+/// Turns the absence of a file, which a concurrent process may have removed, into `None`.
+fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,33 @@
+//! Tells a bank which of its models a holdout round admits, so that it proves no other.
+
+use axum::extract::State;
+use axum::response::Response;
+use zkpot_api::{ApiError, ErrorCode, paths};
+use zkpot_ledger::{BankId, Commitment, Ed25519, Round};
+
+use super::request::PathParameters;
+use super::response::{ApiResult, Failure, Responder};
+use super::{ApiState, check_recovered};
+
+/// Returns the commitment that a bank had registered by the cut-off of a round's holdout, or null.
+/// The round is one of the two after the last final one.
+#[utoipa::path(
+    get,
+    path = paths::ADMITTED_COMMITMENT,
+    params(("round" = u64, Path), ("bank_id" = u32, Path)),
+    responses((status = 200, body = Option<Commitment>), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_admitted_commitment(
+    State(api): ApiState,
+    PathParameters((round, bank_id)): PathParameters<(Round, BankId)>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let view = api.view.get_ledger_view();
+    check_recovered(view.reported_round)?;
+    let context = view.ledger.get_round_context(round, &Ed25519).ok_or_else(|| {
+        let final_round = view.ledger.get_round();
+        let message = format!("round {round} is not one of the two after round {final_round}");
+        Failure::new(ErrorCode::NotFound, message)
+    })?;
+    Ok(responder.build_response(&context.get_cutoff_commitment(bank_id)))
+}
