@@ -6,6 +6,7 @@
 mod admission;
 mod error;
 mod former_members;
+mod manifest;
 pub mod paths;
 mod reads;
 mod status;
@@ -13,9 +14,10 @@ mod status;
 pub use admission::{AdmissionProof, AttemptRequest, BenchmarkRelease};
 pub use error::{ApiError, ErrorCode};
 pub use former_members::{FormerMember, FormerMembers};
+pub use manifest::Manifest;
 pub use reads::{
-    BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, MAX_PAGE_LENGTH, MAX_WAIT_MS,
-    PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
+    MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
     get_max_configuration_page_length, prove_applied_change,
 };
 pub use status::{Availability, GatewayStatus, PeerStatus, Status};

@@ -19,7 +19,12 @@ pub const RECORD: &str = "/v1/records/{round}";
 /// `GET` with [`WaitQuery`](crate::WaitQuery) returns [`FinalHeader`](zkpot_ledger::FinalHeader).
 /// The round is a number or `latest`.
 pub const RECORD_HEADER: &str = "/v1/records/{round}/header";
-/// `GET` returns [`InclusionProof`](zkpot_ledger::InclusionProof).
+/// `GET` returns the [`Manifest`](crate::Manifest) of the Borsh [`Record`](zkpot_ledger::Record),
+/// with which the response of [`RECORD`] begins.
+pub const RECORD_MANIFEST: &str = "/v1/records/{round}/manifest";
+/// `GET` returns [`AdjacentEntries`](crate::AdjacentEntries).
+pub const ADJACENT_ENTRIES: &str = "/v1/records/{round}/entries/{id}/adjacent";
+/// `GET` with [`WaitQuery`](crate::WaitQuery) returns [`InclusionProof`](zkpot_ledger::InclusionProof).
 pub const INCLUSION_PROOF: &str = "/v1/records/{round}/entries/{id}";
 /// `GET` returns the Borsh [`Transaction`](zkpot_ledger::Transaction), with its signature and proof.
 pub const TRANSACTION: &str = "/v1/records/{round}/transactions/{id}";
@@ -40,6 +45,8 @@ pub const CHANGES: &str = "/v1/changes";
 /// `GET` returns the benchmark file. `PUT` with the query
 /// [`BenchmarkRelease`](crate::BenchmarkRelease) takes it, and answers 204 once it is durable.
 pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";
+/// `GET` returns the [`Manifest`](crate::Manifest) of the benchmark file.
+pub const BENCHMARK_MANIFEST: &str = "/v1/benchmarks/{digest}/manifest";
 /// `GET` answers 200 while the process runs.
 pub const HEALTH: &str = "/health";
 /// `GET` answers 200 while the validator can admit transactions, even if it lacks a benchmark, and

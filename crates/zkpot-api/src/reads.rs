@@ -93,3 +93,25 @@ pub struct BalancesResponse {
     /// The balances, indexed by bank id.
     pub balances: Balances,
 }
+
+/// The entries on both sides of a transaction id. A record is sorted by id, so they prove its absence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct AdjacentEntries {
+    /// The last entry with a lower id.
+    pub previous: Option<InclusionProof>,
+    /// The first entry with a higher id.
+    pub next: Option<InclusionProof>,
+}
+
+impl AdjacentEntries {
+    /// Returns whether they leave no index for `id` in a record of `entry_count` entries. The caller
+    /// verifies that both belong to that record.
+    pub fn excludes_id(&self, id: TransactionId, entry_count: u32) -> bool {
+        let (previous, next) = (self.previous.as_ref(), self.next.as_ref());
+        previous.is_none_or(|proof| proof.entry.header.compute_id() < id)
+            && next.is_none_or(|proof| proof.entry.header.compute_id() > id)
+            && previous.map(|proof| proof.entry_index)
+                == next.map_or(entry_count, |proof| proof.entry_index).checked_sub(1)
+    }
+}

@@ -3,20 +3,21 @@
 mod direct;
 
 use std::fmt::{self, Display};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use hyper::header::ACCEPT;
+use hyper::header::{ACCEPT, RANGE};
 use hyper::{Method, Request};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
-    AdmissionProof, ApiError, AttemptRequest, BalancesResponse, BenchmarkRelease,
-    CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode, GatewayStatus, PageQuery, Status,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
+    AdjacentEntries, AdmissionProof, ApiError, AttemptRequest, BalancesResponse, BenchmarkRelease,
+    CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode, GatewayStatus, Manifest, PageQuery,
+    Status, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -27,6 +28,8 @@ use zkpot_model::Benchmark;
 use zkpot_tls::Identity;
 
 use crate::connection::{Connection, ConnectionPool};
+use crate::download::Resource;
+use crate::reads::REPORT_WAIT;
 use crate::{Connector, TcpConnector};
 
 /// Bounds the sockets that one paused validator can occupy.
@@ -186,7 +189,8 @@ impl Endpoint {
         round: RoundSelector,
         wait: Duration,
     ) -> Result<FinalRecord, RequestError> {
-        self.fetch_with_wait(paths::RECORD, round, wait, LARGE_RESPONSE).await
+        let request = self.build_get(paths::RECORD, &[&round]);
+        self.fetch_with_wait(request, wait, LARGE_RESPONSE).await
     }
 
     /// Returns a record's header. The validator waits for at most `wait` until it is final.
@@ -195,7 +199,8 @@ impl Endpoint {
         round: RoundSelector,
         wait: Duration,
     ) -> Result<FinalHeader, RequestError> {
-        self.fetch_with_wait(paths::RECORD_HEADER, round, wait, SMALL_RESPONSE).await
+        let request = self.build_get(paths::RECORD_HEADER, &[&round]);
+        self.fetch_with_wait(request, wait, SMALL_RESPONSE).await
     }
 
     /// Returns the headers of `rounds`, as far as the validator reports them and one page holds them.
@@ -225,8 +230,30 @@ impl Endpoint {
         round: Round,
         id: TransactionId,
     ) -> Result<InclusionProof, RequestError> {
+        self.poll_inclusion_proof(round, id, Duration::ZERO).await
+    }
+
+    /// Like [`Endpoint::fetch_inclusion_proof`]. The validator waits for at most `wait` until `round`
+    /// is final.
+    pub(crate) async fn poll_inclusion_proof(
+        &self,
+        round: Round,
+        id: TransactionId,
+        wait: Duration,
+    ) -> Result<InclusionProof, RequestError> {
         let request = self.build_get(paths::INCLUSION_PROOF, &[&round, &id]);
-        self.fetch_value(request, SMALL_RESPONSE).await
+        self.fetch_with_wait(request, wait, SMALL_RESPONSE).await
+    }
+
+    /// Returns the entries on both sides of `id` in the record of `round`.
+    pub(crate) async fn fetch_adjacent_entries(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<AdjacentEntries, RequestError> {
+        let request = self.build_get(paths::ADJACENT_ENTRIES, &[&round, &id]);
+        let max_length = 2 * SMALL_RESPONSE.max_length;
+        self.fetch_with_wait(request, REPORT_WAIT, Limits { max_length, ..SMALL_RESPONSE }).await
     }
 
     /// Returns the commitment that the holdout of `round` admits for `bank_id`.
@@ -281,6 +308,33 @@ impl Endpoint {
         Benchmark::decode_file(&file).map_err(RequestError::from_invalid)
     }
 
+    /// Returns the manifest of `resource`, which the validator may have to hash first.
+    pub(crate) async fn fetch_manifest(
+        &self,
+        resource: Resource,
+    ) -> Result<Manifest, RequestError> {
+        let request = match resource {
+            Resource::Benchmark { digest } => self.build_get(paths::BENCHMARK_MANIFEST, &[&digest]),
+            Resource::Record { round } => self.build_get(paths::RECORD_MANIFEST, &[&round]),
+        };
+        let limits = Limits { max_length: Manifest::MAX_ENCODED_LENGTH, ..MEDIUM_RESPONSE };
+        self.fetch_with_wait(request, REPORT_WAIT, limits).await
+    }
+
+    /// Returns the bytes of `resource` at the offsets in `range`, which is not empty.
+    pub(crate) async fn fetch_range(
+        &self,
+        resource: Resource,
+        range: Range<usize>,
+    ) -> Result<Vec<u8>, RequestError> {
+        let request = match resource {
+            Resource::Benchmark { digest } => self.build_get(paths::BENCHMARK, &[&digest]),
+            Resource::Record { round } => self.build_get(paths::RECORD, &[&round]),
+        };
+        let limits = Limits { max_length: range.len(), ..LARGE_RESPONSE };
+        self.fetch_bytes(RequestBuilder { range: Some(range), ..request }, limits).await
+    }
+
     /// Uploads a benchmark `file`, and returns once the validator has stored it durably.
     pub async fn store_benchmark(
         &self,
@@ -325,13 +379,12 @@ impl Endpoint {
 
     async fn fetch_with_wait<T: BorshDeserialize>(
         &self,
-        template: &str,
-        round: RoundSelector,
+        request: RequestBuilder,
         wait: Duration,
         limits: Limits,
     ) -> Result<T, RequestError> {
         let query = WaitQuery { wait_ms: wait.as_millis().try_into().ok() };
-        let request = self.build_get(template, &[&round]).query(&query);
+        let request = request.query(&query);
         self.fetch_value(request, Limits { timeout: limits.timeout + wait, ..limits }).await
     }
 
@@ -352,7 +405,7 @@ impl Endpoint {
             let parameter = segment.starts_with('{').then(|| parameters.next()).flatten();
             path += &format!("/{}", parameter.copied().unwrap_or(&segment));
         }
-        RequestBuilder { method, path, body: Bytes::new(), is_json: false }
+        RequestBuilder { method, path, body: Bytes::new(), is_json: false, range: None }
     }
 
     async fn fetch_value<T: BorshDeserialize>(
@@ -369,10 +422,14 @@ impl Endpoint {
         request: RequestBuilder,
         Limits { timeout, max_length }: Limits,
     ) -> Result<Vec<u8>, RequestError> {
-        let RequestBuilder { method, path, body, is_json } = request;
+        let RequestBuilder { method, path, body, is_json, range } = request;
         let mut request = self.pool.build_request(method, &path, body)?;
         if is_json {
             request.headers_mut().remove(ACCEPT);
+        }
+        if let Some(Range { start, end }) = range {
+            let value = format!("bytes={start}-{}", end - 1).try_into();
+            request.headers_mut().insert(RANGE, value.expect("the value is printable ASCII"));
         }
         let report_timeout = |_| RequestError::Unanswered(format!("timeout of {timeout:?}"));
         let permit = tokio::time::timeout(timeout, self.request_permits.acquire()).await;
@@ -423,6 +480,8 @@ struct RequestBuilder {
     body: Bytes,
     /// Whether the response is JSON instead of Borsh.
     is_json: bool,
+    /// The offsets of the requested bytes, if they are not the whole response.
+    range: Option<Range<usize>>,
 }
 
 impl RequestBuilder {

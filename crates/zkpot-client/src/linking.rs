@@ -4,16 +4,18 @@
 //! leaked since. So an old record counts only if `previous_hash` leads to it from the latest record,
 //! and the latest record only if it leads to the one that this client verified before.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use futures::{StreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
 use zkpot_files::{Access, FileFormat, IfExists};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Configuration, FinalHeader, RecordHash, RecordHeader, Round, Verified,
-    get_fault_limit, get_quorum_size,
+    ACTIVATION_DELAY, Configuration, FinalHeader, RecordHash, Round, Verified, get_fault_limit,
+    get_quorum_size,
 };
 
 use crate::config::get_directory;
@@ -23,6 +25,8 @@ use crate::record_hashes::RecordHashes;
 use crate::{Client, Endpoint, QuorumRead, ReadError, RecordReference};
 
 const CONCURRENT_PAGE_COUNT: usize = 8;
+/// A header determines the next two rounds.
+const RECENT_HEADER_COUNT: usize = 3;
 
 /// A client's linked hashes.
 #[derive(Debug)]
@@ -31,12 +35,49 @@ pub(crate) struct Links {
     /// Held while `hashes` is extended, so that concurrent reads download each header once.
     extension_lock: tokio::sync::Mutex<()>,
     path: OnceLock<PathBuf>,
+    /// The last few headers that were the newest linked one.
+    recent_headers: Mutex<BTreeMap<Round, Verified<FinalHeader>>>,
+    /// The round that was open when a quorum was last asked for its configuration changes.
+    synchronized_round: AtomicU64,
 }
 
 impl Links {
     pub fn new(trusted: &Configuration) -> Self {
         let hashes = Mutex::new(RecordHashes::new(trusted.chain_id));
-        Self { hashes, extension_lock: Default::default(), path: OnceLock::new() }
+        Self {
+            hashes,
+            extension_lock: Default::default(),
+            path: OnceLock::new(),
+            recent_headers: Mutex::default(),
+            synchronized_round: AtomicU64::new(0),
+        }
+    }
+
+    pub fn record_synchronization(&self, round: Round) {
+        self.synchronized_round.fetch_max(round, Ordering::Relaxed);
+    }
+
+    pub fn is_synchronized_since(&self, round: Round) -> bool {
+        self.synchronized_round.load(Ordering::Relaxed) >= round
+    }
+
+    /// Returns the header of `round`, if it is in memory and still linked.
+    pub fn find_recent_header(&self, round: Round) -> Option<Verified<FinalHeader>> {
+        let header = self.lock_recent_headers().get(&round)?.clone();
+        let linked = self.lock_hashes().find_descendant(round)?;
+        (linked == RecordReference::from(&header.header)).then_some(header)
+    }
+
+    fn store_recent_header(&self, header: &Verified<FinalHeader>) {
+        let mut headers = self.lock_recent_headers();
+        headers.insert(header.header.round, header.clone());
+        if headers.len() > RECENT_HEADER_COUNT {
+            headers.pop_first();
+        }
+    }
+
+    fn lock_recent_headers(&self) -> MutexGuard<'_, BTreeMap<Round, Verified<FinalHeader>>> {
+        self.recent_headers.lock().expect("the lock is never held across a panic")
     }
 
     pub fn lock_hashes(&self) -> MutexGuard<'_, RecordHashes> {
@@ -93,7 +134,7 @@ impl Client {
         let read = self.query_latest_header().await?;
         if let Some(latest) = &read.value {
             let _guard = self.links.extension_lock.lock().await;
-            self.link_latest(&latest.header, read.is_confirmed()).await?;
+            self.link_latest(latest, read.is_confirmed()).await?;
         }
         Ok(read)
     }
@@ -114,6 +155,29 @@ impl Client {
         }
     }
 
+    /// Links a `header` that one validator has supplied. Returns `None` if its round has another one.
+    ///
+    /// No other validator is asked if the round is too recent for its keys to have been retired, and
+    /// a quorum has lately confirmed which keys those are.
+    pub(crate) async fn link_polled_header(
+        &self,
+        header: Verified<FinalHeader>,
+    ) -> Result<Option<Verified<FinalHeader>>, ReadError> {
+        let (round, open_round) = (header.header.round, self.get_open_round());
+        self.record_finality(&header);
+        if open_round <= round.saturating_add(ACTIVATION_DELAY)
+            && self.links.is_synchronized_since(round.max(open_round.saturating_sub(1)))
+            && self.get_configuration(round).get_hash() == header.header.configuration_hash
+        {
+            let _guard = self.links.extension_lock.lock().await;
+            self.link_latest(&header, true).await?;
+        } else {
+            Box::pin(self.link_new_header(header.clone())).await?;
+        }
+        let hash = Box::pin(self.fetch_record_hash(round)).await?;
+        Ok((hash == header.header.compute_hash()).then_some(header))
+    }
+
     /// Extends the linked hashes to the round of `header`. The header itself is used only if the
     /// validators that answer first have not reported its round yet.
     async fn link_new_header(&self, header: Verified<FinalHeader>) -> Result<(), ReadError> {
@@ -125,7 +189,7 @@ impl Client {
         }
         let read = self.query_latest_header().await?;
         if let Some(latest) = &read.value {
-            self.link_latest(&latest.header, read.is_confirmed()).await?;
+            self.link_latest(latest, read.is_confirmed()).await?;
         }
         if is_covered() {
             return Ok(());
@@ -133,7 +197,7 @@ impl Client {
         // The query may have learned that another configuration governs `round`.
         let header = self.get_chain().verify_header(header.into_inner())?;
         self.check_signers(round, 1, read.validator_count)?;
-        self.link_latest(&header.header, read.is_confirmed()).await
+        self.link_latest(&header, read.is_confirmed()).await
     }
 
     /// Checks that a record of `round`, which `answer_count` validators supplied, can count as the
@@ -154,9 +218,11 @@ impl Client {
     /// the newest. The caller holds `extension_lock`.
     async fn link_latest(
         &self,
-        header: &RecordHeader,
+        final_header: &Verified<FinalHeader>,
         is_confirmed: bool,
     ) -> Result<(), ReadError> {
+        self.links.store_recent_header(final_header);
+        let header = &final_header.header;
         let latest = RecordReference::from(header);
         let confirmed = self.links.lock_hashes().get_confirmed();
         let mut ancestors = Vec::new();

@@ -6,18 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
-use zkpot_api::{BalancesResponse, ErrorCode};
+use zkpot_api::BalancesResponse;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BenchmarkDigest, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof,
-    RecordHash, RecordHeader, Round, Transaction, TransactionId, Verified, get_fault_limit,
+    ACTIVATION_DELAY, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, RecordHash,
+    RecordHeader, Round, Transaction, TransactionId, Verified,
 };
-use zkpot_model::Benchmark;
 
 use crate::linking::{UNLINKED_RECORD, check_same_record};
-use crate::query::{is_absence, receive_until};
+use crate::query::is_absence;
 use crate::{
     Client, Endpoint, QuorumRead, ReadError, RecordReference, RequestError, RoundSelector,
 };
@@ -26,27 +22,28 @@ use crate::{
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for a record or a page, many of which may share the client's link.
 pub(crate) const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// The same for a benchmark, which is too large to download several times without need.
-const BENCHMARK_HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// Concurrent downloads share the client's link, so each further one waits twice as long.
-const SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(4);
 /// Validators report a round at slightly different times.
-const REPORT_WAIT: Duration = Duration::from_secs(2);
-const LONG_POLL_DURATION: Duration = Duration::from_secs(5);
-const POLL_RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const REPORT_WAIT: Duration = Duration::from_secs(2);
+/// A record with fewer entries has under 250 KB, and is read in one request.
+const MIN_CHUNKED_ENTRY_COUNT: u32 = 1_000;
 
 impl Client {
     /// Learns the configuration changes that a quorum knows of.
     pub async fn synchronize(&self) -> Result<QuorumRead<()>, ReadError> {
         loop {
-            let newest_hash = self.get_chain().get_newest().get_hash();
+            let (newest_hash, round) =
+                (self.get_chain().get_newest().get_hash(), self.get_open_round());
             let probe = |endpoint: Arc<Endpoint>| async move {
                 self.probe_validator(&endpoint).await.map(|_| ())
             };
             let result = self.query_quorum("the configuration", probe).await;
             // A new configuration may have other validators, which know of further changes.
             if self.get_chain().get_newest().get_hash() == newest_hash {
-                return result.map(|read| read.map_value(|_| ()));
+                let read = result?.map_value(|_| ());
+                if read.has_quorum() {
+                    self.links.record_synchronization(round);
+                }
+                return Ok(read);
             }
         }
     }
@@ -91,6 +88,9 @@ impl Client {
     /// Returns the header of a final round.
     pub async fn fetch_header(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
         let hash = self.fetch_record_hash(round).await?;
+        if let Some(header) = self.links.find_recent_header(round) {
+            return Ok(header);
+        }
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let round = RoundSelector::Number(round);
             let header = self.fetch_header_from(&endpoint, round, REPORT_WAIT).await?;
@@ -114,6 +114,14 @@ impl Client {
     /// Returns the record of a final round.
     pub async fn fetch_record(&self, round: Round) -> Result<Verified<FinalRecord>, ReadError> {
         let hash = self.fetch_record_hash(round).await?;
+        // Many banks read the newest record at once, and only that one is in the validators' memory.
+        if self.get_newest_record().is_some_and(|newest| newest.round == round)
+            && let Ok(header) = self.fetch_header(round).await
+            && header.header.entry_count >= MIN_CHUNKED_ENTRY_COUNT
+            && let Some(record) = Box::pin(self.download_record(header.into_inner())).await?
+        {
+            return Ok(record);
+        }
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let record = endpoint.fetch_record(RoundSelector::Number(round), REPORT_WAIT).await?;
             check_link(&record.record.header, hash)?;
@@ -129,55 +137,6 @@ impl Client {
         result
     }
 
-    /// Waits, without a timeout, until `round` is final, and returns its header.
-    pub async fn wait_for_round(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
-        loop {
-            let committee = self.get_chain().get_committee(round)?;
-            committee
-                .get_configuration()
-                .check_rules_supported()
-                .map_err(zkpot_ledger::ChainError::from)?;
-            let endpoints = self.order_endpoints();
-            let mut polls: FuturesUnordered<_> = endpoints
-                .iter()
-                .take(get_fault_limit(endpoints.len()) + 1)
-                .map(|endpoint| {
-                    let round = RoundSelector::Number(round);
-                    self.fetch_header_from(endpoint, round, LONG_POLL_DURATION)
-                })
-                .collect();
-            let (start_time, poll_count, mut denial_count) = (Instant::now(), polls.len(), 0);
-            while let Some(result) =
-                receive_until(&mut polls, Some(start_time + LONG_POLL_DURATION)).await
-            {
-                let cause = match result {
-                    Ok(_) => match self.fetch_header(round).await {
-                        Err(ReadError::Absent { .. } | ReadError::Failed { .. }) => break,
-                        result => return result,
-                    },
-                    Err(cause) => cause,
-                };
-                denial_count += usize::from(cause.get_code() == Some(ErrorCode::Unauthorized));
-                if denial_count == poll_count {
-                    return Err(ReadError::Denied(cause));
-                }
-            }
-            sleep_until(start_time + POLL_RETRY_DELAY).await;
-            // The validators may have been replaced. An outage only prolongs the wait.
-            let _ = self.synchronize().await;
-        }
-    }
-
-    /// Waits, without a timeout, until the round of `header` is final, and returns its entry, or
-    /// `None` if the record has none.
-    pub async fn wait_for_result(
-        &self,
-        header: &Header,
-    ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
-        self.wait_for_round(header.round).await?;
-        self.fetch_inclusion_proof(header.round, header.compute_id()).await
-    }
-
     /// Returns the entry of `id` in the final record of `round`, or `None` if it has none.
     pub async fn fetch_inclusion_proof(
         &self,
@@ -186,19 +145,48 @@ impl Client {
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
         let hash = self.fetch_record_hash(round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            let proof = endpoint.fetch_inclusion_proof(round, id).await?;
-            check_link(&proof.final_header.header, hash)?;
-            check_answer(proof.entry.header.compute_id() == id, "another transaction's entry")?;
-            self.verify_answer(&endpoint, |chain| chain.verify_inclusion(proof.clone())).await
+            let proof = self.fetch_inclusion_proof_from(&endpoint, round, id, REPORT_WAIT).await?;
+            check_link(&proof.final_header.header, hash).map(|()| proof)
         };
         match self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await {
-            // Only the whole record proves an absence.
-            Err(ReadError::Absent { .. }) => {
-                let proof = self.fetch_record(round).await?.prove_inclusion(id);
-                Ok(proof.map(|proof| self.get_chain().verify_inclusion(proof)).transpose()?)
-            }
-            result => result.map(Some),
+            Err(ReadError::Absent { .. }) => {}
+            result => return result.map(Some),
         }
+        if self.verify_absence(round, id).await.is_ok() {
+            return Ok(None);
+        }
+        // A validator of release 0.2 proves an absence only with the whole record.
+        let proof = Box::pin(self.fetch_record(round)).await?.prove_inclusion(id);
+        Ok(proof.map(|proof| self.get_chain().verify_inclusion(proof)).transpose()?)
+    }
+
+    /// Succeeds if a validator proves that the final record of `round` lacks `id`.
+    async fn verify_absence(&self, round: Round, id: TransactionId) -> Result<(), ReadError> {
+        let header = &self.fetch_header(round).await?.header;
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let adjacent = endpoint.fetch_adjacent_entries(round, id).await?;
+            check_answer(adjacent.excludes_id(id, header.entry_count), "no proof of absence")?;
+            for proof in [adjacent.previous, adjacent.next].into_iter().flatten() {
+                check_link(&proof.final_header.header, header.compute_hash())?;
+                self.get_chain().verify_inclusion(proof).map_err(RequestError::from_invalid)?;
+            }
+            Ok(())
+        };
+        self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await
+    }
+
+    /// Returns an entry as one validator reports it, after checking its certificate and Merkle path.
+    pub(crate) async fn fetch_inclusion_proof_from(
+        &self,
+        endpoint: &Endpoint,
+        round: Round,
+        id: TransactionId,
+        wait: Duration,
+    ) -> Result<Verified<InclusionProof>, RequestError> {
+        let proof = endpoint.poll_inclusion_proof(round, id, wait).await?;
+        check_round(RoundSelector::Number(round), proof.final_header.header.round)?;
+        check_answer(proof.entry.header.compute_id() == id, "another transaction's entry")?;
+        self.verify_answer(endpoint, |chain| chain.verify_inclusion(proof.clone())).await
     }
 
     /// Checks a receipt for `header` against the record, if its round is final and so old that the
@@ -245,30 +233,8 @@ impl Client {
         self.query_existing("the balances".to_owned(), HEDGE_DELAY, fetch).await
     }
 
-    /// Returns the benchmark with the given digest.
-    pub async fn fetch_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
-        let download_permits = &Semaphore::new(1);
-        let fetch = |endpoint: Arc<Endpoint>| async move {
-            // A silent validator is passed over here, and holds no permit.
-            endpoint.fetch_gateway_status().await?;
-            let _permit = download_permits.acquire().await.expect("the semaphore stays open");
-            let benchmark = endpoint.fetch_benchmark(digest).await?;
-            check_answer(benchmark.get_digest() == digest.0, "another benchmark")?;
-            Ok(benchmark)
-        };
-        let query = self.query_any(format!("benchmark {digest}"), BENCHMARK_HEDGE_DELAY, fetch);
-        let (mut query, mut delay) = (std::pin::pin!(query), SECOND_DOWNLOAD_DELAY);
-        loop {
-            if let Ok(result) = tokio::time::timeout(delay, &mut query).await {
-                return result;
-            }
-            download_permits.add_permits(1);
-            delay *= 2;
-        }
-    }
-
     /// Returns a record's header as one validator reports it, after checking its certificate.
-    async fn fetch_header_from(
+    pub(crate) async fn fetch_header_from(
         &self,
         endpoint: &Endpoint,
         round: RoundSelector,

@@ -14,7 +14,7 @@ use crate::rules::{MarkedOption, decode_value};
 use crate::{
     BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue,
     MerkleTree, Metric, RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId,
-    ValidatorIndex, compute_hash, merkle,
+    ValidatorIndex, Verified, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -279,4 +279,11 @@ pub struct InclusionProof {
     pub entry_index: u32,
     /// The Merkle siblings, lowest first.
     pub path: Vec<Digest>,
+}
+
+impl Verified<InclusionProof> {
+    /// Returns the header of the record that contains the entry.
+    pub fn to_verified_header(&self) -> Verified<FinalHeader> {
+        Verified(self.final_header.clone())
+    }
 }

@@ -16,6 +16,7 @@ use crate::workers::WorkerSettings;
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 /// A verifier then has a tenth of the weight of a thread that receives requests.
 const DEFAULT_VERIFIER_NICENESS: u8 = 10;
+const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1_000).unwrap();
 
 /// The content of `validator.toml`. Relative paths start at the directory of that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,10 @@ pub struct ValidatorConfig {
     /// `api_listen_address` is a loopback address and the validator's `api_url` is known to be HTTP.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_access: Option<ApiAccess>,
+    /// The rate at which this machine can send. Downloads use at most 80% of it, so that they do not
+    /// delay votes. By default it is 1,000.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_mbit_s: Option<NonZeroU32>,
     /// The number of threads that serve the API. By default it is the core count, at most 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_threads: Option<NonZeroUsize>,
@@ -105,6 +110,7 @@ impl ValidatorConfig {
             api_listen_address,
             benchmarks: Vec::new(),
             api_access: None,
+            uplink_mbit_s: None,
             api_threads: None,
             verifier_threads: None,
             verifier_niceness: None,
@@ -123,6 +129,10 @@ impl ValidatorConfig {
             *path = directory.join(&path);
         }
         Ok(config)
+    }
+
+    pub(crate) fn get_uplink_mbit_s(&self) -> NonZeroU32 {
+        self.uplink_mbit_s.unwrap_or(DEFAULT_UPLINK_MBIT_S)
     }
 
     pub(crate) fn get_api_thread_count(&self) -> usize {

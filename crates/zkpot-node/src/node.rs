@@ -206,6 +206,7 @@ impl Node {
 
         let settings = ApiSettings {
             access,
+            uplink_mbit_s: config.get_uplink_mbit_s(),
             identity: tls_identity,
             file_descriptor_limit,
             background_runtime: runtimes[2].handle().clone(),

@@ -1,41 +1,87 @@
 //! The download of benchmarks, and their upload by a curator.
 
+use std::io::{self, SeekFrom};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt};
+use tokio::sync::OnceCell;
 use tokio_util::io::ReaderStream;
-use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, paths};
+use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, Manifest, paths};
 use zkpot_files::ChecksumStream;
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
     SignatureScheme,
 };
 
+use super::downloads::{FRAME_LENGTH, Part};
 use super::request::{PathParameters, QueryParameters};
-use super::response::{ApiResult, Failure};
+use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
 use super::upload::{receive_upload, refuse_write};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
 use crate::benchmarks::ImportError;
 
-const DOWNLOAD_CHUNK_LENGTH: usize = 32 << 10;
+/// Each has about 1 KB.
+const CACHED_MANIFEST_COUNT: usize = 256;
 /// An estimate of the time to read, hash, encrypt and send.
 const DOWNLOAD_NANOSECONDS_PER_BYTE: u64 = 2;
 /// The curator may have seen the cut-off round on a validator that reported it a moment earlier.
 const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns a benchmark file.
+/// The manifests of the benchmarks that were last asked for. The most recent one is last.
+#[derive(Default)]
+pub(super) struct ManifestCache(Mutex<Vec<(BenchmarkDigest, Arc<OnceCell<Manifest>>)>>);
+
+impl ManifestCache {
+    fn get_entry(&self, digest: BenchmarkDigest) -> Arc<OnceCell<Manifest>> {
+        let mut entries = self.0.lock();
+        let cached = entries.extract_if(.., |entry| entry.0 == digest).next();
+        let entry = cached.map(|(_, entry)| entry).unwrap_or_default();
+        if entries.len() == CACHED_MANIFEST_COUNT {
+            entries.remove(0);
+        }
+        entries.push((digest, Arc::clone(&entry)));
+        entry
+    }
+}
+
+impl Api {
+    /// Returns the file of a stored benchmark, and its length.
+    async fn open_benchmark(&self, digest: BenchmarkDigest) -> ApiResult<(File, u64)> {
+        self.get_reported_round()?;
+        let path = self.benchmarks.find_path(digest).ok_or_else(|| {
+            let message = format!("this validator does not hold benchmark {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        let open = async {
+            let file = File::open(path).await?;
+            let length = file.metadata().await?.len();
+            // An empty file has no frame that could fail the checksum.
+            let result = ChecksumStream::new(length).add_bytes(&[]);
+            result.inspect_err(|error| report_damage(self, digest, error))?;
+            Ok((file, length))
+        };
+        self.check_read(open.await.map_err(StorageError::Io))
+    }
+}
+
+/// Returns a benchmark file, or the bytes of it that a `Range` header selects.
 #[utoipa::path(
     get,
     path = paths::BENCHMARK,
     params(("digest" = BenchmarkDigest, Path)),
     responses(
         (status = 200, content_type = "application/octet-stream"),
+        (status = 206, content_type = "application/octet-stream"),
         (status = "default", body = ApiError)
     )
 )]
@@ -43,39 +89,72 @@ pub(super) async fn get_benchmark(
     State(api): ApiState,
     client: Client,
     PathParameters(digest): PathParameters<BenchmarkDigest>,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
-    api.get_reported_round()?;
-    let path = api.benchmarks.find_path(digest).ok_or_else(|| {
-        let message = format!("this validator does not hold benchmark {digest}");
-        Failure::new(ErrorCode::BenchmarkUnavailable, message)
-    })?;
-    let open = async {
-        let file = tokio::fs::File::open(path).await?;
-        Ok((file.metadata().await?.len(), file))
+    let (mut file, file_length) = api.open_benchmark(digest).await?;
+    let part = match Part::from_headers(&headers, file_length) {
+        Ok(part) => part,
+        Err(error) => return Ok(error.into_response()),
     };
-    let (length, file) = api.check_read(open.await.map_err(StorageError::Io))?;
-    let mut checksum = ChecksumStream::new(length);
-    // An empty file has no chunk.
-    let result = checksum.add_bytes(&[]).inspect_err(|error| report_damage(&api, digest, error));
-    api.check_read(result.map_err(StorageError::Io))?;
+    let length = part.range.end - part.range.start;
+    api.check_read(file.seek(SeekFrom::Start(part.range.start)).await.map_err(StorageError::Io))?;
     client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
-    // The file and the stream each buffer one chunk.
-    let lease = api.response_bytes.acquire_lease(&client.holder, 2 * DOWNLOAD_CHUNK_LENGTH);
-    let chunks = ReaderStream::with_capacity(file, DOWNLOAD_CHUNK_LENGTH);
-    // The error replaces the last chunk, so no client receives a whole damaged file.
-    let chunks = futures::StreamExt::map(chunks, move |chunk| {
+    // The file and the stream each buffer one frame.
+    let lease = api.response_bytes.acquire_lease(&client.holder, 2 * FRAME_LENGTH);
+    let mut checksum = (length == file_length).then(|| ChecksumStream::new(length));
+    let pacer = api.download_pacer.clone();
+    // The error replaces the last frame, so no client receives a whole damaged file.
+    let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
         let _ = &lease;
-        let result = chunk.and_then(|chunk| checksum.add_bytes(&chunk).map(|()| chunk));
+        let result = frame.and_then(|frame| {
+            checksum.as_mut().map_or(Ok(()), |checksum| checksum.add_bytes(&frame)).map(|()| frame)
+        });
         result.inspect_err(|error| report_damage(&api, digest, error))
     });
-    let headers = [
-        (header::CONTENT_TYPE, BORSH_MEDIA_TYPE.to_owned()),
-        (header::CONTENT_LENGTH, length.to_string()),
-    ];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    let response = ([(header::CONTENT_TYPE, BORSH_MEDIA_TYPE)], Body::from_stream(frames));
+    Ok(pacer.pace_response(&client.quota, &part, response.into_response()))
 }
 
-fn report_damage(api: &Api, digest: BenchmarkDigest, error: &std::io::Error) {
+/// Returns the length of a benchmark file, and the hashes of its chunks.
+#[utoipa::path(
+    get,
+    path = paths::BENCHMARK_MANIFEST,
+    params(("digest" = BenchmarkDigest, Path)),
+    responses((status = 200, body = Manifest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_benchmark_manifest(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<BenchmarkDigest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let compute = async || {
+        let (file, length) = api.open_benchmark(digest).await?;
+        let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
+        api.run_read(&client, move |api| {
+            let result = Manifest::from_reader(file, length);
+            let result = result.inspect_err(|error| report_damage(api, digest, error));
+            api.check_read(result.map_err(StorageError::Io))
+        })
+        .await
+    };
+    // Requests for unknown digests must not evict an entry.
+    let is_stored = api.benchmarks.contains_benchmark(digest);
+    let entry = if is_stored { api.manifest_cache.get_entry(digest) } else { Arc::default() };
+    Ok(responder.build_response(entry.get_or_try_init(compute).await?))
+}
+
+/// A file whose last read fails if its checksum does not match.
+struct CheckedFile(std::fs::File, ChecksumStream);
+
+impl io::Read for CheckedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.1.add_bytes(&buffer[..length]).map(|()| length)
+    }
+}
+
+fn report_damage(api: &Api, digest: BenchmarkDigest, error: &io::Error) {
     tracing::error!(%digest, %error, "cannot read a stored benchmark");
     api.metrics.storage_read_errors.inc();
     api.benchmarks.refetch_benchmark(digest);

@@ -4,22 +4,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Extension, FromRequestParts, State};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
-    ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, ErrorCode,
-    FormerMember, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH,
-    TransactionQuery, WaitQuery, paths, prove_applied_change,
+    AdjacentEntries, ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
+    ErrorCode, FormerMember, MAX_PAGE_LENGTH, MAX_WAIT_MS, Manifest, PageQuery,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths, prove_applied_change,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
     Settings, Transaction, TransactionId,
 };
 
+use super::downloads::Part;
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::server::Client;
@@ -34,6 +36,7 @@ struct CachedRecord {
     tree: std::sync::OnceLock<zkpot_ledger::MerkleTree>,
     /// Indexed by [`Encoding`].
     encodings: [std::sync::OnceLock<Bytes>; 2],
+    manifest: std::sync::OnceLock<Manifest>,
 }
 
 impl CachedRecord {
@@ -52,6 +55,7 @@ impl Api {
                 final_record,
                 tree: Default::default(),
                 encodings: Default::default(),
+                manifest: Default::default(),
             }))
         };
         let mut cache = self.record_cache.0.lock();
@@ -172,7 +176,8 @@ pub(super) async fn list_headers(
     .await
 }
 
-/// Returns a round's record with its finality certificate.
+/// Returns a round's record with its finality certificate, or the bytes of that response that a
+/// `Range` header selects.
 #[utoipa::path(
     get,
     path = paths::RECORD,
@@ -185,6 +190,7 @@ pub(super) async fn get_record(
     former_member: Option<Extension<FormerMember>>,
     ReportedRound(round): ReportedRound,
     responder: Responder,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
     if let Some(Extension(FormerMember { last_round, .. })) = former_member
         && round > last_round
@@ -192,15 +198,43 @@ pub(super) async fn get_record(
         let message = format!("the bank's membership ended with round {last_round}");
         return Err(Failure::new(ErrorCode::Unauthorized, message));
     }
+    let quota = Arc::clone(&client.quota);
     api.run_read(&client, move |api| {
-        let (record, is_cached) = api.load_record(round)?;
-        if !is_cached {
-            return Ok(responder.build_response(&record.final_record));
-        }
-        let encoding = responder.encoding;
+        let ((record, is_cached), encoding) = (api.load_record(round)?, responder.encoding);
         let encode = || encoding.encode_value(&record.final_record).into();
         let bytes = record.encodings[encoding as usize].get_or_init(encode);
-        Ok(responder.wrap_shared_bytes(bytes.clone()))
+        let response = Part::from_headers(&headers, bytes.len() as u64).map(|part| {
+            let bytes = bytes.slice(part.range.start as usize..part.range.end as usize);
+            let response = match is_cached {
+                true => responder.wrap_shared_bytes(bytes),
+                false => responder.wrap_bytes(encoding, bytes.to_vec()),
+            };
+            api.download_pacer.pace_response(&quota, &part, response)
+        });
+        Ok(response.into_response())
+    })
+    .await
+}
+
+/// Returns the length and the chunks' hashes of a record's Borsh encoding, without its certificate.
+#[utoipa::path(
+    get,
+    path = paths::RECORD_MANIFEST,
+    params(RoundPath, WaitQuery),
+    responses((status = 200, body = Manifest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_record_manifest(
+    State(api): ApiState,
+    client: Client,
+    ReportedRound(round): ReportedRound,
+    responder: Responder,
+) -> ApiResult<Response> {
+    api.run_read(&client, move |api| {
+        let (record, _) = api.load_record(round)?;
+        Ok(responder.build_response(record.manifest.get_or_init(|| {
+            let bytes = Encoding::Borsh.encode_value(&record.final_record.record);
+            Manifest::from_reader(&bytes[..], bytes.len() as u64).expect("a record is under 4 GiB")
+        })))
     })
     .await
 }
@@ -237,6 +271,36 @@ pub(super) async fn get_inclusion_proof(
 ) -> ApiResult<Response> {
     let proof = api.run_read(&client, move |api| api.prove_inclusion(round, id)).await?;
     Ok(responder.build_response(&proof.ok_or_else(|| refuse_transaction(round, id))?))
+}
+
+/// Returns the entries on both sides of a transaction id, which prove that a record lacks it.
+#[utoipa::path(
+    get,
+    path = paths::ADJACENT_ENTRIES,
+    params(RoundPath, TransactionPath, WaitQuery),
+    responses((status = 200, body = AdjacentEntries), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_adjacent_entries(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(TransactionPath { id }): PathParameters<TransactionPath>,
+    ReportedRound(round): ReportedRound,
+    responder: Responder,
+) -> ApiResult<Response> {
+    api.run_read(&client, move |api| {
+        let (record, _) = api.load_record(round)?;
+        let entries = &record.final_record.record.entries;
+        let prove_entry = |index: usize| {
+            let id = entries.get(index)?.header.compute_id();
+            record.final_record.prove_inclusion_with(id, &record.tree)
+        };
+        let lower_count = entries.partition_point(|entry| entry.header.compute_id() < id);
+        Ok(responder.build_response(&AdjacentEntries {
+            previous: lower_count.checked_sub(1).and_then(prove_entry),
+            next: prove_entry(entries.partition_point(|entry| entry.header.compute_id() <= id)),
+        }))
+    })
+    .await
 }
 
 /// Returns a recorded transaction, with its sender's signature and its proof, in Borsh.

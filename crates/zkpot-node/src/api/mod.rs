@@ -3,6 +3,7 @@
 mod acceptor;
 mod admission;
 mod benchmarks;
+mod downloads;
 mod former_members;
 mod handshake_queue;
 mod ledger;
@@ -15,6 +16,7 @@ mod server;
 mod short_reads;
 mod upload;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -33,6 +35,8 @@ use zkpot_consensus::Checker;
 use zkpot_ledger::{Configuration, PublicKey};
 use zkpot_tls::Identity;
 
+use self::benchmarks::ManifestCache;
+use self::downloads::DownloadPacer;
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
 use self::quota::MemberQuotas;
@@ -61,6 +65,7 @@ const MAX_BACKGROUND_READ_COUNT: usize = 1;
 /// What the API is built from.
 pub(crate) struct ApiSettings {
     pub access: ApiAccess,
+    pub uplink_mbit_s: NonZeroU32,
     pub identity: Identity,
     pub file_descriptor_limit: usize,
     /// Serves the connections that exceed their quota, at a low priority.
@@ -94,6 +99,8 @@ struct Api {
     background_read_slots: Arc<Semaphore>,
     member_quotas: MemberQuotas,
     record_cache: RecordCache,
+    manifest_cache: ManifestCache,
+    download_pacer: DownloadPacer,
     former_members: FormerMemberCache,
 }
 
@@ -110,6 +117,7 @@ struct ApiDocument;
 /// Serves clients until the task is dropped.
 pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
     let api = Arc::new(Api {
+        download_pacer: DownloadPacer::new(settings.uplink_mbit_s),
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
         connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
@@ -122,6 +130,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: MemberQuotas::default(),
         record_cache: RecordCache::default(),
+        manifest_cache: ManifestCache::default(),
         former_members: FormerMemberCache::default(),
     });
     acceptor::accept_clients(Arc::clone(&api), build_router(&api), listener).await;
@@ -131,6 +140,9 @@ fn build_router(api: &Arc<Api>) -> Router {
     let member_routes = OpenApiRouter::new()
         .routes(routes!(operations::get_status))
         .routes(routes!(ledger::get_inclusion_proof))
+        .routes(routes!(ledger::get_adjacent_entries))
+        .routes(routes!(ledger::get_record_manifest))
+        .routes(routes!(benchmarks::get_benchmark_manifest))
         .routes(routes!(ledger::get_transaction))
         .routes(routes!(ledger::list_transactions))
         .routes(routes!(ledger::get_balances))

@@ -49,6 +49,8 @@ pub(crate) struct Quota {
     requests: Mutex<TokenBucket>,
     last_invalid_signature: Mutex<Option<Instant>>,
     queue_slots: Arc<Semaphore>,
+    /// The start of the last turn that a download of this client has reserved.
+    pub(super) download_turn_time: tokio::sync::Mutex<tokio::time::Instant>,
 }
 
 impl Default for Quota {
@@ -60,6 +62,7 @@ impl Default for Quota {
             requests: Mutex::default(),
             last_invalid_signature: Mutex::default(),
             queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
+            download_turn_time: tokio::time::Instant::now().into(),
         }
     }
 }

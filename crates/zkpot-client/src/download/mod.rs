@@ -1,0 +1,138 @@
+//! Downloads that all banks start at about the same time: a benchmark, and the newest record.
+//!
+//! The ledger commits only to a whole file. So f + 1 validators must agree on its [`Manifest`], and
+//! then any validator can supply any chunk. See `journal/downloads.md`.
+
+mod scheduler;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
+use zkpot_api::Manifest;
+use zkpot_files::FileFormat;
+use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Round, Verified};
+use zkpot_model::Benchmark;
+
+use self::scheduler::Scheduler;
+use crate::reads::check_answer;
+use crate::{Client, Endpoint, ReadError, RequestError};
+
+/// The silence after which another validator is probed for the download of a whole benchmark.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Concurrent downloads share the client's link, so each further one waits twice as long.
+const SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(4);
+
+/// Bytes that are equal on all correct validators.
+#[derive(Clone, Copy, Debug, strum::Display)]
+pub(crate) enum Resource {
+    #[strum(to_string = "benchmark {digest}")]
+    Benchmark { digest: BenchmarkDigest },
+    /// The Borsh encoding of a record, without its certificate.
+    #[strum(to_string = "round {round}")]
+    Record { round: Round },
+}
+
+impl Client {
+    /// Returns the benchmark with the given digest.
+    pub async fn fetch_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
+        let file = self.download_resource(Resource::Benchmark { digest }).await?;
+        // Decoding takes seconds for the largest file, and must not delay a submission.
+        let decoding = tokio::task::spawn_blocking(move || Benchmark::decode_file(&file?).ok());
+        match decoding.await {
+            Ok(Some(benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
+            _ => Box::pin(self.fetch_whole_benchmark(digest)).await,
+        }
+    }
+
+    /// Returns the record of `final_header`, or `None` if no manifest leads to it.
+    pub(crate) async fn download_record(
+        &self,
+        FinalHeader { header, certificate }: FinalHeader,
+    ) -> Result<Option<Verified<FinalRecord>>, ReadError> {
+        let bytes = self.download_resource(Resource::Record { round: header.round }).await?;
+        Ok(bytes.and_then(|bytes| {
+            let record = borsh::from_slice(&bytes).ok()?;
+            self.get_chain().verify_record(FinalRecord { record, certificate }).ok()
+        }))
+    }
+
+    /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, hold
+    /// `resource`, or run a release after 0.2. One validator may still supply all of it.
+    async fn download_resource(&self, resource: Resource) -> Result<Option<Vec<u8>>, ReadError> {
+        let fetch =
+            |endpoint: Arc<Endpoint>| async move { endpoint.fetch_manifest(resource).await };
+        let Ok(manifest) = self.query_agreement(resource.to_string(), fetch).await else {
+            return Ok(None);
+        };
+        // An order by response time would leave the links of the most distant validators unused.
+        let mut endpoints = self.get_endpoints();
+        endpoints.shuffle(&mut rand::rng());
+        let fetch_range = |index: usize, range| endpoints[index].fetch_range(resource, range);
+        let result = download_chunks(&manifest, endpoints.len(), fetch_range).await;
+        result.map(Some).map_err(|(index, cause)| {
+            let validator = endpoints[index].get_validator().name.clone();
+            ReadError::Failed { resource: resource.to_string(), validator, cause }
+        })
+    }
+
+    async fn fetch_whole_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
+        let download_permits = &Semaphore::new(1);
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            // A silent validator is passed over here, and holds no permit.
+            endpoint.fetch_gateway_status().await?;
+            let _permit = download_permits.acquire().await.expect("the semaphore stays open");
+            let benchmark = endpoint.fetch_benchmark(digest).await?;
+            check_answer(benchmark.get_digest() == digest.0, "another benchmark")?;
+            Ok(benchmark)
+        };
+        let query = self.query_any(format!("benchmark {digest}"), PROBE_HEDGE_DELAY, fetch);
+        let (mut query, mut delay) = (std::pin::pin!(query), SECOND_DOWNLOAD_DELAY);
+        loop {
+            if let Ok(result) = timeout(delay, &mut query).await {
+                return result;
+            }
+            download_permits.add_permits(1);
+            delay *= 2;
+        }
+    }
+}
+
+/// Returns the file of `manifest`, or the index of the last source that failed, with the cause.
+/// `fetch_range` takes a source's index and a range of bytes.
+async fn download_chunks<F: Future<Output = Result<Vec<u8>, RequestError>>>(
+    manifest: &Manifest,
+    source_count: usize,
+    fetch_range: impl Fn(usize, Range<usize>) -> F,
+) -> Result<Vec<u8>, (usize, RequestError)> {
+    let (mut scheduler, mut responses) =
+        (Scheduler::new(manifest, source_count, Instant::now()), FuturesUnordered::new());
+    while !scheduler.is_complete() {
+        let (start_time, now) = (scheduler.get_next_start_time(), Instant::now());
+        if start_time.is_some_and(|time| time <= now) {
+            let (source_index, range, cancellation) = scheduler.start_request(now);
+            let response = fetch_range(source_index, range);
+            responses.push(
+                cancellation
+                    .run_until_cancelled_owned(async move { (source_index, response.await) }),
+            );
+            continue;
+        }
+        tokio::select! {
+            Some(response) = responses.next() => {
+                let Some((source_index, result)) = response else { continue };
+                let result = scheduler.finish_request(source_index, result, Instant::now());
+                result.map_err(|cause| (source_index, cause))?;
+            }
+            () = sleep_until(start_time.unwrap_or(now)), if start_time.is_some() => {}
+        }
+    }
+    Ok(scheduler.into_file())
+}

@@ -1,0 +1,165 @@
+//! Decides which source is asked for which chunks, and when. It does no I/O.
+//!
+//! A client cannot tell a faulty source from a busy one. So it never abandons a slow request, and
+//! asks another source for *other* chunks. Only the last missing chunks are requested twice.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use zkpot_api::Manifest;
+
+use crate::RequestError;
+
+/// A request is slow once it has taken this long, plus one chunk's time at [`MIN_BYTES_PER_SECOND`].
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const MIN_BYTES_PER_SECOND: f64 = 250e3;
+/// A source that is never slow thus supplies any file within 32 times this long.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The most that a slow answer can postpone the second request for a chunk.
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
+/// Longer requests save round trips, but waste more bytes on a source that sends wrong ones.
+const MAX_CHUNKS_PER_REQUEST: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A download continues after an outage of all sources that is shorter than this.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A source without a request.
+struct IdleSource {
+    index: usize,
+    /// The number of chunks to ask it for.
+    chunk_count: usize,
+    ready_time: Instant,
+}
+
+/// Dropping it cancels the request.
+struct Request {
+    source_index: usize,
+    chunk_indexes: Range<usize>,
+    start_time: Instant,
+    _cancellation: DropGuard,
+}
+
+pub(super) struct Scheduler<'a> {
+    manifest: &'a Manifest,
+    hedge_delay: Duration,
+    /// The verified chunks.
+    chunks: Vec<Option<Bytes>>,
+    /// Those that have supplied a chunk are first, so that a download meets few faulty sources.
+    idle_sources: VecDeque<IdleSource>,
+    /// In the order of their start.
+    requests: Vec<Request>,
+    /// The start and the end of the last successful request.
+    last_success: Range<Instant>,
+}
+
+impl<'a> Scheduler<'a> {
+    pub fn new(manifest: &'a Manifest, source_count: usize, now: Instant) -> Self {
+        let chunk_seconds = manifest.get_chunk_length() as f64 / MIN_BYTES_PER_SECOND;
+        let create_source = |index| IdleSource { index, chunk_count: 1, ready_time: now };
+        Self {
+            manifest,
+            hedge_delay: MAX_HEDGE_DELAY
+                .min(MIN_HEDGE_DELAY + Duration::from_secs_f64(chunk_seconds)),
+            chunks: vec![None; manifest.get_chunk_count()],
+            idle_sources: (0..source_count).map(create_source).collect(),
+            requests: Vec::new(),
+            last_success: now..now,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.chunks.iter().all(Option::is_some)
+    }
+
+    pub fn into_file(self) -> Vec<u8> {
+        let mut file = Vec::with_capacity(self.manifest.length as usize);
+        self.chunks.into_iter().flatten().for_each(|chunk| file.extend_from_slice(&chunk));
+        file
+    }
+
+    /// Returns when to start a request, or `None` if no source is idle. The delay grows with the
+    /// number of requests, which keeps that number small when every source is busy.
+    pub fn get_next_start_time(&self) -> Option<Instant> {
+        let ready_time = self.idle_sources.front()?.ready_time;
+        let Some(newest) = self.requests.last() else { return Some(ready_time) };
+        let mut delay = self.hedge_delay * self.requests.len() as u32;
+        if !(0..self.chunks.len()).any(|index| self.is_unrequested(index)) {
+            let last_duration = self.last_success.end - self.last_success.start;
+            delay = delay.max(MAX_DUPLICATE_DELAY.min(2 * last_duration));
+        }
+        Some(ready_time.max(newest.start_time + delay))
+    }
+
+    /// Returns the index of a source, the bytes to ask it for, and the token that cancels the request.
+    /// The download must be incomplete, and have a next start time.
+    pub fn start_request(&mut self, now: Instant) -> (usize, Range<usize>, CancellationToken) {
+        let source = self.idle_sources.pop_front().expect("there is a next start time");
+        let missing_indexes = (0..self.chunks.len()).filter(|&index| self.chunks[index].is_none());
+        let first_index = missing_indexes.min_by_key(|&index| self.count_requests(index));
+        let first_index = first_index.expect("the download is incomplete");
+        let following = (first_index + 1..).take_while(|&index| self.is_unrequested(index));
+        let chunk_indexes =
+            first_index..first_index + source.chunk_count.min(1 + following.count());
+        let cancellation = CancellationToken::new();
+        self.requests.push(Request {
+            source_index: source.index,
+            chunk_indexes: chunk_indexes.clone(),
+            start_time: now,
+            _cancellation: cancellation.clone().drop_guard(),
+        });
+        (source.index, self.manifest.get_byte_range(chunk_indexes), cancellation)
+    }
+
+    /// Records the `result` of the request to the source at `index`. An error ends the download.
+    pub fn finish_request(
+        &mut self,
+        index: usize,
+        result: Result<Vec<u8>, RequestError>,
+        now: Instant,
+    ) -> Result<(), RequestError> {
+        let Some(request) = self.requests.extract_if(.., |r| r.source_index == index).next() else {
+            return Ok(());
+        };
+        let result = result.and_then(|bytes| self.store_chunks(&request, bytes.into()));
+        let chunks = &self.chunks;
+        self.requests.retain(|other| chunks[other.chunk_indexes.clone()].contains(&None));
+        let Err(cause) = result else {
+            let chunk_duration = (now - request.start_time) / request.chunk_indexes.len() as u32;
+            let chunk_count = (self.hedge_delay / 3).div_duration_f64(chunk_duration) as usize;
+            let chunk_count = chunk_count.clamp(1, MAX_CHUNKS_PER_REQUEST);
+            self.idle_sources.push_front(IdleSource { index, chunk_count, ready_time: now });
+            self.last_success = request.start_time..now;
+            return Ok(());
+        };
+        if !matches!(cause, RequestError::InvalidAnswer(_)) {
+            let ready_time = now + RETRY_DELAY;
+            self.idle_sources.push_back(IdleSource { index, chunk_count: 1, ready_time });
+        }
+        let has_source = !(self.idle_sources.is_empty() && self.requests.is_empty());
+        (has_source && now < self.last_success.end + PROGRESS_TIMEOUT).then_some(()).ok_or(cause)
+    }
+
+    fn count_requests(&self, chunk_index: usize) -> usize {
+        self.requests.iter().filter(|request| request.chunk_indexes.contains(&chunk_index)).count()
+    }
+
+    fn is_unrequested(&self, chunk_index: usize) -> bool {
+        self.chunks.get(chunk_index) == Some(&None) && self.count_requests(chunk_index) == 0
+    }
+
+    fn store_chunks(&mut self, request: &Request, mut bytes: Bytes) -> Result<(), RequestError> {
+        for index in request.chunk_indexes.clone() {
+            let chunk = bytes.split_to(self.manifest.get_chunk_length().min(bytes.len()));
+            if !self.manifest.is_valid_chunk(index, &chunk) {
+                let cause = format!("chunk {index} does not have the manifest's hash");
+                return Err(RequestError::InvalidAnswer(cause));
+            }
+            self.chunks[index] = Some(chunk);
+        }
+        Ok(())
+    }
+}

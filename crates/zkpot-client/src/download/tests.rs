@@ -1,0 +1,114 @@
+//! Bursts of downloads from simulated validators, in virtual time.
+
+use std::cell::Cell;
+use std::future::pending;
+
+use futures::future::join_all;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::time::sleep;
+
+use super::*;
+
+const VALIDATOR_COUNT: usize = 31;
+const FAULTY_COUNT: usize = 10;
+const CLIENT_COUNT: usize = 62;
+const FRAME_LENGTH: usize = 4 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Stall,
+    /// It waits this many milliseconds before each frame.
+    Trickle(u64),
+    /// It corrupts what follows this offset.
+    Corrupt(usize),
+    Disconnect,
+}
+
+fn create_file() -> (Vec<u8>, Manifest) {
+    let file = Vec::from_iter((0..1_000_000_u32).map(|offset| (offset % 251) as u8));
+    let manifest = Manifest::from_reader(&file[..], file.len() as u64).unwrap();
+    (file, manifest)
+}
+
+/// Returns the traffic over the payload, and the seconds until the last client has the file. All links
+/// together could carry the payload in `ideal_seconds`.
+async fn run_burst(fault: Option<Fault>, ideal_seconds: f64) -> (f64, f64) {
+    let ((file, manifest), start_time) = (&create_file(), Instant::now());
+    let payload_length = (file.len() * CLIENT_COUNT) as f64;
+    let seconds_per_byte = ideal_seconds * VALIDATOR_COUNT as f64 / payload_length;
+    let (idle_times, sent_length) = (&vec![Cell::new(start_time); VALIDATOR_COUNT], &Cell::new(0));
+    let send_range = |validator: usize, range: Range<usize>| async move {
+        let fault = fault.filter(|_| validator < FAULTY_COUNT);
+        for frame in file[range.clone()].chunks(FRAME_LENGTH) {
+            let duration = Duration::from_secs_f64(frame.len() as f64 * seconds_per_byte);
+            idle_times[validator].update(|time| time.max(Instant::now()) + duration);
+            sent_length.update(|length| length + frame.len());
+            sleep_until(idle_times[validator].get()).await;
+            match fault {
+                Some(Fault::Stall) => pending().await,
+                Some(Fault::Trickle(delay_ms)) => sleep(Duration::from_millis(delay_ms)).await,
+                Some(Fault::Disconnect) => return Err(RequestError::Unanswered("reset".into())),
+                _ => {}
+            }
+        }
+        let is_corrupt = matches!(fault, Some(Fault::Corrupt(offset)) if range.end > offset);
+        let mut bytes = file[range].to_vec();
+        bytes[0] ^= u8::from(is_corrupt);
+        Ok(bytes)
+    };
+    let download = |seed| async move {
+        let mut order = Vec::from_iter(0..VALIDATOR_COUNT);
+        order.shuffle(&mut StdRng::seed_from_u64(seed));
+        let fetch_range = |index: usize, range| send_range(order[index], range);
+        assert!(download_chunks(manifest, VALIDATOR_COUNT, fetch_range).await.unwrap() == *file);
+    };
+    join_all((0..CLIENT_COUNT as u64).map(download)).await;
+    (sent_length.get() as f64 / payload_length, start_time.elapsed().as_secs_f64())
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_faulty_validators_add_at_most_a_fifth_to_the_traffic_of_a_burst() {
+    use Fault::*;
+    let faults = [Stall, Trickle(70), Trickle(2_000), Corrupt(0), Corrupt(500_000), Disconnect];
+    for fault in faults.map(Some).into_iter().chain([None]) {
+        // On links of 1 Gbit/s, 12,000 banks need 9.4 s for 50,000 rows and 94 s for 500,000.
+        for ideal_seconds in [0.5, 9.4, 94.0] {
+            let (traffic, seconds) = run_burst(fault, ideal_seconds).await;
+            let result = format!("{fault:?}, {ideal_seconds} s: {traffic:.3}x in {seconds:.1} s");
+            println!("{result}");
+            assert!(traffic <= 1.2 && seconds <= 2.0 * ideal_seconds + 30.0, "{result}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumes_after_an_outage_of_all_validators_unless_it_is_too_long() {
+    let (file, manifest) = &create_file();
+    for (outage_seconds, is_completed) in [(170, true), (190, false)] {
+        let (start_time, sent_length) = (Instant::now(), &Cell::new(0));
+        let fetch_range = |_, range: Range<usize>| async move {
+            sleep(Duration::from_millis(300)).await;
+            if (3..3 + outage_seconds).contains(&start_time.elapsed().as_secs()) {
+                return Err(RequestError::NotSent("connection refused".into()));
+            }
+            sent_length.update(|length| length + range.len());
+            Ok(file[range].to_vec())
+        };
+        let result = download_chunks(manifest, 4, fetch_range).await;
+        assert_eq!(result.is_ok_and(|actual| actual == *file), is_completed);
+        assert_eq!(sent_length.get() == file.len(), is_completed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fails_once_every_validator_has_sent_wrong_bytes() {
+    let (request_count, (file, manifest)) = (&Cell::new(0), &create_file());
+    let fetch_range = |_, range: Range<usize>| async move {
+        request_count.update(|count| count + 1);
+        Ok(file[range.start..range.end - 1].to_vec())
+    };
+    let result = download_chunks(manifest, 4, fetch_range).await;
+    assert!(matches!(result, Err((3, RequestError::InvalidAnswer(_)))));
+    assert_eq!(request_count.get(), 4);
+}

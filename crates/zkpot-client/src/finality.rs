@@ -1,0 +1,120 @@
+//! Waits for a round to become final. Every bank does so at the same time, so a wait reads one header
+//! or one entry, from one validator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until};
+use zkpot_api::ErrorCode;
+use zkpot_ledger::{
+    ChainError, FinalHeader, Header, InclusionProof, Round, Verified, get_fault_limit,
+    get_quorum_size,
+};
+
+use crate::query::receive_until;
+use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector, get_time_ms};
+
+/// How long a validator holds a poll, and so how long a faulty one can hide the result.
+const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
+/// The same long before the deadline, and while the ledger is stalled.
+const MAX_POLL_DURATION: Duration = Duration::from_secs(5);
+/// After the deadline, a poll lasts this fraction of the time since then.
+const POLL_BACKOFF_DIVISOR: u64 = 30;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+impl Client {
+    /// Waits, without a timeout, until `round` is final, and returns its header.
+    pub async fn wait_for_round(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
+        let poll = |endpoint: Arc<Endpoint>, wait| async move {
+            self.fetch_header_from(&endpoint, RoundSelector::Number(round), wait).await
+        };
+        loop {
+            if let Some(header) = self.links.find_recent_header(round) {
+                return Ok(header);
+            }
+            match self.link_polled_header(self.poll_validators(round, poll).await?).await {
+                Ok(Some(header)) => return Ok(header),
+                Ok(None) | Err(ReadError::Absent { .. } | ReadError::Failed { .. }) => {
+                    sleep(RETRY_DELAY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Waits, without a timeout, until the round of `header` is final, and returns its entry, or
+    /// `None` if the record has none.
+    pub async fn wait_for_result(
+        &self,
+        header: &Header,
+    ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
+        let (round, id) = (header.round, header.compute_id());
+        let poll = |endpoint: Arc<Endpoint>, wait| async move {
+            match self.fetch_inclusion_proof_from(&endpoint, round, id, wait).await {
+                // This shows only that the round is final.
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    let round = RoundSelector::Number(round);
+                    self.fetch_header_from(&endpoint, round, Duration::ZERO).await.map(|_| None)
+                }
+                result => result.map(Some),
+            }
+        };
+        if let Some(proof) = self.poll_validators(round, poll).await?
+            && let Ok(Some(_)) = self.link_polled_header(proof.to_verified_header()).await
+        {
+            return Ok(Some(proof));
+        }
+        Box::pin(self.wait_for_round(round)).await?;
+        Box::pin(self.fetch_inclusion_proof(round, id)).await
+    }
+
+    /// Returns the first successful answer to `poll`, which takes the time that a validator may wait
+    /// for `round`. The next validator is asked as soon as that time has passed or a poll has failed.
+    async fn poll_validators<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        round: Round,
+        poll: impl Fn(Arc<Endpoint>, Duration) -> F,
+    ) -> Result<T, ReadError> {
+        let (mut polls, mut poll_count) = (FuturesUnordered::new(), 0_u64);
+        loop {
+            let committee = self.get_chain().get_committee(round)?;
+            committee.get_configuration().check_rules_supported().map_err(ChainError::from)?;
+            let deadline_ms = committee.get_configuration().timing.get_deadline_ms(round);
+            let (endpoints, start_time) = (self.order_endpoints(), Instant::now());
+            let mut denial_count = 0;
+            for endpoint in &endpoints[..get_quorum_size(endpoints.len())] {
+                let wait = choose_poll_duration(deadline_ms);
+                let end_time = Instant::now() + wait;
+                poll_count += 1;
+                polls
+                    .push(poll(Arc::clone(endpoint), wait).map(move |result| (poll_count, result)));
+                while let Some((number, result)) = receive_until(&mut polls, Some(end_time)).await {
+                    let cause = match result {
+                        Ok(answer) => return Ok(answer),
+                        Err(_) if number < poll_count => continue,
+                        Err(cause) => cause,
+                    };
+                    denial_count += usize::from(cause.get_code() == Some(ErrorCode::Unauthorized));
+                    if denial_count > get_fault_limit(endpoints.len()) {
+                        return Err(ReadError::Denied(cause));
+                    }
+                    break;
+                }
+            }
+            sleep_until(start_time + RETRY_DELAY).await;
+            if !self.links.is_synchronized_since(self.get_open_round()) {
+                // The validators may have been replaced. An outage only prolongs the wait.
+                let _ = self.synchronize().await;
+            }
+        }
+    }
+}
+
+fn choose_poll_duration(deadline_ms: u64) -> Duration {
+    let now_ms = get_time_ms();
+    let backoff_ms = now_ms.saturating_sub(deadline_ms) / POLL_BACKOFF_DIVISOR;
+    Duration::from_millis(deadline_ms.saturating_sub(now_ms) + backoff_ms)
+        .clamp(MIN_POLL_DURATION, MAX_POLL_DURATION)
+}
