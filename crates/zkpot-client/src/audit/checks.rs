@@ -12,14 +12,15 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, Verifier};
 
-use super::AuditErrorKind;
 use super::source::{RoundData, needs_transaction};
+use super::{AuditErrorKind, UnverifiedRegistration};
 use crate::SubmissionError;
 
 /// A round whose record is confirmed, and whose transactions are not yet.
 pub(super) struct ReplayedRound {
     pub context: Arc<RoundContext>,
     pub record: Record,
+    pub unverified_registrations: Vec<UnverifiedRegistration>,
     transactions: Vec<Transaction>,
 }
 
@@ -40,7 +41,7 @@ pub(super) fn replay_round(
     let record = context.get_committee().verify_record(final_record)?.into_inner().record;
     *state = state.apply_record(&record)?;
     let headers = record.entries.iter().map(|entry| &entry.header);
-    let (signed_headers, other_headers): (Vec<_>, Vec<_>) =
+    let (mut signed_headers, other_headers): (Vec<_>, Vec<_>) =
         headers.partition(|header| needs_transaction(header, is_in_range));
     for header in other_headers {
         if let Body::Change(change) = &header.body {
@@ -49,14 +50,25 @@ pub(super) fn replay_round(
                 .map_err(|cause| describe_failure(header.compute_id(), HeaderError::from(cause)))?;
         }
     }
+    let mut unverified_registrations = Vec::new();
     if transactions.is_none() && !signed_headers.is_empty() {
-        return Err(AuditErrorKind::MissingTransactions);
+        // Release 0.1 wrote such files only before the range, and knows only rules version 1.
+        if is_in_range || context.get_configuration().rules_version > 1 {
+            return Err(AuditErrorKind::MissingTransactions);
+        }
+        unverified_registrations.extend(signed_headers.drain(..).map(|header| {
+            UnverifiedRegistration {
+                round: header.round,
+                id: header.compute_id(),
+                sender: header.sender,
+            }
+        }));
     }
     let transactions = transactions.unwrap_or_default();
     if !signed_headers.into_iter().eq(transactions.iter().map(Transaction::get_header)) {
         return Err(AuditErrorKind::WrongTransactions);
     }
-    Ok(ReplayedRound { context, record, transactions })
+    Ok(ReplayedRound { context, record, unverified_registrations, transactions })
 }
 
 /// A submission whose proof is still to be verified.

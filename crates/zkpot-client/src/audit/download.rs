@@ -6,12 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use zkpot_api::TransactionQuery;
 use zkpot_ledger::{Ed25519, FinalRecord, Record, Round, Transaction, TransactionId};
 
-use super::spawn_task;
+use super::tasks::{spawn_blocking_task, spawn_task};
 use crate::query::is_absence;
 use crate::reads::{BULK_HEDGE_DELAY, check_answer};
 use crate::{Client, Endpoint, ReadError, RequestError};
@@ -122,10 +121,10 @@ async fn fetch_page(
         }
         result => result?,
     };
-    let check = spawn_blocking(move || {
+    let check = spawn_blocking_task(move || {
         let is_authentic = (1..=ids.len()).contains(&page.len())
             && page.iter().zip(ids).all(|(transaction, id)| transaction.is_authentic(id, &Ed25519));
         check_answer(is_authentic, "another header, signature or proof").map(|()| page)
     });
-    check.await.map_err(RequestError::from_invalid)?
+    check.await
 }

@@ -13,11 +13,11 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
-use tokio::task::{JoinHandle, spawn_blocking};
 use zkpot_files::{Access, FileError, FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 
 use super::source::RoundData;
+use super::tasks::spawn_blocking_task;
 use super::{AuditError, AuditErrorKind, Source, compute_concurrent_round_count};
 use crate::Client;
 use crate::files::{create_directory, describe_io};
@@ -88,7 +88,7 @@ impl Export {
         &self,
         source: &Source,
         data: RoundData,
-    ) -> Result<JoinHandle<Result<(), FileError>>, AuditErrorKind> {
+    ) -> Result<impl Future<Output = Result<(), FileError>> + use<>, AuditErrorKind> {
         if let Some(digest) = data.get_required_benchmark()
             && let path = self.get_benchmark_path(digest)
             && !path.exists()
@@ -96,7 +96,7 @@ impl Export {
             source.load_benchmark(digest).await?.write_file(&path, IfExists::Fail)?;
         }
         let path = self.get_round_path(data.final_record.record.header.round);
-        Ok(spawn_blocking(move || data.write_file(&path, IfExists::Fail)))
+        Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Fail)))
     }
 }
 
@@ -146,9 +146,7 @@ pub async fn export_rounds(
         .then(async |(round, data)| {
             (round, async { export.start_round_write(&source, data?).await }.await)
         })
-        .map(async |(round, write)| {
-            (round, async { Ok(write?.await.expect("writing does not panic")?) }.await)
-        })
+        .map(async |(round, write)| (round, async { Ok(write?.await?) }.await))
         .buffered(CONCURRENT_WRITE_COUNT);
     let mut writes = Box::pin(writes);
     while let Some((round, result)) = writes.next().await {

@@ -9,25 +9,26 @@ mod download;
 mod evidence;
 mod export;
 mod source;
+mod tasks;
 
+use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::Serialize;
 use tokio::sync::OnceCell;
-use tokio::task::spawn_blocking;
-use tokio_util::task::AbortOnDropHandle;
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, Entry, LedgerState, Outcome, Record, RecordError,
-    RecordHash, Round, TransactionId, WrongSchema,
+    BenchmarkDigest, ChainError, Configuration, Entry, LedgerState, Outcome, PublicKey, Record,
+    RecordError, RecordHash, Round, TransactionId, WrongSchema,
 };
 
 use self::checks::{ReplayedRound, SharedVerifier, replay_round};
 pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
 pub use self::export::{Export, ExportError, export_rounds};
 pub use self::source::Source;
+use self::tasks::{spawn_blocking_task, spawn_task};
 use crate::{ReadError, SubmissionError};
 
 /// The submissions that are loaded ahead of the replay, and again those that are being verified.
@@ -112,6 +113,48 @@ pub struct AuditSummary {
     pub proof_count: u64,
     /// The rewards of the range, in minor currency units.
     pub total_rewards: u128,
+    /// What an export of release 0.1 cannot prove.
+    #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
+    pub unverified_registrations: UnverifiedRegistrations,
+}
+
+/// The registrations before the range whose signatures an export of release 0.1 lacks. Only the
+/// validators' certificates show that their senders made them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct UnverifiedRegistrations(pub Vec<UnverifiedRegistration>);
+
+/// An entry of [`UnverifiedRegistrations`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct UnverifiedRegistration {
+    /// The round whose record has it.
+    pub round: Round,
+    /// Its transaction id.
+    pub id: TransactionId,
+    /// The key that it names.
+    pub sender: PublicKey,
+}
+
+impl UnverifiedRegistrations {
+    /// Returns whether the audit verified the signature of every registration.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl fmt::Display for UnverifiedRegistrations {
+    /// Writes one line, or nothing if the list is empty.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Ok(()) };
+        writeln!(
+            formatter,
+            "Not verified: the banks' signatures on {} registrations in rounds {} to {}, which \
+             release 0.1 did not export. They decide which models a holdout round admits, and rest \
+             on the validators' certificates alone. --json lists them",
+            self.0.len(),
+            first.round,
+            last.round
+        )
+    }
 }
 
 /// The inputs of one audit.
@@ -166,6 +209,7 @@ impl Audit {
             transaction_count: 0,
             proof_count: 0,
             total_rewards: 0,
+            unverified_registrations: UnverifiedRegistrations::default(),
         };
         let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)> = None;
         let start_checks = |(round, data): (Round, Result<source::RoundData, _>)| {
@@ -182,7 +226,9 @@ impl Audit {
         };
         let loaded_rounds = source.load_rounds(rounds.clone(), round_count);
         let mut checked_rounds = Box::pin(loaded_rounds.map(start_checks).buffered(round_count));
-        while let Some(ReplayedRound { context, record, .. }) = checked_rounds.try_next().await? {
+        while let Some(checked) = checked_rounds.try_next().await? {
+            let ReplayedRound { context, record, unverified_registrations, .. } = checked;
+            summary.unverified_registrations.0.extend(unverified_registrations);
             let (round, configuration) = (context.get_round(), context.get_configuration());
             let result = evidence.check_record(configuration, &record);
             result.map_err(|error| AuditError::new(round, error))?;
@@ -207,24 +253,16 @@ async fn check_transactions(
     if let Some((digest, cell)) = &verifier {
         cell.get_or_try_init(|| source.load_benchmark(*digest).map_ok(SharedVerifier::new)).await?;
     }
-    let check = spawn_blocking(move || {
+    let check = spawn_blocking_task(move || {
         round.check_transactions(verifier.as_ref().and_then(|(_, cell)| cell.get()))?;
         Ok(round)
     });
-    check.await.expect("the checks do not panic")
+    check.await
 }
 
 /// Returns how many rounds have about [`CONCURRENT_SUBMISSION_COUNT`] submissions.
 fn compute_concurrent_round_count(configuration: &Configuration) -> usize {
     (CONCURRENT_SUBMISSION_COUNT / configuration.banks.len().max(1)).clamp(2, 32)
-}
-
-/// Runs `future` on the runtime's workers until the result is dropped.
-fn spawn_task<T: Send + 'static>(
-    future: impl Future<Output = T> + Send + 'static,
-) -> impl Future<Output = T> {
-    AbortOnDropHandle::new(tokio::spawn(future))
-        .map(|result| result.expect("the task does not panic"))
 }
 
 impl AuditSummary {

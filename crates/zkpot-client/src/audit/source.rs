@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use tokio::task::spawn_blocking;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Body, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
 
 use super::download::Downloader;
-use super::{AuditErrorKind, Export, spawn_task};
+use super::tasks::{spawn_blocking_task, spawn_task};
+use super::{AuditErrorKind, Export};
 use crate::Client;
 
 /// The origin of records, transactions and benchmarks.
@@ -117,6 +117,6 @@ pub(super) async fn read_round(
     path: PathBuf,
     is_in_range: bool,
 ) -> Result<RoundData, AuditErrorKind> {
-    let data = spawn_blocking(move || RoundData::read_file(&path)).await;
-    Ok(data.expect("reading does not panic")?.select_needed(is_in_range))
+    let data = spawn_blocking_task(move || RoundData::read_file(&path)).await?;
+    Ok(data.select_needed(is_in_range))
 }

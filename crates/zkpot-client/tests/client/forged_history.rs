@@ -453,9 +453,10 @@ async fn an_audit_without_evidence_finds_a_registration_inserted_after_the_relea
     }
 }
 
-/// Release 0.1 exported no transaction of the rounds before the range.
+/// Only release 0.1 exported no transaction of the rounds before the range, and it cannot read a
+/// record of newer rules.
 #[tokio::test]
-async fn an_export_without_an_earlier_registration_is_incomplete() {
+async fn an_export_of_newer_rules_without_an_earlier_registration_is_incomplete() {
     let (cluster, directory) = (MockCluster::start(3).await, tempfile::tempdir().unwrap());
     let registration =
         sign_registration(&cluster.genesis, &cluster.get_consortium().bank_keys[0], 1);

@@ -84,7 +84,8 @@ impl fmt::Display for Report {
                     "Transactions: {transaction_count}, {proof_count} with proofs"
                 )?;
                 writeln!(formatter, "Rewards:      {}", summary.total_rewards)?;
-                writeln!(formatter, "Last record:  {}", summary.record_hash)
+                writeln!(formatter, "Last record:  {}", summary.record_hash)?;
+                write!(formatter, "{}", summary.unverified_registrations)
             }
             Self::Failed { round, error } => {
                 writeln!(formatter, "The audit failed in round {round}: {error}")

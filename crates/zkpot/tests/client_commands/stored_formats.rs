@@ -13,6 +13,8 @@ use zkpot_client::{Endpoint, RoundSelector, Session, StoredReceipt, verify_admis
 use zkpot_devnet::PortLease;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Configuration, ConfigurationChain, Transaction};
+use zkpot_secrets::{Keyring, SecretDirectory};
+use zkpot_train::ModelFile;
 
 use crate::cluster::{Process, Workspace, wait_until};
 
@@ -41,22 +43,22 @@ const FORMAT_2: Fixture = Fixture {
     saved_count: 21,
 };
 
-impl Fixture {
-    fn extract_archive(&self) -> Workspace {
-        let workspace = Workspace::new();
-        let status = Command::new("tar")
-            .args(["--extract", "--gzip", "--no-same-owner", "--file"])
-            .arg(format!("{}/tests/fixtures/{}", env!("CARGO_MANIFEST_DIR"), self.archive_name))
-            .arg("--directory")
-            .arg(workspace.get_path(""))
-            .status();
-        assert!(status.unwrap().success());
-        workspace
-    }
+pub fn extract_archive(name: &str) -> Workspace {
+    let workspace = Workspace::new();
+    let status = Command::new("tar")
+        .args(["--extract", "--gzip", "--no-same-owner", "--file"])
+        .arg(format!("{}/tests/fixtures/{name}", env!("CARGO_MANIFEST_DIR")))
+        .arg("--directory")
+        .arg(workspace.get_path(""))
+        .status();
+    assert!(status.unwrap().success());
+    workspace
+}
 
+impl Fixture {
     /// `expected.json` has the old release's output of each command that needs no validator.
     fn check_offline_commands(&self) {
-        let workspace = self.extract_archive();
+        let workspace = extract_archive(self.archive_name);
         let text = fs::read(workspace.get_path("expected.json")).unwrap();
         let mut reports: Map<String, Value> = serde_json::from_slice(&text).unwrap();
         let expected_receipt = reports.remove("receipt").unwrap();
@@ -115,7 +117,7 @@ impl Fixture {
 
     /// Every validator must serve each saved transaction, also those of the interrupted round.
     fn check_validators(&self) {
-        let workspace = self.extract_archive();
+        let workspace = extract_archive(self.archive_name);
         let genesis = Configuration::read_file(&workspace.get_path("genesis.zkc")).unwrap();
         let validators = self.start_validators(&workspace, &genesis);
         // The bank's state directory has the configurations that follow the genesis.
@@ -162,7 +164,7 @@ fn list_saved_transactions(path: PathBuf, chain: &ConfigurationChain) -> Vec<Tra
 }
 
 /// A later release may add fields to any object.
-fn assert_contains(actual: &Value, expected: &Value, context: &str) {
+pub fn assert_contains(actual: &Value, expected: &Value, context: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => fields.iter().for_each(|(name, expected)| {
             assert_contains(&actual[name], expected, &format!("{context}: {name}"));
@@ -192,4 +194,16 @@ fn a_validator_continues_on_a_database_of_format_1() {
 #[test]
 fn validators_continue_on_databases_of_format_2() {
     FORMAT_2.check_validators();
+}
+
+#[test]
+fn an_encrypted_state_directory_of_format_2_has_the_registered_model() {
+    let workspace = extract_archive(FORMAT_2.archive_name);
+    let keyring = Keyring::new(Some(workspace.get_path("passphrase")), false);
+    let expected: ModelFile = keyring.read_file(&workspace.get_path("model-1")).unwrap();
+    let path = workspace.get_path("bank-1/models");
+    let mut names = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().file_name());
+    let name = names.find(|name| name != SecretDirectory::IDENTITY_FILE).unwrap();
+    let actual = SecretDirectory::new(path, keyring).read_file::<ModelFile>(name.to_str().unwrap());
+    assert_eq!(actual.unwrap().encode_file(), expected.encode_file());
 }

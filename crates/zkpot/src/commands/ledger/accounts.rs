@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use zkpot_bank::{AccountScope, find_bank};
+use zkpot_client::audit::UnverifiedRegistrations;
 use zkpot_client::treasury::{ReportKind, ReportWriter, Totals, write_report};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{Access, IfExists, write_atomically};
@@ -35,7 +36,7 @@ impl Arguments {
         prepare_output_path(&self.output)?;
         let (session, mut csv) = (self.config.open_session()?, Vec::new());
         let is_audited = self.audit.needs_audit();
-        let (rounds, totals) = match is_audited {
+        let (rounds, totals, unverified_registrations) = match is_audited {
             true => self.write_audited_rows(&session, kind, &mut csv).await?,
             false => self.write_linked_rows(&session, kind, &mut csv).await?,
         };
@@ -47,6 +48,7 @@ impl Arguments {
             record_hash: totals.record_hash,
             newest_record: session.get_client().get_newest_record().filter(|_| !is_audited),
             is_audited,
+            unverified_registrations,
             output: self.output,
             totals: Some(totals),
             opening_balance: predecessor.map(|value| value.balances.0.iter().sum()),
@@ -58,7 +60,7 @@ impl Arguments {
         session: &Session,
         kind: ReportKind,
         csv: &mut Vec<u8>,
-    ) -> anyhow::Result<(RangeInclusive<Round>, Totals)> {
+    ) -> anyhow::Result<(RangeInclusive<Round>, Totals, UnverifiedRegistrations)> {
         let rounds = self.audit.fetch_range(session).await?;
         let AccountScope { rounds, bank_id } =
             AccountScope::new(session, rounds, self.bank.as_deref())?;
@@ -66,7 +68,7 @@ impl Arguments {
         let totals = write_report(session.get_client(), kind, rounds.clone(), bank_id, csv, |_| {
             progress.inc(1)
         });
-        Ok((rounds, totals.await?))
+        Ok((rounds, totals.await?, UnverifiedRegistrations::default()))
     }
 
     /// Takes each record from the audit, so that the rows rest on exactly the bytes that it checked.
@@ -75,7 +77,7 @@ impl Arguments {
         session: &Session,
         kind: ReportKind,
         csv: &mut Vec<u8>,
-    ) -> anyhow::Result<(RangeInclusive<Round>, Totals)> {
+    ) -> anyhow::Result<(RangeInclusive<Round>, Totals, UnverifiedRegistrations)> {
         let audit = self.audit.prepare_audit(session).await?;
         let (rounds, mut last_configuration) = (audit.rounds.clone(), audit.genesis.clone());
         let progress = create_progress_bar(*rounds.end(), "round");
@@ -87,9 +89,9 @@ impl Arguments {
             last_configuration.clone_from(configuration);
             progress.inc(1);
         });
-        check.await.context("the audit did not pass, so nothing was written")?;
+        let summary = check.await.context("the audit did not pass, so nothing was written")?;
         result?;
         self.bank.as_deref().map(|name| find_bank(&last_configuration, name)).transpose()?;
-        Ok((rounds, writer.finish_report()?))
+        Ok((rounds, writer.finish_report()?, summary.unverified_registrations))
     }
 }

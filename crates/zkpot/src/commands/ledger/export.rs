@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_client::audit::export_rounds;
+use zkpot_client::audit::{UnverifiedRegistrations, export_rounds};
 use zkpot_client::treasury::Totals;
 use zkpot_client::{RecordReference, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
@@ -46,6 +46,7 @@ impl RoundsArguments {
             record_hash,
             newest_record: client.get_newest_record(),
             is_audited: false,
+            unverified_registrations: UnverifiedRegistrations::default(),
             output: self.output,
             totals: None,
             opening_balance: None,
@@ -84,6 +85,8 @@ pub struct Report {
     /// The record that it was linked to.
     pub newest_record: Option<RecordReference>,
     pub is_audited: bool,
+    #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
+    pub unverified_registrations: UnverifiedRegistrations,
     pub output: PathBuf,
     #[serde(flatten)]
     pub totals: Option<Totals>,
@@ -98,6 +101,7 @@ impl fmt::Display for Report {
         writeln!(formatter, "Wrote rounds {first_round} to {last_round} to {}", output.display())?;
         if self.is_audited {
             writeln!(formatter, "The audit of these rounds passed")?;
+            write!(formatter, "{}", self.unverified_registrations)?;
         }
         if let Some(totals) = totals {
             writeln!(

@@ -1,0 +1,64 @@
+//! Offline audits of exports that are damaged, or that release 0.1 wrote.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::cluster::PROGRAM;
+use crate::stored_formats::{assert_contains, extract_archive};
+
+const OPTIONS: &str = "--config auditor.toml --export export";
+
+/// The archive has release 0.1's export of the holdout rounds 5 and 6, and its audit of them. Banks
+/// registered in rounds 1, 2 and 6.
+#[test]
+fn a_range_export_of_release_0_1_opens_and_lists_the_registrations_without_a_signature() {
+    let workspace = extract_archive("range-export-1.tar.gz");
+    let text = fs::read(workspace.get_path("expected.json")).unwrap();
+    let expected: Value = serde_json::from_slice(&text).unwrap();
+    let audit = workspace.run_command(format!("audit {OPTIONS}")).unwrap();
+    assert_contains(&audit, &expected, "audit");
+    let unverified = audit["unverified_registrations"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(unverified.iter().map(|entry| &entry["round"])), [1, 2]);
+
+    for command in ["payouts", "statement"] {
+        let command = format!("ledger {command} {OPTIONS} --output {command}.csv");
+        let report = workspace.run_command(command).unwrap();
+        assert_eq!(report["total_rewards"], expected["total_rewards"]);
+        assert_eq!(report["unverified_registrations"], audit["unverified_registrations"]);
+    }
+    // A restored chain needs a source of benchmarks, and this one had only scheduled holdouts.
+    let curator =
+        format!("{{ name = 'new', public_key = '{}' }}", workspace.generate_key("new.key"));
+    workspace.write_text("edits.toml", format!("[[edits]]\nadd_curator = {curator}"));
+    let options = "--change edits.toml --start-time 2100-01-01T00:00:00Z --output restored.zkc";
+    workspace.run_command(format!("genesis restore {OPTIONS} {options}")).unwrap();
+}
+
+/// The first error ends an audit while it is still loading and checking other rounds.
+#[test]
+fn each_missing_or_truncated_file_of_an_export_gives_an_error_that_names_it() {
+    const REPETITION_COUNT: usize = 8;
+    let workspace = extract_archive("format-2.tar.gz");
+    let entries = fs::read_dir(workspace.get_path("export")).unwrap();
+    for path in Vec::from_iter(entries.map(|entry| entry.unwrap().path())) {
+        let content = fs::read(&path).unwrap();
+        for index in 0..REPETITION_COUNT {
+            fs::write(&path, &content[..content.len() * index / REPETITION_COUNT]).unwrap();
+            if index == 0 {
+                fs::remove_file(&path).unwrap();
+            }
+            let output = Command::new(PROGRAM)
+                .args(format!("--json audit {OPTIONS}").split(' '))
+                .current_dir(workspace.get_path(""))
+                .output()
+                .unwrap();
+            let [report, log] =
+                [&output.stdout, &output.stderr].map(|s| String::from_utf8_lossy(s));
+            assert!(output.status.code() == Some(1) && !log.contains("panicked"), "{log}");
+            assert!(report.contains(path.file_name().unwrap().to_str().unwrap()), "{report}");
+        }
+        fs::write(&path, content).unwrap();
+    }
+}
