@@ -255,6 +255,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_agent_errors_total{job="zkpot-agent", instance="a", step="register"}', values: _x5 1x44 2x9}
+    alert_rule_test:
+      - {alertname: ZkpotAgentErrors, eval_time: 4m}
+      - alertname: ZkpotAgentErrors
+        eval_time: 5m
+        exp_alerts: &agent_errors
+          - exp_labels: {severity: warning, job: zkpot-agent, instance: a, step: register}
+            exp_annotations:
+              summary: The agent's step register has failed. Its error events give the cause.
+      - {alertname: ZkpotAgentErrors, eval_time: 45m}
+      - {alertname: ZkpotAgentErrors, eval_time: 50m, exp_alerts: *agent_errors}
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_agent_broken_promises_total{job="zkpot-agent", instance="a"}', values: 0x4 1x9}
     alert_rule_test:
       - {alertname: ZkpotBrokenPromise, eval_time: 4m}

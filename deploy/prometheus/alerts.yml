@@ -141,6 +141,15 @@ groups:
         annotations:
           summary: A round closed without the bank's submission. The agent's error events give the cause.
 
+      # A step's series appears with its first error, which `increase` does not count.
+      - alert: ZkpotAgentErrors
+        expr: >-
+          increase(zkpot_agent_errors_total[30m]) > 0
+          or (zkpot_agent_errors_total > 0 unless zkpot_agent_errors_total offset 30m)
+        labels: {severity: warning}
+        annotations:
+          summary: The agent's step {{ $labels.step }} has failed. Its error events give the cause.
+
       - alert: ZkpotBrokenPromise
         expr: zkpot_agent_broken_promises_total > 0
         labels: {severity: critical}

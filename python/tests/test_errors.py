@@ -97,7 +97,9 @@ def test_no_benchmark_before_the_first_scheduled_holdout(benchmark, benchmark_ro
         process.stdout.readline()
         bank = Bank(tmp_path / "devnet/bank-0/bank.toml")
         with pytest.raises(zkpot.NoBenchmarkError, match="round 1"):
-            bank.fetch_benchmark()
+            bank.fetch_benchmark(1)
+        with pytest.raises(zkpot.NoBenchmarkError, match="no change of the feature schema"):
+            bank.fetch_next_schema_benchmark()
 
 
 def test_outcome_is_unknown_until_paused_validators_resume(benchmark, tmp_path):

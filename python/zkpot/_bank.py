@@ -93,9 +93,17 @@ class Bank:
         self._native = _native.Bank(config, passphrase, retry_seconds)
 
     def fetch_benchmark(self, round: int | None = None) -> Benchmark:
-        """Returns the benchmark of `round`, by default the open one."""
+        """Returns the benchmark of `round`.
+
+        The default is that of the open round or, if it has none, the public benchmark of its
+        feature schema.
+        """
         check_rounds(round=round)
-        return Benchmark(self._native.fetch_benchmark(round))
+        return Benchmark(self._native.fetch_benchmark(round, next_schema=False))
+
+    def fetch_next_schema_benchmark(self) -> Benchmark:
+        """Returns the public benchmark of the feature schema that a later round adopts."""
+        return Benchmark(self._native.fetch_benchmark(None, next_schema=True))
 
     def fetch_metric(self) -> str:
         """Returns the metric that ranks the open round, for `Model.from_estimator`."""

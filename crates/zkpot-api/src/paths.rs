@@ -47,6 +47,9 @@ pub const CHANGES: &str = "/v1/changes";
 pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";
 /// `GET` returns the [`Manifest`](crate::Manifest) of the benchmark file.
 pub const BENCHMARK_MANIFEST: &str = "/v1/benchmarks/{digest}/manifest";
+/// `GET` returns the [`BenchmarkDigest`](zkpot_ledger::BenchmarkDigest) of a public benchmark that
+/// has the feature schema `digest`.
+pub const SCHEMA_BENCHMARK: &str = "/v1/schemas/{digest}/benchmark";
 /// `GET` answers 200 while the process runs.
 pub const HEALTH: &str = "/health";
 /// `GET` answers 200 while the validator can admit transactions, even if it lacks a benchmark, and

@@ -46,6 +46,13 @@ pub enum BankError {
     RegisteredModelMissing { commitment: Commitment, cutoff_round: Round, cause: Box<BankError> },
     #[error("no benchmark is scheduled for round {0}")]
     NoBenchmark(Round),
+    #[error("no change of the feature schema is scheduled")]
+    NoNextSchema,
+    #[error(
+        "the validators hold no public benchmark of feature schema {0}; a curator publishes one \
+         with --schema-from"
+    )]
+    NoSchemaBenchmark(Digest),
     #[error(
         "{0}; list the file under `benchmarks` in the configuration, or have it uploaded with \
          `zkpot benchmark release`"

@@ -21,8 +21,8 @@ use zkpot_api::{
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BankId, BenchmarkDigest, Commitment, Configuration, FinalHeader, FinalRecord, InclusionProof,
-    MAX_HEADER_LENGTH, Round, Transaction, TransactionId, Validator,
+    BankId, BenchmarkDigest, Commitment, Configuration, Digest, FinalHeader, FinalRecord,
+    InclusionProof, MAX_HEADER_LENGTH, Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_tls::Identity;
@@ -306,6 +306,15 @@ impl Endpoint {
         let request = self.build_get(paths::BENCHMARK, &[&digest]);
         let file = self.fetch_bytes(request, LARGE_RESPONSE).await?;
         Benchmark::decode_file(&file).map_err(RequestError::from_invalid)
+    }
+
+    /// Returns the digest of a public benchmark that has the feature schema `schema_digest`.
+    pub async fn find_schema_benchmark(
+        &self,
+        schema_digest: Digest,
+    ) -> Result<BenchmarkDigest, RequestError> {
+        let request = self.build_get(paths::SCHEMA_BENCHMARK, &[&schema_digest]);
+        self.fetch_value(request, SMALL_RESPONSE).await
     }
 
     /// Returns the manifest of `resource`, which the validator may have to hash first.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BankId, BenchmarkDigest, ChainError, Commitment, Round, RoundBenchmark,
+    ACTIVATION_DELAY, BankId, BenchmarkDigest, ChainError, Commitment, Digest, Round,
+    RoundBenchmark,
 };
 
 use crate::{Client, Endpoint, ReadError, get_time_ms};
@@ -39,6 +40,18 @@ impl Client {
             endpoint.fetch_admitted_commitment(round, bank_id).await
         };
         self.query_agreement(format!("the registration for round {round}"), fetch).await
+    }
+
+    /// Returns the digest of a public benchmark that has the feature schema `schema_digest`. No record
+    /// commits to it, so f + 1 validators must give the same answer.
+    pub async fn find_schema_benchmark(
+        &self,
+        schema_digest: Digest,
+    ) -> Result<BenchmarkDigest, ReadError> {
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            endpoint.find_schema_benchmark(schema_digest).await
+        };
+        self.query_agreement(format!("a benchmark of feature schema {schema_digest}"), fetch).await
     }
 
     /// Returns what a submission to `round` must name, or `None` if the round has no benchmark.

@@ -12,6 +12,7 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 
 use crate::intake::attach_path;
+use crate::publication::Publisher;
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event, Intake};
 
@@ -23,6 +24,7 @@ pub struct Curator {
     session: Session,
     intake: Intake,
     store: Store,
+    publisher: Publisher,
     /// The latest round that is known to be final.
     final_round: Round,
     /// This curator's holdouts in the record of `final_round`.
@@ -55,6 +57,7 @@ impl Curator {
             session,
             intake,
             store,
+            publisher: Publisher::default(),
             final_round: 0,
             queue: HoldoutQueue::default(),
             receipt_rounds: BTreeMap::new(),
@@ -67,6 +70,11 @@ impl Curator {
     /// Keeps the rows of `benchmark`, which banks know, out of all later holdouts.
     pub fn exclude_rows(&self, benchmark: &Benchmark) -> Result<(), CuratorError> {
         Ok(self.store.insert_rows(benchmark)?)
+    }
+
+    /// Has the validators serve the public ones of `benchmarks` to banks that need their schema.
+    pub fn publish_benchmarks(&mut self, benchmarks: Vec<Benchmark>) {
+        self.publisher = Publisher::new(benchmarks);
     }
 
     /// Runs until `last_round` has closed. A failed step is reported and repeated, so only a failure
@@ -96,6 +104,8 @@ impl Curator {
         let result = self.accept_files(round);
         self.report_failure(round, result)?;
         let result = self.announce_holdouts(round).await;
+        self.report_failure(round, result)?;
+        let result = self.publisher.upload_missing(&self.session, round).await;
         self.report_failure(round, result)
     }
 

@@ -8,6 +8,7 @@ mod curator;
 mod error;
 mod event;
 mod intake;
+mod publication;
 mod store;
 
 pub use curator::Curator;

@@ -8,7 +8,8 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::ScoringRows;
 use zkpot_bank::{
     AccountScope, BankError, ModelRefusal, Progress, ReceiptReport, RoundRange, SendOptions,
-    SendReport, build_leaderboard, fetch_benchmark, verify_receipt,
+    SendReport, build_leaderboard, fetch_benchmark, fetch_current_benchmark,
+    fetch_next_schema_benchmark, verify_receipt,
 };
 use zkpot_client::treasury::{ReportKind, write_report};
 use zkpot_client::{Client, ReadError, StoredReceipt};
@@ -49,13 +50,21 @@ impl Bank {
         })
     }
 
-    fn fetch_benchmark(&self, py: Python, round: Option<Round>) -> PyResult<Benchmark> {
+    fn fetch_benchmark(
+        &self,
+        py: Python,
+        round: Option<Round>,
+        next_schema: bool,
+    ) -> PyResult<Benchmark> {
         let bank = self.bank.clone();
         run_async(py, None, |_| async move {
             bank.try_synchronize().await?;
             let session = bank.get_session();
-            let benchmark =
-                fetch_benchmark(session, round.unwrap_or(session.get_next_round())).await?;
+            let benchmark = match round {
+                Some(round) => fetch_benchmark(session, round).await?,
+                None if next_schema => fetch_next_schema_benchmark(session).await?,
+                None => fetch_current_benchmark(session).await?.1,
+            };
             Ok(Benchmark(ScoringRows { benchmark, original_values: None }.into()))
         })
     }

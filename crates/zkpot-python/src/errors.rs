@@ -147,7 +147,10 @@ impl From<BankError> for Error {
     fn from(error: BankError) -> Self {
         let kind = match error {
             BankError::Session(error) => return error.into(),
-            BankError::NoBenchmark(_) | BankError::BenchmarkAbsent(_) => ErrorKind::NoBenchmark,
+            BankError::NoBenchmark(_)
+            | BankError::NoNextSchema
+            | BankError::NoSchemaBenchmark(_)
+            | BankError::BenchmarkAbsent(_) => ErrorKind::NoBenchmark,
             BankError::OutOfMemory { .. }
             | BankError::ProofsTooSlow(_)
             | BankError::ProverThreads(_) => ErrorKind::Proof,

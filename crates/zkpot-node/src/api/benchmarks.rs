@@ -17,7 +17,7 @@ use tokio_util::io::ReaderStream;
 use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, Manifest, paths};
 use zkpot_files::ChecksumStream;
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
+    BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
     SignatureScheme,
 };
 
@@ -28,7 +28,7 @@ use super::server::Client;
 use super::upload::{receive_upload, refuse_write};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
-use crate::benchmarks::ImportError;
+use crate::benchmarks::{ImportError, check_schema_benchmark};
 
 /// Each has about 1 KB.
 const CACHED_MANIFEST_COUNT: usize = 256;
@@ -160,7 +160,31 @@ fn report_damage(api: &Api, digest: BenchmarkDigest, error: &io::Error) {
     api.benchmarks.refetch_benchmark(digest);
 }
 
-/// Stores a scheduled benchmark durably. The other validators fetch it from this one.
+/// Returns the digest of a public benchmark that has a feature schema.
+#[utoipa::path(
+    get,
+    path = paths::SCHEMA_BENCHMARK,
+    params(("digest" = Digest, Path)),
+    responses((status = 200, body = BenchmarkDigest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_schema_benchmark(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<Digest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    api.run_read(&client, move |api| {
+        let found = api.benchmarks.find_schema_benchmark(digest).ok_or_else(|| {
+            let message = format!("this validator holds no public benchmark of schema {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        Ok(responder.build_response(&found))
+    })
+    .await
+}
+
+/// Stores a scheduled benchmark durably, and the other validators fetch it from this one. A curator
+/// can also store an unscheduled public benchmark of the current or the next feature schema.
 #[utoipa::path(
     put,
     path = paths::BENCHMARK,
@@ -176,23 +200,32 @@ pub(super) async fn put_benchmark(
     body: Body,
 ) -> ApiResult<StatusCode> {
     let (configuration, entry) = check_release(&api, digest, release).await?;
-    let is_curator =
-        |key| matches!(entry.evaluation, Evaluation::Holdout { curator, .. } if curator == key);
+    let is_curator = |key| match entry.map(|entry| entry.evaluation) {
+        Some(Evaluation::Holdout { curator, .. }) => curator == key,
+        _ => configuration.is_curator(&key),
+    };
     let has_reservation = |key: &PublicKey| is_curator(*key) || configuration.is_operator(key);
     let budget = api.upload_budgets.get_budget(client.public_key.filter(has_reservation));
     let import = async {
         let mut file = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
         let blocks = receive_upload(body, &mut file, budget).await?;
-        let (file, schema_digest) =
-            (file.into_std().await, configuration.get_benchmark_schema(&entry));
-        let result = api.benchmarks.import_upload(digest, schema_digest, file).await;
+        let round = api.get_reported_round()? + 1;
+        let select_schema = move |bytes: &[u8]| match entry {
+            Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
+            None => {
+                let next = configuration.get_next_schema(round).map(|next| next.schema_digest);
+                check_schema_benchmark(bytes, configuration.get_schema_digest(round), next)
+            }
+        };
+        let result =
+            api.benchmarks.import_upload(digest, select_schema, file.into_std().await).await;
         drop(blocks);
         result.map_err(|error| {
             let code = match error {
                 ImportError::Malformed(_) => ErrorCode::MalformedRequest,
-                ImportError::WrongDigest { .. } | ImportError::WrongSchema { .. } => {
-                    ErrorCode::WrongBenchmark
-                }
+                ImportError::WrongDigest { .. }
+                | ImportError::WrongSchema { .. }
+                | ImportError::UnscheduledHoldout => ErrorCode::WrongBenchmark,
                 ImportError::WriteFailed => ErrorCode::Internal,
             };
             Failure::new(code, error)
@@ -204,16 +237,21 @@ pub(super) async fn put_benchmark(
         () = api.benchmarks.wait_until_stored(digest) => {}
         result = import => result?,
     }
+    if entry.is_none_or(|entry| entry.evaluation == Evaluation::Public) {
+        api.run_read(&client, move |api| api.check_read(api.benchmarks.index_by_schema(digest)))
+            .await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Checks that the benchmark is scheduled and, if it is a holdout, that it may be published now.
-/// Returns the configuration that schedules it, and its entry.
+/// Returns the configuration that schedules it, and its entry. An unscheduled one that a curator has
+/// signed has the newest configuration, and no entry.
 async fn check_release(
     api: &Api,
     digest: BenchmarkDigest,
     release: BenchmarkRelease,
-) -> ApiResult<(Arc<Configuration>, ScheduledBenchmark)> {
+) -> ApiResult<(Arc<Configuration>, Option<ScheduledBenchmark>)> {
     let view = api.view.get_ledger_view();
     check_recovered(view.reported_round)?;
     let rolling = view.ledger.get_holdout_queue().find_holdout(digest);
@@ -221,18 +259,21 @@ async fn check_release(
         let entry = configuration.schedule.iter().copied().find(|entry| entry.digest == digest);
         Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?))
     });
-    let (configuration, entry) = scheduled.ok_or_else(|| {
-        Failure::new(
-            ErrorCode::WrongBenchmark,
-            format!("benchmark {digest} is not scheduled or announced"),
-        )
-    })?;
-    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
-        return Ok((Arc::clone(configuration), entry));
+    let newest = view.ledger.get_newest_configuration();
+    let signed_digest = BenchmarkRelease::compute_digest(newest.chain_id, digest);
+    let has_signed =
+        |key| release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, key, &s));
+    let Some((configuration, entry)) = scheduled else {
+        if newest.curators.iter().any(|curator| has_signed(&curator.public_key)) {
+            return Ok((Arc::clone(newest), None));
+        }
+        let message = format!("benchmark {digest} is not scheduled or announced");
+        return Err(Failure::new(ErrorCode::WrongBenchmark, message));
     };
-    let chain_id = view.ledger.get_configuration().chain_id;
-    let signed_digest = BenchmarkRelease::compute_digest(chain_id, digest);
-    if !release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, &curator, &s)) {
+    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
+        return Ok((Arc::clone(configuration), Some(entry)));
+    };
+    if !has_signed(&curator) {
         let message = format!("the release lacks a valid signature of curator {curator}");
         return Err(Failure::new(ErrorCode::InvalidSignature, message));
     }
@@ -240,5 +281,5 @@ async fn check_release(
         let message = format!("cut-off round {cutoff_round} is not final here yet");
         return Err(Failure::new(ErrorCode::ReleaseTooEarly, message));
     }
-    Ok((Arc::clone(configuration), entry))
+    Ok((Arc::clone(configuration), Some(entry)))
 }

@@ -143,6 +143,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_adjacent_entries))
         .routes(routes!(ledger::get_record_manifest))
         .routes(routes!(benchmarks::get_benchmark_manifest))
+        .routes(routes!(benchmarks::get_schema_benchmark))
         .routes(routes!(ledger::get_transaction))
         .routes(routes!(ledger::list_transactions))
         .routes(routes!(ledger::get_balances))

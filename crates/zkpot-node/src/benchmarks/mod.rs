@@ -1,6 +1,7 @@
 //! The benchmarks that this validator holds durably, and their verifiers.
 
 mod exchange;
+mod schemas;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{Read, Seek};
@@ -17,6 +18,7 @@ use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
+pub(crate) use self::schemas::check_schema_benchmark;
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
 use crate::{NodeError, StorageError};
@@ -35,6 +37,8 @@ pub(crate) enum ImportError {
     WrongDigest { expected: BenchmarkDigest, actual: BenchmarkDigest },
     #[error("the benchmark has feature schema {actual}, but the configuration has {expected}")]
     WrongSchema { expected: Digest, actual: Digest },
+    #[error("the benchmark is a holdout that is not scheduled or announced")]
+    UnscheduledHoldout,
     #[error("the validator cannot write to its data directory")]
     WriteFailed,
 }
@@ -113,10 +117,11 @@ impl BenchmarkStore {
         if benchmark.is_salted() {
             return Err(NodeError::HoldoutImport { path: path.to_owned() });
         }
-        if self.load_verifier(BenchmarkDigest(benchmark.get_digest())).is_none() {
+        let digest = BenchmarkDigest(benchmark.get_digest());
+        if self.load_verifier(digest).is_none() {
             self.write_benchmark(benchmark)?;
         }
-        Ok(())
+        Ok(self.index_by_schema(digest)?)
     }
 
     pub async fn wait_until_stored(&self, digest: BenchmarkDigest) {
@@ -134,11 +139,12 @@ impl BenchmarkStore {
         tempfile::tempfile_in(&self.staging_directory)
     }
 
-    /// Stores the benchmark in `file` if it has the `expected` digest and `schema_digest`.
+    /// Stores the benchmark in `file` if it has the `expected` digest, and the schema that
+    /// `select_schema` returns for its bytes.
     pub async fn import_upload(
         self: &Arc<Self>,
         expected: BenchmarkDigest,
-        schema_digest: Digest,
+        select_schema: impl FnOnce(&[u8]) -> Result<Digest, ImportError> + Send + 'static,
         mut file: fs::File,
     ) -> Result<(), ImportError> {
         let (store, guard) = (Arc::clone(self), Arc::clone(&self.upload_lock).lock_owned().await);
@@ -146,7 +152,7 @@ impl BenchmarkStore {
             let (_guard, mut bytes) = (guard, Vec::new());
             let read = file.rewind().and_then(|()| file.read_to_end(&mut bytes));
             read.map_err(|_| ImportError::WriteFailed)?;
-            store.import_bytes(expected, Some(schema_digest), &bytes)
+            store.import_bytes(expected, Some(select_schema(&bytes)?), &bytes)
         });
         import.await.unwrap_or(Err(ImportError::WriteFailed))
     }

@@ -9,6 +9,7 @@ mod aged_ledger;
 mod cluster;
 mod connections;
 mod direct;
+mod downloads;
 mod faults;
 mod holdout;
 mod limits;

@@ -44,8 +44,9 @@ impl Arguments {
             min_row_count: self.min_row_count,
             table_options: self.table_arguments.to_options(MAX_ROW_COUNT),
         };
-        let curator = Curator::open(self.config.open_session()?, intake)?;
-        benchmarks.into_iter().try_for_each(|benchmark| curator.exclude_rows(&benchmark))?;
+        let mut curator = Curator::open(self.config.open_session()?, intake)?;
+        benchmarks.iter().try_for_each(|benchmark| curator.exclude_rows(benchmark))?;
+        curator.publish_benchmarks(benchmarks);
         let last_round = self.last_round.unwrap_or(Round::MAX);
         block_on(curator.run_rounds(last_round, |event| output.print_report(&event)))?;
         Ok(ExitCode::SUCCESS)

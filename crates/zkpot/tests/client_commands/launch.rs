@@ -1,12 +1,14 @@
 //! No order of starting, and no crash of an agent, costs a bank the following rounds.
 
 use std::fs;
+use std::time::UNIX_EPOCH;
 
 use serde_json::Value;
 use zkpot_client::get_time_ms;
 
 use crate::agent::wait_for_event;
 use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
+use crate::holdout::CURATOR;
 use crate::rolling::{list_events, spawn_curator, write_files};
 
 const FILE_COUNT: u64 = 4;
@@ -19,6 +21,7 @@ fn start_consortium(lead_time_ms: u64) -> Cluster {
     Cluster::start_with(workspace, 4, |consortium| {
         consortium.appoint_curator();
         consortium.settings.schedule.clear();
+        consortium.public_benchmark = None;
         consortium.settings.timing.start_time_ms = get_time_ms() + lead_time_ms;
     })
 }
@@ -44,12 +47,33 @@ fn assert_every_holdout_scores(curator: &Process, agents: &[Process]) {
 fn agents_and_a_curator_that_start_long_before_round_1_use_every_holdout() {
     let cluster = start_consortium(16_000);
     let agents = [0, 1].map(|index| spawn_agent(&cluster, index));
-    assert_every_holdout_scores(&spawn_curator(&cluster, ""), &agents);
+    let curator = spawn_curator(&cluster, "");
+    assert_every_holdout_scores(&curator, &agents);
+    for release in list_events(&curator, "released") {
+        let path = format!("bank-0/state/benchmarks/{}.zkb", release["digest"].as_str().unwrap());
+        let stored_time = fs::metadata(cluster.get_path(&path)).unwrap().modified().unwrap();
+        let stored_ms = stored_time.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        let stored_round = cluster.devnet.get_genesis().timing.get_round_at(stored_ms);
+        assert!(Some(stored_round) < release["first_round"].as_u64(), "{release}");
+    }
     for agent in &agents {
         let registrations = list_events(agent, "registration");
         let is_saved = |event: &Value| event["round"] == 1 && event["outcome"] == "saved";
         assert!(matches!(&registrations[..], [event] if is_saved(event)), "{registrations:?}");
     }
+}
+
+#[test]
+fn a_bank_fetches_the_schemas_benchmark_before_round_1() {
+    let cluster = start_consortium(3_600_000);
+    let fetch = format!("benchmark fetch {} --output fetched", select_bank(0));
+    assert!(cluster.get_failure(&fetch).contains("a curator publishes one"));
+    // The first file is a holdout of the same schema, and stays secret.
+    let options = "--directory incoming --schema-from holdout --schema-from public";
+    let _curator = cluster.spawn_command(format!("curator {CURATOR} {options}"));
+    wait_until("the schema is published", || cluster.run_command(&fetch).is_ok());
+    assert_eq!(cluster.read_benchmark("fetched"), cluster.read_benchmark("public"));
+    assert!(cluster.get_failure(format!("{fetch}-next --next-schema")).contains("no change"));
 }
 
 #[test]

@@ -133,6 +133,9 @@ fn a_curator_and_an_agent_follow_a_schema_change_without_missing_a_round() {
             .iter()
             .any(|event| event.to_string().contains("schema changes"))
     });
+    let fetch = format!("benchmark fetch {} --next-schema --output next", select_bank(1));
+    wait_until("the next schema is published", || cluster.run_command(&fetch).is_ok());
+    assert_eq!(cluster.read_benchmark("next"), cluster.read_benchmark("rescaled"));
     fs::rename(cluster.get_path("new-model"), cluster.get_path("model-0")).unwrap();
     cluster.wait_until_open(schema_round);
     assert!(list_events(&agent, "registration")[0].to_string().contains("advance_registration"));

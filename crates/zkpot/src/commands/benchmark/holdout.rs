@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use clap::{Args, value_parser};
 use serde::Serialize;
-use zkpot_bank::fetch_benchmark;
+use zkpot_bank::{fetch_benchmark, fetch_current_benchmark, fetch_next_schema_benchmark};
 use zkpot_client::{ReleaseReport, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
@@ -70,9 +70,13 @@ impl fmt::Display for Released {
 pub struct FetchArguments {
     #[command(flatten)]
     config: ConfigArgument,
-    /// The round whose benchmark to fetch [default: the open round].
+    /// The round whose benchmark to fetch [default: the open round or, if that has no benchmark, the
+    /// public benchmark of its feature schema].
     #[arg(long, value_parser = value_parser!(Round).range(1..))]
     round: Option<Round>,
+    /// Fetch the public benchmark of the feature schema that a later round adopts.
+    #[arg(long, conflicts_with = "round")]
+    next_schema: bool,
     /// The benchmark file to create.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -83,8 +87,11 @@ impl FetchArguments {
         prepare_output_path(&self.output)?;
         let report = block_on(async {
             let session = self.config.connect_session().await?;
-            let round = self.round.unwrap_or_else(|| session.get_next_round());
-            let benchmark = fetch_benchmark(&session, round).await?;
+            let (round, benchmark) = match self.round {
+                Some(round) => (Some(round), fetch_benchmark(&session, round).await?),
+                None if self.next_schema => (None, fetch_next_schema_benchmark(&session).await?),
+                None => fetch_current_benchmark(&session).await?,
+            };
             let digest = BenchmarkDigest(benchmark.get_digest());
             benchmark.write_file(&self.output, IfExists::Fail)?;
             Ok(Fetched { round, digest, row_count: benchmark.get_row_count(), output: self.output })
@@ -96,7 +103,8 @@ impl FetchArguments {
 
 #[derive(Serialize)]
 struct Fetched {
-    round: Round,
+    /// `None` for the public benchmark of a feature schema.
+    round: Option<Round>,
     digest: BenchmarkDigest,
     row_count: usize,
     output: PathBuf,
@@ -105,7 +113,9 @@ struct Fetched {
 impl fmt::Display for Fetched {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { round, digest, row_count, output } = self;
-        writeln!(formatter, "Wrote the {row_count} rows of round {round} to {}", output.display())?;
+        let source =
+            round.map_or("the feature schema's benchmark".into(), |round| format!("round {round}"));
+        writeln!(formatter, "Wrote the {row_count} rows of {source} to {}", output.display())?;
         writeln!(formatter, "Digest: {digest}")
     }
 }

@@ -1,0 +1,54 @@
+//! Keeps a public benchmark of the current and the next feature schema on the validators. Banks need
+//! one to build a model before any round has that schema.
+
+use zkpot_api::ErrorCode;
+use zkpot_client::{ReadError, Session};
+use zkpot_ledger::{Digest, Evaluation, Round, ScheduledBenchmark};
+use zkpot_model::Benchmark;
+
+use crate::CuratorError;
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    /// Each public benchmark, with the last round in which the validators had one of its schema.
+    benchmarks: Vec<(Benchmark, Round)>,
+}
+
+impl Publisher {
+    /// Leaves out the holdouts among `benchmarks`, whose rows may be secret.
+    pub fn new(benchmarks: Vec<Benchmark>) -> Self {
+        let public = benchmarks.into_iter().filter(|benchmark| !benchmark.is_salted());
+        Self { benchmarks: public.map(|benchmark| (benchmark, 0)).collect() }
+    }
+
+    /// Uploads what the validators lack in `round`.
+    pub async fn upload_missing(
+        &mut self,
+        session: &Session,
+        round: Round,
+    ) -> Result<(), CuratorError> {
+        let client = session.get_client();
+        let configuration = client.get_chain().get_newest().clone();
+        let current = configuration.get_schema_digest(round);
+        let next = configuration.get_next_schema(round).map(|next| next.schema_digest);
+        for (benchmark, checked_round) in &mut self.benchmarks {
+            let schema_digest = Digest(benchmark.get_schema().get_digest());
+            if *checked_round == round || ![Some(current), next].contains(&Some(schema_digest)) {
+                continue;
+            }
+            match client.find_schema_benchmark(schema_digest).await {
+                Ok(_) => {}
+                // Validators of release 0.2 lack the route, and would refuse the upload.
+                Err(ReadError::Absent { cause, .. })
+                    if cause.get_code() == Some(ErrorCode::NotFound) => {}
+                Err(_) => {
+                    let (digest, evaluation) = (benchmark.get_digest().into(), Evaluation::Public);
+                    let entry = ScheduledBenchmark { first_round: round, digest, evaluation };
+                    client.upload_benchmark(session.get_key()?, benchmark, entry).await?;
+                }
+            }
+            *checked_round = round;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,59 @@
+//! Finds a public benchmark by its feature schema, so that banks can build models before any round
+//! has that schema.
+
+use std::path::PathBuf;
+use std::{fs, io};
+
+use zkpot_files::{Access, FileFormat, IfExists, create_directory, write_atomically};
+use zkpot_ledger::{BenchmarkDigest, Digest};
+use zkpot_model::Benchmark;
+
+use super::{BenchmarkStore, ImportError};
+use crate::StorageError;
+
+/// Has one file per schema, named by its digest, with the hexadecimal digest of a benchmark.
+const SCHEMA_DIRECTORY: &str = "schemas";
+
+impl BenchmarkStore {
+    /// Returns the stored benchmark that was last indexed under `schema_digest`. It blocks.
+    pub fn find_schema_benchmark(&self, schema_digest: Digest) -> Option<BenchmarkDigest> {
+        let path = self.get_schema_directory().join(schema_digest.to_string());
+        let digest = fs::read_to_string(path).ok()?.parse().ok()?;
+        self.contains_benchmark(digest).then_some(digest)
+    }
+
+    /// Indexes the stored benchmark `digest` under its schema, unless it is a holdout. It blocks.
+    pub fn index_by_schema(&self, digest: BenchmarkDigest) -> Result<(), StorageError> {
+        let _guard = self.import_lock.lock();
+        let benchmark = self.read_or_fetch(digest);
+        let benchmark = benchmark.ok_or(StorageError::Io(io::ErrorKind::InvalidData.into()))?;
+        let schema_digest = Digest(benchmark.get_schema().get_digest());
+        if benchmark.is_salted() || self.find_schema_benchmark(schema_digest) == Some(digest) {
+            return Ok(());
+        }
+        let directory = self.get_schema_directory();
+        create_directory(&directory, Access::OwnerOnly).map_err(StorageError::Io)?;
+        let (path, text) = (directory.join(schema_digest.to_string()), digest.to_string());
+        write_atomically(&path, text.as_bytes(), Access::OwnerOnly, IfExists::Replace)
+            .map_err(StorageError::File)
+    }
+
+    fn get_schema_directory(&self) -> PathBuf {
+        self.inventory.borrow().directory.join(SCHEMA_DIRECTORY)
+    }
+}
+
+/// Returns the schema of the unscheduled benchmark file `bytes`, which must be public and have the
+/// `current` or the `next` schema.
+pub(crate) fn check_schema_benchmark(
+    bytes: &[u8],
+    current: Digest,
+    next: Option<Digest>,
+) -> Result<Digest, ImportError> {
+    let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
+    match Digest(benchmark.get_schema().get_digest()) {
+        _ if benchmark.is_salted() => Err(ImportError::UnscheduledHoldout),
+        actual if actual == current || Some(actual) == next => Ok(actual),
+        actual => Err(ImportError::WrongSchema { expected: current, actual }),
+    }
+}
