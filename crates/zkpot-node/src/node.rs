@@ -206,6 +206,7 @@ impl Node {
 
         let settings = ApiSettings {
             access,
+            uplink_mbit_s: config.get_uplink_mbit_s(),
             identity: tls_identity,
             boot_id,
             file_descriptor_limit,

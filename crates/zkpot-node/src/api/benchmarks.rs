@@ -1,41 +1,87 @@
 //! The download of benchmarks, and their upload by a curator.
 
+use std::io::{self, SeekFrom};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt};
+use tokio::sync::OnceCell;
 use tokio_util::io::ReaderStream;
-use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, paths};
+use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, Manifest, paths};
 use zkpot_files::ChecksumStream;
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
+    BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
     SignatureScheme,
 };
 
+use super::downloads::{FRAME_LENGTH, Part};
 use super::request::{PathParameters, QueryParameters};
-use super::response::{ApiResult, Failure};
+use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
 use super::upload::{receive_upload, refuse_write};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
-use crate::benchmarks::ImportError;
+use crate::benchmarks::{ImportError, check_schema_benchmark};
 
-const DOWNLOAD_CHUNK_LENGTH: usize = 32 << 10;
+/// Each has about 1 KB.
+const CACHED_MANIFEST_COUNT: usize = 256;
 /// An estimate of the time to read, hash, encrypt and send.
 const DOWNLOAD_NANOSECONDS_PER_BYTE: u64 = 2;
 /// The curator may have seen the cut-off round on a validator that reported it a moment earlier.
 const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns a benchmark file.
+/// The manifests of the benchmarks that were last asked for. The most recent one is last.
+#[derive(Default)]
+pub(super) struct ManifestCache(Mutex<Vec<(BenchmarkDigest, Arc<OnceCell<Manifest>>)>>);
+
+impl ManifestCache {
+    fn get_entry(&self, digest: BenchmarkDigest) -> Arc<OnceCell<Manifest>> {
+        let mut entries = self.0.lock();
+        let cached = entries.extract_if(.., |entry| entry.0 == digest).next();
+        let entry = cached.map(|(_, entry)| entry).unwrap_or_default();
+        if entries.len() == CACHED_MANIFEST_COUNT {
+            entries.remove(0);
+        }
+        entries.push((digest, Arc::clone(&entry)));
+        entry
+    }
+}
+
+impl Api {
+    /// Returns the file of a stored benchmark, and its length.
+    async fn open_benchmark(&self, digest: BenchmarkDigest) -> ApiResult<(File, u64)> {
+        self.get_reported_round()?;
+        let path = self.benchmarks.find_path(digest).ok_or_else(|| {
+            let message = format!("this validator does not hold benchmark {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        let open = async {
+            let file = File::open(path).await?;
+            let length = file.metadata().await?.len();
+            // An empty file has no frame that could fail the checksum.
+            let result = ChecksumStream::new(length).add_bytes(&[]);
+            result.inspect_err(|error| report_damage(self, digest, error))?;
+            Ok((file, length))
+        };
+        self.check_read(open.await.map_err(StorageError::Io))
+    }
+}
+
+/// Returns a benchmark file, or the bytes of it that a `Range` header selects.
 #[utoipa::path(
     get,
     path = paths::BENCHMARK,
     params(("digest" = BenchmarkDigest, Path)),
     responses(
         (status = 200, content_type = "application/octet-stream"),
+        (status = 206, content_type = "application/octet-stream"),
         (status = "default", body = ApiError)
     )
 )]
@@ -43,45 +89,102 @@ pub(super) async fn get_benchmark(
     State(api): ApiState,
     client: Client,
     PathParameters(digest): PathParameters<BenchmarkDigest>,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
-    api.get_reported_round()?;
-    let path = api.benchmarks.find_path(digest).ok_or_else(|| {
-        let message = format!("this validator does not hold benchmark {digest}");
-        Failure::new(ErrorCode::BenchmarkUnavailable, message)
-    })?;
-    let open = async {
-        let file = tokio::fs::File::open(path).await?;
-        Ok((file.metadata().await?.len(), file))
+    let (mut file, file_length) = api.open_benchmark(digest).await?;
+    let part = match Part::from_headers(&headers, file_length) {
+        Ok(part) => part,
+        Err(error) => return Ok(error.into_response()),
     };
-    let (length, file) = api.check_read(open.await.map_err(StorageError::Io))?;
-    let mut checksum = ChecksumStream::new(length);
-    // An empty file has no chunk.
-    let result = checksum.add_bytes(&[]).inspect_err(|error| report_damage(&api, digest, error));
-    api.check_read(result.map_err(StorageError::Io))?;
+    let length = part.range.end - part.range.start;
+    api.check_read(file.seek(SeekFrom::Start(part.range.start)).await.map_err(StorageError::Io))?;
     client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
-    // The file and the stream each buffer one chunk.
-    let lease = api.response_bytes.acquire_lease(&client.holder, 2 * DOWNLOAD_CHUNK_LENGTH);
-    let chunks = ReaderStream::with_capacity(file, DOWNLOAD_CHUNK_LENGTH);
-    // The error replaces the last chunk, so no client receives a whole damaged file.
-    let chunks = futures::StreamExt::map(chunks, move |chunk| {
+    // The file and the stream each buffer one frame.
+    let lease = api.response_bytes.acquire_lease(&client.holder, 2 * FRAME_LENGTH);
+    let mut checksum = (length == file_length).then(|| ChecksumStream::new(length));
+    let pacer = api.download_pacer.clone();
+    // The error replaces the last frame, so no client receives a whole damaged file.
+    let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
         let _ = &lease;
-        let result = chunk.and_then(|chunk| checksum.add_bytes(&chunk).map(|()| chunk));
+        let result = frame.and_then(|frame| {
+            checksum.as_mut().map_or(Ok(()), |checksum| checksum.add_bytes(&frame)).map(|()| frame)
+        });
         result.inspect_err(|error| report_damage(&api, digest, error))
     });
-    let headers = [
-        (header::CONTENT_TYPE, BORSH_MEDIA_TYPE.to_owned()),
-        (header::CONTENT_LENGTH, length.to_string()),
-    ];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    let response = ([(header::CONTENT_TYPE, BORSH_MEDIA_TYPE)], Body::from_stream(frames));
+    Ok(pacer.pace_response(&client.quota, &part, response.into_response()))
 }
 
-fn report_damage(api: &Api, digest: BenchmarkDigest, error: &std::io::Error) {
+/// Returns the length of a benchmark file, and the hashes of its chunks.
+#[utoipa::path(
+    get,
+    path = paths::BENCHMARK_MANIFEST,
+    params(("digest" = BenchmarkDigest, Path)),
+    responses((status = 200, body = Manifest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_benchmark_manifest(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<BenchmarkDigest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let compute = async || {
+        let (file, length) = api.open_benchmark(digest).await?;
+        let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
+        api.run_read(&client, move |api| {
+            let result = Manifest::from_reader(file, length);
+            let result = result.inspect_err(|error| report_damage(api, digest, error));
+            api.check_read(result.map_err(StorageError::Io))
+        })
+        .await
+    };
+    // Requests for unknown digests must not evict an entry.
+    let is_stored = api.benchmarks.contains_benchmark(digest);
+    let entry = if is_stored { api.manifest_cache.get_entry(digest) } else { Arc::default() };
+    Ok(responder.build_response(entry.get_or_try_init(compute).await?))
+}
+
+/// A file whose last read fails if its checksum does not match.
+struct CheckedFile(std::fs::File, ChecksumStream);
+
+impl io::Read for CheckedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.1.add_bytes(&buffer[..length]).map(|()| length)
+    }
+}
+
+fn report_damage(api: &Api, digest: BenchmarkDigest, error: &io::Error) {
     tracing::error!(%digest, %error, "cannot read a stored benchmark");
     api.metrics.storage_read_errors.inc();
     api.benchmarks.refetch_benchmark(digest);
 }
 
-/// Stores a scheduled benchmark durably. The other validators fetch it from this one.
+/// Returns the digest of a public benchmark that has a feature schema.
+#[utoipa::path(
+    get,
+    path = paths::SCHEMA_BENCHMARK,
+    params(("digest" = Digest, Path)),
+    responses((status = 200, body = BenchmarkDigest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_schema_benchmark(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<Digest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    api.run_read(&client, move |api| {
+        let found = api.benchmarks.find_schema_benchmark(digest).ok_or_else(|| {
+            let message = format!("this validator holds no public benchmark of schema {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        Ok(responder.build_response(&found))
+    })
+    .await
+}
+
+/// Stores a scheduled benchmark durably, and the other validators fetch it from this one. A curator
+/// can also store an unscheduled public benchmark of the current or the next feature schema.
 #[utoipa::path(
     put,
     path = paths::BENCHMARK,
@@ -97,23 +200,32 @@ pub(super) async fn put_benchmark(
     body: Body,
 ) -> ApiResult<StatusCode> {
     let (configuration, entry) = check_release(&api, digest, release).await?;
-    let is_curator =
-        |key| matches!(entry.evaluation, Evaluation::Holdout { curator, .. } if curator == key);
+    let is_curator = |key| match entry.map(|entry| entry.evaluation) {
+        Some(Evaluation::Holdout { curator, .. }) => curator == key,
+        _ => configuration.is_curator(&key),
+    };
     let has_reservation = |key: &PublicKey| is_curator(*key) || configuration.is_operator(key);
     let budget = api.upload_budgets.get_budget(client.public_key.filter(has_reservation));
     let import = async {
         let mut file = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
         let blocks = receive_upload(body, &mut file, budget).await?;
-        let (file, schema_digest) =
-            (file.into_std().await, configuration.get_benchmark_schema(&entry));
-        let result = api.benchmarks.import_upload(digest, schema_digest, file).await;
+        let round = api.get_reported_round()? + 1;
+        let select_schema = move |bytes: &[u8]| match entry {
+            Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
+            None => {
+                let next = configuration.get_next_schema(round).map(|next| next.schema_digest);
+                check_schema_benchmark(bytes, configuration.get_schema_digest(round), next)
+            }
+        };
+        let result =
+            api.benchmarks.import_upload(digest, select_schema, file.into_std().await).await;
         drop(blocks);
         result.map_err(|error| {
             let code = match error {
                 ImportError::Malformed(_) => ErrorCode::MalformedRequest,
-                ImportError::WrongDigest { .. } | ImportError::WrongSchema { .. } => {
-                    ErrorCode::WrongBenchmark
-                }
+                ImportError::WrongDigest { .. }
+                | ImportError::WrongSchema { .. }
+                | ImportError::UnscheduledHoldout => ErrorCode::WrongBenchmark,
                 ImportError::WriteFailed => ErrorCode::Internal,
             };
             Failure::new(code, error)
@@ -125,16 +237,21 @@ pub(super) async fn put_benchmark(
         () = api.benchmarks.wait_until_stored(digest) => {}
         result = import => result?,
     }
+    if entry.is_none_or(|entry| entry.evaluation == Evaluation::Public) {
+        api.run_read(&client, move |api| api.check_read(api.benchmarks.index_by_schema(digest)))
+            .await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Checks that the benchmark is scheduled and, if it is a holdout, that it may be published now.
-/// Returns the configuration that schedules it, and its entry.
+/// Returns the configuration that schedules it, and its entry. An unscheduled one that a curator has
+/// signed has the newest configuration, and no entry.
 async fn check_release(
     api: &Api,
     digest: BenchmarkDigest,
     release: BenchmarkRelease,
-) -> ApiResult<(Arc<Configuration>, ScheduledBenchmark)> {
+) -> ApiResult<(Arc<Configuration>, Option<ScheduledBenchmark>)> {
     let view = api.view.get_ledger_view();
     check_recovered(view.reported_round)?;
     let rolling = view.ledger.get_holdout_queue().find_holdout(digest);
@@ -142,18 +259,21 @@ async fn check_release(
         let entry = configuration.schedule.iter().copied().find(|entry| entry.digest == digest);
         Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?))
     });
-    let (configuration, entry) = scheduled.ok_or_else(|| {
-        Failure::new(
-            ErrorCode::WrongBenchmark,
-            format!("benchmark {digest} is not scheduled or announced"),
-        )
-    })?;
-    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
-        return Ok((Arc::clone(configuration), entry));
+    let newest = view.ledger.get_newest_configuration();
+    let signed_digest = BenchmarkRelease::compute_digest(newest.chain_id, digest);
+    let has_signed =
+        |key| release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, key, &s));
+    let Some((configuration, entry)) = scheduled else {
+        if newest.curators.iter().any(|curator| has_signed(&curator.public_key)) {
+            return Ok((Arc::clone(newest), None));
+        }
+        let message = format!("benchmark {digest} is not scheduled or announced");
+        return Err(Failure::new(ErrorCode::WrongBenchmark, message));
     };
-    let chain_id = view.ledger.get_configuration().chain_id;
-    let signed_digest = BenchmarkRelease::compute_digest(chain_id, digest);
-    if !release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, &curator, &s)) {
+    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
+        return Ok((Arc::clone(configuration), Some(entry)));
+    };
+    if !has_signed(&curator) {
         let message = format!("the release lacks a valid signature of curator {curator}");
         return Err(Failure::new(ErrorCode::InvalidSignature, message));
     }
@@ -161,5 +281,5 @@ async fn check_release(
         let message = format!("cut-off round {cutoff_round} is not final here yet");
         return Err(Failure::new(ErrorCode::ReleaseTooEarly, message));
     }
-    Ok((Arc::clone(configuration), entry))
+    Ok((Arc::clone(configuration), Some(entry)))
 }
