@@ -250,7 +250,7 @@ impl Acceptor {
         self: &Arc<Self>,
         mut client: Client,
         source: IpAddr,
-        _handshake_lease: Lease,
+        handshake_lease: Lease,
         handshake_priority: Priority,
     ) -> io::Result<()> {
         let Some(tls_configs) = &self.tls_configs else {
@@ -264,6 +264,7 @@ impl Acceptor {
         };
         let handshake = accept_unless_closed(tls_configs, &client.socket);
         let mut stream = timeout(STEP_TIMEOUT, handshake).await??;
+        drop(handshake_lease);
         let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
         let protocol =
