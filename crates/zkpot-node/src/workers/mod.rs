@@ -1,6 +1,9 @@
-//! Two pools of threads that verify proofs and clients' certificates.
+//! Three pools of threads that verify certificates and proofs. The kernel preempts each for the one before.
 //!
-//! The foreground pool has the jobs for which a receipt waits. Its priority is below that of the
+//! The first pool checks admission certificates. A receipt may need this validator's ack, while any other
+//! can give a verdict, so no certificate waits for a proof. See `journal/verification-order.md`.
+//!
+//! The foreground pool has the proofs for which a receipt waits. Its priority is below that of the
 //! threads that receive requests, so a backlog forms here, after the arrival stamp, where it makes
 //! nothing late. It also makes the batches larger and each job cheaper. See `journal/worker-pool.md`.
 //!
@@ -58,16 +61,18 @@ pub(crate) struct WorkerContext {
 #[derive(Clone)]
 pub(crate) struct WorkerPool {
     niceness: u8,
+    certificates: Arc<Dispatcher<(Event, ClientRequest)>>,
     foreground: Arc<Dispatcher<(Event, ClientRequest)>>,
     background: Arc<Dispatcher<(Event, ClientRequest)>>,
 }
 
 impl WorkerPool {
     pub fn new(WorkerSettings { thread_count, niceness, .. }: WorkerSettings) -> Self {
-        // Confirmations leave one background worker free.
-        let [foreground, background] =
-            [thread_count, thread_count + 1].map(|count| Arc::new(Dispatcher::new(count)));
-        Self { niceness, foreground, background }
+        // Few threads make large batches of certificates. Confirmations leave one background worker free.
+        let thread_counts = [thread_count.div_ceil(2), thread_count, thread_count + 1];
+        let [certificates, foreground, background] =
+            thread_counts.map(|count| Arc::new(Dispatcher::new(count)));
+        Self { niceness, certificates, foreground, background }
     }
 
     pub fn start_threads(
@@ -79,6 +84,7 @@ impl WorkerPool {
         let context = Arc::new(context);
         let background_niceness = self.niceness.saturating_add(BACKGROUND_NICENESS_OFFSET);
         for (name, dispatcher, niceness, pinning) in [
+            ("certificates", &self.certificates, 0, Arc::default()),
             ("verifier", &self.foreground, self.niceness, Arc::new(pinning)),
             ("verifier-idle", &self.background, background_niceness, Arc::default()),
         ] {
@@ -109,6 +115,7 @@ impl WorkerPool {
 
     /// Discards the queued jobs. Each thread ends after its current batch.
     pub fn stop_threads(&self) {
+        self.certificates.stop_workers();
         self.foreground.stop_workers();
         self.background.stop_workers();
     }
@@ -116,7 +123,7 @@ impl WorkerPool {
     /// Queues `event` for [`check_requests`].
     pub fn queue_request(&self, event: Event, request: ClientRequest) {
         let (client_id, is_demoted) = (Arc::as_ptr(&request.quota).addr(), request.is_demoted);
-        if is_demoted { &self.background } else { &self.foreground }
+        if is_demoted { &self.background } else { &self.certificates }
             .send_edit(move |queue| queue.push_request(client_id, is_demoted, (event, request)));
     }
 

@@ -314,17 +314,6 @@ mod tests {
     }
 
     #[test]
-    fn alternates_between_requests_and_awaited_proofs() {
-        let mut queue = JobQueue::new(1);
-        push_proofs(&mut queue, [20], Priority::Receipt, 1);
-        queue.push_request(1, false, 1);
-        let (class, _) = start_batch(&mut queue).unwrap();
-        queue.push_request(1, false, 2);
-        queue.finish_batch(class);
-        assert_eq!(run_batches(&mut queue), [[20], [2]]);
-    }
-
-    #[test]
     fn confirms_a_leader_only_while_all_workers_are_idle() {
         let mut queue = JobQueue::new(4);
         queue.confirmations = add_candidates(4, &[40, 30, 20, 10]).0;
