@@ -5,6 +5,7 @@ import os
 import pickle
 import shutil
 import signal
+import time
 from datetime import datetime
 
 import numpy as np
@@ -114,6 +115,15 @@ def test_outcome_is_unknown_until_paused_validators_resume(benchmark, tmp_path):
         bank.submit(create_model(benchmark, seed=2))
         for process_id in devnet.process_ids:
             os.kill(process_id, signal.SIGSTOP)
+        # This call has disclosed no vote, so it knows that nothing can be recorded.
+        with pytest.raises(zkpot.RefusedError, match="no_quorum"):
+            bank.resend(submission)
+        # Nobody knows how far a killed process came.
+        with run_process("submit", "--config", config, "--submission", submission) as process:
+            while not any(config.parent.rglob("*.unanswered")):
+                assert process.poll() is None
+                time.sleep(0.01)
+            process.kill()
         with pytest.raises(zkpot.OutcomeUnknownError) as caught:
             bank.resend(submission)
         for process_id in devnet.process_ids:
