@@ -62,6 +62,8 @@ impl fmt::Display for ConfigurationReport<'_> {
             "Rounds:     {round_seconds} s each from {}",
             format_time(timing.start_time_ms)
         )?;
+        let settlement_seconds = configuration.get_settlement_interval_ms() as f64 / 1000.0;
+        writeln!(formatter, "Settlement: at most {settlement_seconds} s after a deadline")?;
         writeln!(formatter, "Rewards:    {}", format_reward_rule(&configuration.reward_rule))?;
         writeln!(formatter, "Models:     {}", configuration.model_limit)?;
         writeln!(formatter, "Rules:      version {}", configuration.rules_version)?;

@@ -121,6 +121,18 @@ fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
 }
 
 #[test]
+fn acks_an_admission_while_no_verifier_runs() {
+    let cluster = TestCluster::start(1);
+    let transaction = cluster.prove_score(0, 1);
+    cluster.send_raw(&super::limits::encode_post(&cluster.sign_vote_request(0, &transaction)));
+    wait_until(|| {
+        cluster.fetch_text("/metrics").1.contains("zkpot_verification_seconds_count 1\n")
+    });
+    let workers = &cluster.nodes[0].as_ref().unwrap().workers;
+    workers.block_foreground_threads(|| drop(cluster.submit_to(0, &transaction).unwrap()));
+}
+
+#[test]
 fn stops_instead_of_saving_to_a_data_directory_that_was_deleted() {
     let mut cluster = TestCluster::start(1);
     cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
