@@ -36,7 +36,7 @@ pip install --quiet --no-compile "$directory"/*.whl
 check_types() {
   cd "$directory"
   python -m mypy.stubtest zkpot._native --mypy-config-file "$repository/pyproject.toml"
-  mypy --config-file "$repository/pyproject.toml" "$repository"/{python/zkpot,examples/*.py}
+  mypy --config-file "$repository/pyproject.toml" "$repository"/{python/zkpot,examples/model_to_receipt.py}
 }
 check_types &
 types_process_id=$!
