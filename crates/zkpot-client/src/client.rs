@@ -7,8 +7,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use zkpot_api::GatewayStatus;
 use zkpot_ledger::{
     CertificateError, ChainError, Configuration, ConfigurationChain, ConfigurationHash,
-    ConfigurationHistory, Ed25519, FinalHeader, PublicKey, Round, SecretKey, Validator, Verified,
-    get_fault_limit,
+    ConfigurationHistory, Ed25519, FinalHeader, PublicKey, Round, SecretKey, Threshold, Validator,
+    Verified,
 };
 use zkpot_tls::Identity;
 
@@ -148,7 +148,8 @@ impl Client {
         let (validators, state) = (&configuration.validators, self.lock_state());
         let has_announced =
             |v: &&Validator| state.announced_hashes.get(&v.public_key) == Some(&hash);
-        validators.iter().filter(has_announced).count() > get_fault_limit(validators.len())
+        Threshold::OneCorrect
+            .is_reached(validators.iter().filter(has_announced).count(), validators.len())
     }
 
     pub(crate) fn is_known_final(&self, round: Round) -> bool {

@@ -9,8 +9,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{
-    ChainError, FinalHeader, Header, InclusionProof, Round, Verified, get_fault_limit,
-    get_quorum_size,
+    ChainError, FinalHeader, Header, InclusionProof, Round, Threshold, Verified, get_quorum_size,
 };
 
 use crate::query::receive_until;
@@ -97,7 +96,7 @@ impl Client {
                         Err(cause) => cause,
                     };
                     denial_count += usize::from(cause.get_code() == Some(ErrorCode::Unauthorized));
-                    if denial_count > get_fault_limit(endpoints.len()) {
+                    if Threshold::OneCorrect.is_reached(denial_count, endpoints.len()) {
                         return Err(ReadError::Denied(cause));
                     }
                     break;

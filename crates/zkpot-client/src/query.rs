@@ -8,7 +8,7 @@ use futures::{StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{ChainError, RecordHash, Round, get_fault_limit, get_quorum_size};
+use zkpot_ledger::{ChainError, RecordHash, Round, Threshold, get_quorum_size};
 
 use crate::{Client, Endpoint, RequestError};
 
@@ -69,7 +69,7 @@ impl<T> QuorumRead<T> {
     /// Returns whether more than f validators answered, so at least one correct one. Otherwise they
     /// may have hidden a configuration change, and signed the value with retired keys.
     pub fn is_confirmed(&self) -> bool {
-        self.answer_count > get_fault_limit(self.validator_count)
+        Threshold::OneCorrect.is_reached(self.answer_count, self.validator_count)
     }
 
     /// Fails unless [`QuorumRead::is_confirmed`].
@@ -106,7 +106,7 @@ impl Client {
             endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch)).collect();
         let (mut answers, mut failures, mut end_time) = (Vec::new(), Vec::new(), None);
         while answers.len() < get_quorum_size(validator_count) {
-            if answers.len() > get_fault_limit(validator_count) {
+            if Threshold::OneCorrect.is_reached(answers.len(), validator_count) {
                 end_time.get_or_insert_with(|| Instant::now() + QUORUM_TIMEOUT);
             }
             match receive_until(&mut requests, end_time).await {
@@ -138,7 +138,7 @@ impl Client {
         let mut endpoints = self.get_endpoints();
         endpoints.shuffle(&mut rand::rng());
         let (validator_count, required_count) =
-            (endpoints.len(), get_fault_limit(endpoints.len()) + 1);
+            (endpoints.len(), Threshold::OneCorrect.get_required_count(endpoints.len()));
         let mut unasked = endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch));
         let (mut requests, mut answers, mut failures) =
             (FuturesUnordered::new(), Vec::new(), Vec::new());
@@ -220,7 +220,7 @@ impl Client {
                 None if absence_count >= get_quorum_size(endpoints.len()) => break,
                 // More than f validators are silent, and one of the others is correct.
                 None if unasked.len() == 0
-                    && absence_count > get_fault_limit(endpoints.len())
+                    && Threshold::OneCorrect.is_reached(absence_count, endpoints.len())
                     && hedge_delay >= MAX_HEDGE_DELAY =>
                 {
                     break;

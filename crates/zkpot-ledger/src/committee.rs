@@ -101,7 +101,7 @@ impl Committee {
 
     /// Returns whether `count` distinct members reach `threshold`.
     pub fn has_reached(&self, threshold: Threshold, count: usize) -> bool {
-        count >= self.get_required_count(threshold)
+        threshold.is_reached(count, self.get_validator_count())
     }
 
     /// Returns the index of the validator that holds `key`.

@@ -21,6 +21,11 @@ impl Threshold {
             Self::Quorum => get_quorum_size(validator_count),
         }
     }
+
+    /// Returns whether `count` of `validator_count` validators reach the threshold.
+    pub const fn is_reached(self, count: usize, validator_count: usize) -> bool {
+        count >= self.get_required_count(validator_count)
+    }
 }
 
 /// One answer of each validator that has answered.
