@@ -14,6 +14,7 @@ mod holdout;
 mod limits;
 mod reads;
 mod repair;
+mod restore;
 mod saturation;
 mod uploads;
 
