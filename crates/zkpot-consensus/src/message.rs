@@ -74,13 +74,17 @@ pub enum Message {
     /// How many milliseconds the sender's writes take. It follows each heartbeat while that is
     /// noticeable, and once more when it no longer is.
     WriteLatency(u32) = 9,
+    /// The sender may have forgotten rounds, so it cannot answer the recipient's request of this boot.
+    Restored(BootId),
 }
 
 impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Round(_, RoundMessage::Announcement(_)) | Self::WriteLatency(_) => 4,
+            Self::Round(_, RoundMessage::Announcement(_))
+            | Self::WriteLatency(_)
+            | Self::Restored(_) => 4,
             _ => WIRE_VERSION,
         }
     }
@@ -91,6 +95,7 @@ impl Message {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
             | Self::WriteLatency(_)
+            | Self::Restored(_)
             | Self::RecordRequest(_)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,

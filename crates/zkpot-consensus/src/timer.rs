@@ -22,4 +22,6 @@ pub(crate) enum Timer {
     Resend,
     /// A request for missing data is due, or has timed out (rules R1, R2 and R6).
     Fetch,
+    /// A recovery stops waiting for absent validators (rule R9).
+    Recovery,
 }

@@ -26,7 +26,7 @@ use zkpot_ledger::{LedgerState, PublicKey, RoundContext, SignedIntent, Transacti
 
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
-use self::scope::RoundScope;
+pub(crate) use self::scope::RoundScope;
 use self::sealing::{ClosingLimit, Sealer};
 use self::store::RoundStore;
 pub(crate) use self::window::OpenRounds;
