@@ -67,6 +67,30 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_conflicting_record{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotConflictingRecord, eval_time: 4m}
+      - alertname: ZkpotConflictingRecord
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: A quorum has certified another record of a stored round. Stop all validators and all payouts.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_rollback_suspected{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotRollbackSuspected, eval_time: 9m}
+      - alertname: ZkpotRollbackSuspected
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator may have forgotten rounds. Start the absent validators, or see Restoring from backups in the manual.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_reporting_stopped{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
     alert_rule_test:
       - {alertname: ZkpotReportingStopped, eval_time: 4m}

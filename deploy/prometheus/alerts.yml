@@ -55,6 +55,19 @@ groups:
         annotations:
           summary: The validator has lost records. If a quorum has, stop all validators and restore the ledger.
 
+      - alert: ZkpotConflictingRecord
+        expr: zkpot_conflicting_record == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A quorum has certified another record of a stored round. Stop all validators and all payouts.
+
+      - alert: ZkpotRollbackSuspected
+        expr: zkpot_rollback_suspected == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The validator may have forgotten rounds. Start the absent validators, or see Restoring from backups in the manual.
+
       - alert: ZkpotDuplicateKey
         expr: zkpot_duplicated_peers > 0
         labels: {severity: critical}

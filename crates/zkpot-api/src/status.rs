@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_ledger::{BootId, ChainId, ConfigurationHash, PublicKey, Round};
+use zkpot_ledger::{BootId, ChainId, ConfigurationHash, FinalHeader, PublicKey, Round};
 
 /// Whether a validator can act as a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,6 +93,11 @@ pub struct Status {
     #[borsh(skip)]
     #[serde(default = "get_first_rules_version")]
     pub newest_rules_version: u32,
+    /// The evidence of a fork, if it has seen one: its own last header, and a certified one of the
+    /// next round that does not link to it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub conflicting_headers: Vec<FinalHeader>,
 }
 
 fn get_first_rules_version() -> u32 {

@@ -32,6 +32,7 @@ mod refusal;
 mod replica;
 mod reporting;
 mod requests;
+mod rollback;
 mod round;
 mod status;
 mod storage;
@@ -53,9 +54,10 @@ pub use message::{
 pub use parameters::Parameters;
 pub use refusal::Refusal;
 pub use replica::Replica;
-pub use status::{PeerStatus, Phase, RoundStatus, Status};
+pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
 pub use storage::{
-    DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult, ReportingState, Write,
+    DataOrigin, DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult,
+    ReportingState, Write,
 };
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;

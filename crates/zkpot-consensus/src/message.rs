@@ -66,6 +66,8 @@ pub enum Message {
     /// How many milliseconds the sender's writes take. It follows each heartbeat while that is
     /// noticeable, and once more when it no longer is.
     WriteLatency(u32),
+    /// The sender may have forgotten rounds, so it cannot answer the recipient's request of this boot.
+    Restored(BootId),
 }
 
 impl Message {
@@ -81,7 +83,7 @@ impl Message {
                 | RoundMessage::AttemptRequest(..)
                 | RoundMessage::Reopened,
             ) => 3,
-            Self::WriteLatency(_) => 4,
+            Self::WriteLatency(_) | Self::Restored(_) => 4,
             _ => WIRE_VERSION,
         }
     }
@@ -93,6 +95,7 @@ impl Message {
             Self::Heartbeat(_)
             | Self::WireVersion(..)
             | Self::WriteLatency(_)
+            | Self::Restored(_)
             | Self::RecordRequest(_)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,

@@ -1,5 +1,5 @@
-//! Recovery at every start, because a validator cannot tell an old disk from a current one
-//! (rules R3 to R5).
+//! Recovery at every start, because a validator cannot always tell an old disk from a current one
+//! (rules R3 to R5, R8 and R9).
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -11,6 +11,7 @@ use zkpot_ledger::{
 
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
+use crate::rollback::RollbackGuard;
 use crate::round::{OpenRound, OpenRounds};
 use crate::{Message, RecoveryAnswer, RecoveryRequest, RoundSummary};
 
@@ -80,18 +81,22 @@ impl ReceivedAnswer {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Recovery {
     answers: BTreeMap<PublicKey, ReceivedAnswer>,
     retry: Backoff,
     last_relay: Option<PublicKey>,
-    /// Recovery does not end before this round is final.
-    max_reported_round: Round,
+    pub rollback_guard: RollbackGuard,
 }
 
 impl Recovery {
-    pub fn new(max_reported_round: Round) -> Self {
-        Self { max_reported_round, ..Self::default() }
+    pub fn new(rollback_guard: RollbackGuard) -> Self {
+        Self {
+            answers: BTreeMap::new(),
+            retry: Backoff::default(),
+            last_relay: None,
+            rollback_guard,
+        }
     }
 
     /// Asks `peer`, whose link has just become usable, unless it has answered.
@@ -144,9 +149,9 @@ impl Recovery {
             self.answers.iter().filter(|(_, received)| received.is_complete(rounds)).collect();
         let has_answered = |key: &PublicKey| complete_answers.contains_key(key);
         let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
-        // Rule R4: a quorum that has lost a reported record must not decide its round again.
-        let has_reported_rounds = rounds.get_next().scope.get_round() > self.max_reported_round;
-        if has_reported_rounds && rounds.iter().all(|round| round.scope.is_quorum(is_counted)) {
+        let has_quorum = rounds.iter().all(|round| round.scope.is_quorum(is_counted));
+        self.rollback_guard.update_suspicion(has_answered, &rounds.get_next().scope, context);
+        if has_quorum && self.rollback_guard.get_suspicion().is_none() {
             for ReceivedAnswer { answer, .. } in complete_answers.values() {
                 for (number, summary) in answer.iterate_summaries() {
                     if let Some((round, manifest)) =
@@ -181,14 +186,19 @@ fn send_request(recipient: PublicKey, responder: PublicKey, context: &mut Contex
 }
 
 /// Answers or relays a request. A validator does so even while it recovers itself, or a restart of
-/// all validators would never end.
+/// all validators would never end. It gives an answer of its own only if it `may_answer` (rule R8).
 pub(crate) fn serve_request(
     peer: PublicKey,
     request: RecoveryRequest,
+    may_answer: bool,
     rounds: &OpenRounds,
     context: &mut Context,
 ) {
-    if request.responder == context.own_key && context.charge_request(peer) {
+    if request.responder == context.own_key && !may_answer {
+        if request.requester == peer {
+            context.effects.send_message([peer], Message::Restored(request.boot_id));
+        }
+    } else if request.responder == context.own_key && context.charge_request(peer) {
         let answer = RecoveryAnswer {
             request,
             final_round: rounds.get_next().scope.get_round() - 1,

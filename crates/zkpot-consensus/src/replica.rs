@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{FinalRecord, LedgerState, PublicKey, Round, TransactionId};
+use zkpot_ledger::{FinalHeader, FinalRecord, LedgerState, PublicKey, Round, TransactionId};
 
 use crate::backfill::{Backfill, MAX_TRANSACTIONS_PER_REQUEST, list_missing_ids};
 use crate::catch_up::CatchUp;
@@ -14,6 +14,7 @@ use crate::peers::OwnState;
 use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
+use crate::rollback::{MAX_RESTART_LAG, RollbackGuard};
 use crate::round::OpenRounds;
 use crate::storage::{Query, QueryResult};
 use crate::{
@@ -35,6 +36,7 @@ pub struct Replica {
     backfill: Backfill,
     reporter: Reporter,
     requests: RequestRouter,
+    conflicting_header: Option<Arc<FinalHeader>>,
 }
 
 impl Replica {
@@ -51,16 +53,22 @@ impl Replica {
             journal,
             stored_transactions,
             max_reported_round,
+            origin,
         } = state;
         let (final_round, reported_round) = (ledger.get_round(), reporting_state.reported_round);
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
-            recovery: Some(Recovery::new(max_reported_round)),
+            recovery: Some(Recovery::new(RollbackGuard::new(
+                origin,
+                max_reported_round,
+                now.monotonic,
+            ))),
             catch_up: CatchUp::default(),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             reporter: Reporter::new(reporting_state, final_round, &journal),
             requests: RequestRouter::new(context.identity.boot_id),
+            conflicting_header: None,
             context,
             ledger,
         };
@@ -139,6 +147,8 @@ impl Replica {
         Status {
             boot_id: self.requests.get_boot_id(),
             is_recovering: !reporter.is_serving(),
+            rollback_suspicion: self.get_rollback_guard().and_then(RollbackGuard::get_suspicion),
+            conflicting_header: self.conflicting_header.clone(),
             is_disk_stalled: context.is_disk_stalled(),
             has_quorum: reporter.is_serving()
                 && !context.is_disk_stalled()
@@ -163,9 +173,27 @@ impl Replica {
             + self.requests.get_refusal_count()
     }
 
+    fn get_rollback_guard(&self) -> Option<&RollbackGuard> {
+        self.recovery.as_ref().map(|recovery| &recovery.rollback_guard)
+    }
+
+    /// Rule R9: a process that is resumed from a snapshot of its memory sees no start. It only sees
+    /// its wall clock leap from `previous_wall_ms` to long after the next deadline.
+    fn recover_if_resumed(&mut self, previous_wall_ms: u64) {
+        let gap_start_ms = previous_wall_ms.max(self.rounds.get_next().scope.get_deadline_ms());
+        let lag_ms = self.context.clock.get_wall_ms().saturating_sub(gap_start_ms);
+        if self.recovery.is_none() && Duration::from_millis(lag_ms) > MAX_RESTART_LAG {
+            self.recovery = Some(Recovery::new(RollbackGuard::after_clock_jump(&self.context)));
+            self.context.is_recovering = true;
+            self.reporter.handle_recovery_started();
+        }
+    }
+
     /// Returns `now` without any jump of the wall clock that has not been adopted (rule W1).
     fn set_time(&mut self, now: Timestamp) -> Timestamp {
+        let previous_wall_ms = self.context.clock.get_wall_ms();
         let elapsed = self.context.clock.advance_to(now);
+        self.recover_if_resumed(previous_wall_ms);
         self.context.peers.discount_own_stall(elapsed);
         self.context.clock.remove_jump(now)
     }
@@ -262,7 +290,16 @@ impl Replica {
                 self.start_read(peer, Query::Transactions { peer, round, ids });
             }
             Message::RecoveryRequest(request) => {
-                recovery::serve_request(peer, request, &self.rounds, context);
+                let may_answer =
+                    self.recovery.iter().all(|state| state.rollback_guard.may_answer());
+                recovery::serve_request(peer, request, may_answer, &self.rounds, context);
+            }
+            Message::Restored(boot_id) => {
+                if let Some(recovery) = &mut self.recovery
+                    && boot_id == context.identity.boot_id
+                {
+                    recovery.rollback_guard.add_restored_peer(peer);
+                }
             }
             Message::RecoveryAnswer(answer, signature) => {
                 answer.check_length(&self.rounds)?;
@@ -296,6 +333,12 @@ impl Replica {
             let certificate = checker.check_certificate(certificate)?.into_inner();
             if certificate.claim.record_hash != record.header.compute_hash() {
                 return Err(InvalidMessage::MismatchedCertificate("record"));
+            }
+            if record.header.previous_hash != self.ledger.get_record_hash() {
+                // Rule R10: a quorum has continued another history.
+                let header = FinalHeader { header: record.header, certificate };
+                self.conflicting_header = Some(Arc::new(header));
+                break;
             }
             let state = self.ledger.apply_record(&record)?;
             self.apply_record(FinalRecord { record, certificate }, state);

@@ -135,6 +135,10 @@ impl Reporter {
         invalid.into_iter().chain(self.disputed_proof).min()
     }
 
+    pub fn handle_recovery_started(&mut self) {
+        self.recovered_round = None;
+    }
+
     pub fn handle_recovery_ended(&mut self, final_round: Round) {
         self.recovered_round = Some(final_round);
     }

@@ -1,9 +1,10 @@
 //! A snapshot of a replica, for operators and metrics.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{BootId, PublicKey, Round, TransactionId};
+use zkpot_ledger::{BootId, FinalHeader, PublicKey, Round, TransactionId};
 
 /// The state of a replica. Building it takes time in proportion to the number of validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +13,10 @@ pub struct Status {
     pub boot_id: BootId,
     /// Whether recovery is still under way. Until it ends the host answers no reads either.
     pub is_recovering: bool,
+    /// Why recovery needs more than the answers of a quorum.
+    pub rollback_suspicion: Option<RollbackSuspicion>,
+    /// A certified header of the next round that does not link to the last final one (rule R10).
+    pub conflicting_header: Option<Arc<FinalHeader>>,
     /// Whether a write has been in progress for longer than its timeout.
     pub is_disk_stalled: bool,
     /// Whether this validator has recovered, can write, is a member of the round that its clock says is
@@ -37,6 +42,18 @@ pub struct Status {
     pub open_rounds: Vec<RoundStatus>,
     /// The other validators.
     pub peers: Vec<PeerStatus>,
+}
+
+/// Why a validator may lack a round that was reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RollbackSuspicion {
+    #[error("the data directory is a copy, or was empty")]
+    Restored,
+    #[error("round {0} was reported, but the data directory lacks it")]
+    MissingRecord(Round),
+    #[error("an absent validator may hold rounds that closed while this one was not running")]
+    MissedDeadline,
 }
 
 /// The state of one open round.

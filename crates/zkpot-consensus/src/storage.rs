@@ -87,6 +87,19 @@ pub struct DurableState {
     pub stored_transactions: Vec<(Round, TransactionId)>,
     /// The highest round that was ever reported. It exceeds the ledger's after damage to a record.
     pub max_reported_round: Round,
+    /// What the host knows about the age of this state.
+    pub origin: DataOrigin,
+}
+
+/// Where the content of a disk comes from (rules R8 and R9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataOrigin {
+    /// Nothing shows that the disk lacks a write. A snapshot of the whole disk also looks like this.
+    Original,
+    /// The disk is a copy or a replacement, and no recovery has ended on it.
+    Restored,
+    /// The operator has confirmed that no round after `max_reported_round` was reported.
+    Confirmed,
 }
 
 impl DurableState {
@@ -98,6 +111,7 @@ impl DurableState {
             journal: Vec::new(),
             stored_transactions: Vec::new(),
             max_reported_round: 0,
+            origin: DataOrigin::Original,
         }
     }
 }
@@ -255,6 +269,7 @@ impl MemoryStorage {
                 .map(|(key, _)| *key)
                 .collect(),
             max_reported_round: self.reporting_state.reported_round,
+            origin: DataOrigin::Original,
         }
     }
 }

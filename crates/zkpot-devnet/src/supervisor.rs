@@ -18,7 +18,8 @@ const SHELL: &str = "/bin/sh";
 const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read -r line; kill -s KILL 0";
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
-/// The command of a validator process. The path of `validator.toml` is its last argument.
+/// The command of a validator process. The path of `validator.toml` follows its arguments, and at
+/// the first start `--allow-late-start`, because round 1 may have closed by then.
 #[derive(Clone, Debug)]
 pub struct Launcher {
     /// The executable.
@@ -76,9 +77,11 @@ impl Supervisor {
             let log = OpenOptions::new().create(true).append(true).open(&log_path);
             log.map_err(describe_io("open", &log_path))
         };
+        let has_started = fs::metadata(&log_path).is_ok_and(|metadata| metadata.len() > 0);
         let process = Command::new(&self.launcher.program)
             .args(&self.launcher.arguments)
             .arg(self.layout.get_validator_config_path(index))
+            .args((!has_started).then_some("--allow-late-start"))
             .stdin(Stdio::piped())
             .stdout(open_log()?)
             .stderr(open_log()?)

@@ -223,10 +223,20 @@ pub fn write_atomically(
     access: Access,
     if_exists: IfExists,
 ) -> Result<(), FileError> {
+    write_atomically_with(path, |_| Ok(bytes), access, if_exists)
+}
+
+/// Like [`write_atomically`], for content that depends on the metadata of the new file.
+pub fn write_atomically_with<B: AsRef<[u8]>>(
+    path: &Path,
+    create_content: impl Fn(&File) -> io::Result<B>,
+    access: Access,
+    if_exists: IfExists,
+) -> Result<(), FileError> {
     attach_path(path, || {
         let directory =
             path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let file = temporary::write_temporary_file(directory, bytes, access)?;
+        let file = temporary::write_temporary_file(directory, create_content, access)?;
         let persisted = match if_exists {
             IfExists::Fail => file.persist_noclobber(path),
             IfExists::Replace => file.persist(path),

@@ -9,14 +9,14 @@ use tempfile::{Builder, TempPath};
 
 use crate::Access;
 
-/// Returns a hidden file in `directory` whose content, `bytes`, is durable.
-pub(crate) fn write_temporary_file(
+/// Returns a hidden file in `directory` whose content is durable.
+pub(crate) fn write_temporary_file<B: AsRef<[u8]>>(
     directory: &Path,
-    bytes: &[u8],
+    create_content: impl Fn(&File) -> io::Result<B>,
     access: Access,
 ) -> io::Result<TempPath> {
     fill_temporary_file(directory, access, |mut file| {
-        file.write_all(bytes)?;
+        file.write_all(create_content(file)?.as_ref())?;
         file.sync_all()
     })
 }

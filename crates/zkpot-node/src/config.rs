@@ -64,8 +64,8 @@ pub struct ValidatorConfig {
     /// send is verified like any other record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bootstrap_peers: Vec<PeerAddress>,
-    /// Lets the validators finalize round 1 more than a day after its deadline. By default they stop,
-    /// because a ledger that is empty by then has probably been lost.
+    /// Treats an empty data directory as new even after the deadline of round 1. By default it then
+    /// counts as the replacement of a lost one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_late_start: bool,
 }

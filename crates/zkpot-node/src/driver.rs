@@ -25,7 +25,7 @@ use crate::threads::measure_cpu_time;
 use crate::transport::{PeerEndpoint, PeerMessage, Transport};
 use crate::view::ReplicaView;
 use crate::workers::{Candidate, TableService, WorkerPool};
-use crate::{MessageDecorator, NodeError, PeerAddress};
+use crate::{MessageDecorator, PeerAddress};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
@@ -34,8 +34,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 const EFFECT_INTERVAL: Duration = Duration::from_millis(2);
 /// Catch-up can store many rounds before it reports one. Older balances are then skipped.
 const MAX_UNREPORTED_BALANCE_COUNT: usize = 32;
-/// How long after its deadline round 1 may be finalized, without `allow_late_start`.
-const MAX_START_DELAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The parts of the validator that perform effects.
 pub(crate) struct Services {
@@ -50,7 +48,6 @@ pub(crate) struct Services {
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
     pub bootstrap_peers: Vec<PeerAddress>,
-    pub allow_late_start: bool,
 }
 
 pub(crate) struct Driver {
@@ -92,9 +89,6 @@ impl Driver {
     /// Runs until [`Input::Stop`] or a failure of any other part.
     pub fn run(mut self, envelopes: &InboxReceiver, supervisor: &Supervisor) {
         while !supervisor.has_failed() {
-            if self.is_ledger_lost() {
-                return supervisor.report_failure(NodeError::LostLedger);
-            }
             if self.batch_start_time.elapsed() >= EFFECT_INTERVAL {
                 self.perform_effects();
                 if self.last_publication.elapsed() >= STATUS_INTERVAL {
@@ -237,20 +231,6 @@ impl Driver {
         }
     }
 
-    /// Returns whether recovery has shown that a quorum has no record, long after the start. Nothing
-    /// that was signed since then has left the replica yet.
-    fn is_ledger_lost(&self) -> bool {
-        let ledger = self.replica.get_ledger();
-        if ledger.get_round() > 0 || self.services.allow_late_start {
-            return false;
-        }
-        let deadline_ms = ledger.get_configuration().timing.get_deadline_ms(1);
-        let delay_ms = self.inbox.get_clock().get_timestamp().wall_ms.saturating_sub(deadline_ms);
-        let has_recovered =
-            |status: Status| !status.is_recovering && status.open_rounds[0].is_member;
-        delay_ms > MAX_START_DELAY_MS && has_recovered(self.replica.get_status())
-    }
-
     /// Fails once every round whose rules this release implements is stored.
     fn check_rules_supported(&self) -> Result<(), UnsupportedRules> {
         let ledger = self.replica.get_ledger();
@@ -385,6 +365,13 @@ fn log_changes(old: &Status, new: &Status) {
         }
         (true, false) => tracing::warn!("not admitting transactions: no quorum"),
         _ => {}
+    }
+    if let (None, Some(conflict)) = (&old.conflicting_header, &new.conflicting_header) {
+        let round = conflict.header.round - 1;
+        tracing::error!(
+            round,
+            "a quorum has certified a record that conflicts with the stored one"
+        );
     }
     if old.reported_round != new.reported_round {
         tracing::info!(round = new.reported_round, "reported a final round");

@@ -31,12 +31,6 @@ pub enum NodeError {
          address; listen on loopback, or set api_access"
     )]
     HttpUrl { api_url: String, listen_address: SocketAddr },
-    #[error(
-        "a quorum has no record, although round 1 closed over a day ago; start a validator that has \
-         the ledger, or continue it with `zkpot genesis restore`; only if this ledger has never run, \
-         set allow_late_start = true"
-    )]
-    LostLedger,
     #[error(transparent)]
     UnsupportedRules(#[from] UnsupportedRules),
     #[error(transparent)]

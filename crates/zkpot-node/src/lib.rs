@@ -27,6 +27,7 @@ mod listener;
 mod logging;
 mod metrics;
 mod node;
+mod origin;
 mod repair;
 mod requests;
 mod signal;
@@ -48,6 +49,6 @@ pub use environment::{
 };
 pub use error::NodeError;
 pub use logging::{LogFormat, initialize_logging};
-pub use node::{Node, raise_file_descriptor_limit, run_validator};
+pub use node::{Node, confirm_ledger, raise_file_descriptor_limit, run_validator};
 pub use signal::run_until_signal;
 pub use storage::StorageError;

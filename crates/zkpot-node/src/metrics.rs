@@ -40,6 +40,10 @@ define_metrics! {
     has_benchmark: Gauge = Gauge::default(),
     /// 1 while the validator recovers after a start.
     recovering: Gauge = Gauge::default(),
+    /// 1 while the validator may have forgotten rounds, and waits for peers or for its operator.
+    rollback_suspected: Gauge = Gauge::default(),
+    /// 1 if a quorum has certified a record that conflicts with a stored one.
+    conflicting_record: Gauge = Gauge::default(),
     /// 1 if an invalid or disputed proof has stopped the reporting of rounds.
     reporting_stopped: Gauge = Gauge::default(),
     /// 1 while a write has exceeded its timeout.

@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
 use zkpot_consensus::{Parameters, Replica};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BootId, Configuration, SecretKey, Signer};
+use zkpot_ledger::{BootId, Configuration, Round, SecretKey, Signer};
 
 use crate::allocator::BurstAllocator;
 use crate::api::{self, ApiSettings};
@@ -20,10 +20,13 @@ use crate::inbox::{Clock, Inbox, Input};
 use crate::intake::IntakeWatermark;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
+use crate::origin::OriginTracker;
 use crate::repair::{RepairMailbox, RepairSettings, start_repairer};
 use crate::requests::RequestBacklog;
 use crate::signatures::ValidatorScheme;
-use crate::storage::{DataDirectory, DirectoryIdentity, StorageService, StoreFiles, StoreWriter};
+use crate::storage::{
+    DataDirectory, DirectoryIdentity, Origin, StorageService, StoreFiles, StoreWriter,
+};
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::{Transport, TransportSettings};
@@ -48,6 +51,18 @@ pub fn run_validator(config: &ValidatorConfig, environment: Environment) -> Resu
         tracing::info!("stopping on a signal");
     }
     node.stop()
+}
+
+/// Records the operator's statement that `last_round` is the last round that was reported, in the
+/// data directory of a stopped validator. Its next recovery then needs only that round and a quorum.
+pub fn confirm_ledger(
+    config: &ValidatorConfig,
+    environment: &Environment,
+    last_round: Round,
+) -> Result<(), NodeError> {
+    let credentials = Credentials::read_files(config, environment)?;
+    let directory = credentials.open_directory(config)?;
+    Ok(directory.get_origin_file().write_origin(Origin::Confirmed(last_round), 0)?)
 }
 
 /// A running validator. It must be started and stopped outside a Tokio runtime.
@@ -89,11 +104,7 @@ impl Node {
     ) -> Result<Self, NodeError> {
         zkpot_proof::run_self_test()?;
         let credentials = Credentials::read_files(config, &environment)?;
-        let identity = DirectoryIdentity {
-            genesis_hash: credentials.genesis.get_hash(),
-            public_key: credentials.secret_key.get_public_key(),
-        };
-        let directory = DataDirectory::open(&config.data_directory, identity)?;
+        let directory = credentials.open_directory(config)?;
         let files = decorate_files(directory.open_store_files()?);
         let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
         // Clients have their own threads, so a flood of requests delays no peer's message.
@@ -158,7 +169,13 @@ impl Node {
         let (peer_runtime, api_runtime) = (runtimes[0].handle(), runtimes[1].handle());
         let file_descriptor_limit = raise_file_descriptor_limit();
         let store = Arc::clone(writer.get_store());
-        let durable_state = store.load_state()?;
+        let origin_tracker = OriginTracker::new(
+            self.directory.get_origin_file(),
+            Arc::clone(&store),
+            inbox.get_clock().get_timestamp().wall_ms,
+            config.allow_late_start,
+        )?;
+        let durable_state = origin_tracker.load_state()?;
         let benchmarks = self.open_benchmarks(config)?;
 
         let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
@@ -240,6 +257,11 @@ impl Node {
             metrics: Arc::clone(&metrics),
         };
         start_repairer(settings, supervisor)?;
+        origin_tracker.start_thread(
+            Arc::clone(&view),
+            Arc::clone(&self.repair_mailbox),
+            supervisor,
+        )?;
 
         let context = WorkerContext {
             checker: replica.get_checker(),
@@ -262,7 +284,6 @@ impl Node {
             )?,
             message_decorator: environment.message_decorator,
             bootstrap_peers: config.bootstrap_peers.clone(),
-            allow_late_start: config.allow_late_start,
             transport,
             benchmarks,
             requests: self.requests.clone(),
@@ -299,6 +320,12 @@ impl Credentials {
         }
         let secret_key = environment.keyring.read_file(&config.secret_key)?;
         Ok(Self { genesis: Arc::new(genesis), secret_key })
+    }
+
+    fn open_directory(&self, config: &ValidatorConfig) -> Result<DataDirectory, StorageError> {
+        let (genesis_hash, public_key) =
+            (self.genesis.get_hash(), self.secret_key.get_public_key());
+        DataDirectory::open(&config.data_directory, DirectoryIdentity { genesis_hash, public_key })
     }
 }
 

@@ -49,7 +49,9 @@ impl MessageKind {
             Message::Round(_, message) => Self::classify_round_message(message),
             Message::RecordRequest(_) | Message::Records(_) => Self::Records,
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,
-            Message::RecoveryRequest(_) | Message::RecoveryAnswer(..) => Self::Recovery,
+            Message::RecoveryRequest(_) | Message::RecoveryAnswer(..) | Message::Restored(_) => {
+                Self::Recovery
+            }
         }
     }
 

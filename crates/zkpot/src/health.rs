@@ -1,5 +1,6 @@
 //! The consortium's health, from the status of every validator.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,8 @@ use futures::future::{join, join_all};
 use serde::Serialize;
 use zkpot_api::Availability;
 use zkpot_client::treasury::format_time;
-use zkpot_client::{Client, Endpoint, RequestError, get_time_ms};
-use zkpot_ledger::{Round, get_quorum_size};
+use zkpot_client::{Client, Endpoint, RequestError, RoundSelector, get_time_ms};
+use zkpot_ledger::{ConfigurationChain, FinalHeader, Round, get_quorum_size};
 
 use crate::format::format_table;
 
@@ -17,6 +18,8 @@ use crate::format::format_table;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 /// A round counts as stalled if it is not final this long after its deadline.
 const STALL_THRESHOLD_MS: u64 = 3_000;
+/// A correct validator gives its latest header, and two as evidence of a fork.
+const MAX_HEADER_COUNT: usize = 3;
 
 /// Asks every validator for its status.
 pub async fn collect_report(client: &Client) -> Report {
@@ -49,23 +52,43 @@ pub async fn collect_report(client: &Client) -> Report {
     // More witnesses than may lie are needed.
     let witnesses = validators.iter().filter(|row| !row.duplicated_peers.is_empty());
     let has_duplicate = witnesses.count() > validators.len() - quorum_size;
+    let conflicting_round = find_conflicting_round(&client.get_chain(), &validators);
     Report {
         is_healthy: ready_count >= quorum_size
             && final_round.is_some()
             && stalled_round.is_none()
             && !is_benchmark_expired
-            && !has_duplicate,
+            && !has_duplicate
+            && conflicting_round.is_none(),
         open_round,
         deadline: format_time(timing.get_deadline_ms(open_round)),
         final_round,
         read_error,
         stalled_round,
+        conflicting_round,
         lacks_holdout,
         is_benchmark_expired,
         ready_count,
         quorum_size,
         validators,
     }
+}
+
+/// Returns the lowest round for which the validators' certified headers give two record hashes.
+fn find_conflicting_round(chain: &ConfigurationChain, rows: &[ValidatorRow]) -> Option<Round> {
+    let headers = rows.iter().flat_map(|row| row.headers.iter().take(MAX_HEADER_COUNT));
+    let headers = headers.filter_map(|header| chain.verify_header(header.clone()).ok());
+    let hashes = headers.flat_map(|verified| {
+        let header = &verified.header;
+        [
+            (header.round.saturating_sub(1), header.previous_hash),
+            (header.round, header.compute_hash()),
+        ]
+    });
+    let mut first_hashes = BTreeMap::new();
+    let conflicts =
+        hashes.filter(|(round, hash)| first_hashes.entry(*round).or_insert(*hash) != hash);
+    conflicts.map(|(round, _)| round).min()
 }
 
 #[derive(Serialize)]
@@ -78,6 +101,8 @@ pub struct Report {
     /// Why `final_round` is unknown.
     read_error: Option<String>,
     stalled_round: Option<Round>,
+    /// A round of which quorums have certified two different records.
+    conflicting_round: Option<Round>,
     lacks_holdout: bool,
     is_benchmark_expired: bool,
     ready_count: usize,
@@ -99,6 +124,9 @@ struct ValidatorRow {
     /// The peers whose key two processes use.
     duplicated_peers: Vec<String>,
     stall_reason: Option<String>,
+    /// Its latest header and its evidence of a fork, not verified yet.
+    #[serde(skip)]
+    headers: Vec<FinalHeader>,
 }
 
 async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
@@ -108,12 +136,14 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
         endpoint.fetch_gateway_status().await?;
         let start_time_ms = get_time_ms();
         let status = endpoint.fetch_status().await?;
-        Ok((status, start_time_ms..=get_time_ms()))
+        let request_time_ms = start_time_ms..=get_time_ms();
+        let latest = endpoint.fetch_header(RoundSelector::Latest, Duration::ZERO).await.ok();
+        Ok((status, request_time_ms, latest))
     };
     let result = tokio::time::timeout(STATUS_TIMEOUT, query).await;
     let timeout = || Err(RequestError::Unanswered(format!("timeout of {STATUS_TIMEOUT:?}")));
     match result.unwrap_or_else(|_| timeout()) {
-        Ok((status, request_time_ms)) => {
+        Ok((status, request_time_ms, latest)) => {
             let local_time_ms =
                 status.time_ms.max(*request_time_ms.start()).min(*request_time_ms.end());
             let duplicated_peers = status.peers.iter().filter(|peer| peer.is_duplicated);
@@ -129,6 +159,7 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
                 unreachable_peers: unreachable_peers.map(|peer| peer.name).collect(),
                 duplicated_peers,
                 stall_reason: status.stall_reason,
+                headers: latest.into_iter().chain(status.conflicting_headers).collect(),
             }
         }
         Err(error) => ValidatorRow { name, error: Some(error.to_string()), ..Default::default() },
@@ -148,7 +179,7 @@ impl Report {
         formatter: &mut fmt::Formatter<'_>,
         get_statement: impl Fn(&ValidatorRow) -> Option<String>,
     ) -> fmt::Result {
-        let mut names_by_statement = std::collections::BTreeMap::<_, Vec<_>>::new();
+        let mut names_by_statement = BTreeMap::<_, Vec<_>>::new();
         for row in &self.validators {
             if let Some(statement) = get_statement(row) {
                 names_by_statement.entry(statement).or_default().push(row.name.as_str());
@@ -192,7 +223,7 @@ impl fmt::Display for Report {
             let peers = Some(&row.duplicated_peers).filter(|peers| !peers.is_empty())?;
             Some(format!("Two processes use the key of: {}", peers.join(", ")))
         })?;
-        if self.stalled_round.is_some() {
+        if self.stalled_round.or(self.conflicting_round).is_some() || self.final_round.is_none() {
             self.write_statements(formatter, |row| {
                 Some(format!("Stalled in {}", row.stall_reason.as_ref()?))
             })?;
@@ -202,6 +233,10 @@ impl fmt::Display for Report {
                 writeln!(formatter, "Healthy, but banks cannot submit before the first holdout")
             }
             _ if self.is_healthy => writeln!(formatter, "Healthy"),
+            _ if let Some(round) = self.conflicting_round => writeln!(
+                formatter,
+                "Unhealthy: round {round} has two conflicting records; stop all validators"
+            ),
             Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
             None if let Some(error) = &self.read_error => writeln!(formatter, "Unhealthy: {error}"),
             None if self.is_benchmark_expired => {

@@ -33,6 +33,8 @@ pub enum Command {
         #[arg(long)]
         may_be_byzantine: bool,
         #[arg(long)]
+        allow_late_start: bool,
+        #[arg(long)]
         config: PathBuf,
     },
 }
@@ -45,8 +47,8 @@ impl Command {
             Self::Host(arguments) => arguments.run(output)?,
             Self::Check(arguments) => arguments.run(output)?,
             Self::Proof(arguments) => arguments.run(output)?,
-            Self::Validator { may_be_byzantine, config } => {
-                run_validator(&config, may_be_byzantine).map(|()| true)?
+            Self::Validator { may_be_byzantine, allow_late_start, config } => {
+                run_validator(&config, may_be_byzantine, allow_late_start).map(|()| true)?
             }
         };
         Ok(get_exit_code(is_success))

@@ -49,9 +49,14 @@ impl WallClock for SkewedClock {
 
 /// Runs the validator of `config_path` until it is signalled. Only if `may_be_byzantine` do its
 /// messages pass through a decorator, which costs one encoding per recipient.
-pub fn run_validator(config_path: &Path, may_be_byzantine: bool) -> anyhow::Result<()> {
+pub fn run_validator(
+    config_path: &Path,
+    may_be_byzantine: bool,
+    allow_late_start: bool,
+) -> anyhow::Result<()> {
     zkpot_node::initialize_logging(LogFormat::Text);
-    let config = ValidatorConfig::read_file(config_path)?;
+    let mut config = ValidatorConfig::read_file(config_path)?;
+    config.allow_late_start |= allow_late_start;
     let clock = Arc::new(SkewedClock::default());
     let network = Arc::new(Network::default());
     let (mut adversary, mut forger) = (None, None);

@@ -27,7 +27,7 @@ use zkpot_ledger::{LedgerState, PublicKey, RoundContext, TransactionId};
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
 pub(crate) use self::id_sets::MAX_ADMISSIONS_PER_REQUEST;
-use self::scope::RoundScope;
+pub(crate) use self::scope::RoundScope;
 use self::sealing::{ClosingLimit, Sealer};
 use self::store::RoundStore;
 pub(crate) use self::window::OpenRounds;

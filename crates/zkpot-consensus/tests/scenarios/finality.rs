@@ -164,7 +164,8 @@ fn a_week_of_missed_rounds_takes_under_600_seconds_at_a_250_ms_round_trip() {
     let mut cluster = Cluster::start_with(consortium, milliseconds(125));
     (0..4).for_each(|index| cluster.stop(index));
     cluster.run_to(seconds(7 * 24 * 3_600));
-    (0..3).for_each(|index| cluster.restart(index));
+    // These disks equal snapshots that are a week old, so rule R9 needs the operators.
+    crate::rollback::start_validators(&mut cluster, 0..3, zkpot_consensus::DataOrigin::Confirmed);
     cluster.wait_for_report(1_008, seconds(600));
 }
 

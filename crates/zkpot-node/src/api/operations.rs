@@ -1,5 +1,6 @@
 //! What a validator says about itself: to clients that choose a gateway, and to its operator.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -59,6 +60,19 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
     if status.is_disk_stalled {
         return Some("a write to the data directory has exceeded its timeout".into());
     }
+    if status.conflicting_header.is_some() {
+        let round = status.final_round;
+        return Some(format!("round {round}: a quorum has certified a conflicting record"));
+    }
+    if let Some(suspicion) = status.rollback_suspicion {
+        let round = status.final_round;
+        let launch_hint = "; to launch a new ledger after round 1, set allow_late_start = true";
+        return Some(format!(
+            "recovering after round {round}: {suspicion}; start all validators that have kept \
+             their data, or else run `zkpot validator confirm`{}",
+            if round == 0 { launch_hint } else { "" }
+        ));
+    }
     if status.is_recovering {
         return Some("recovering: waiting for a quorum of peers to answer".into());
     }
@@ -103,6 +117,12 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
     peers.sort_by(|left, right| left.name.cmp(&right.name));
     let configuration = view.ledger.get_configuration();
     let time_ms = api.inbox.get_clock().get_timestamp().wall_ms;
+    let mut conflicting_headers = Vec::new();
+    if let Some(other) = status.conflicting_header.as_deref() {
+        let (store, round) = (Arc::clone(&api.store), other.header.round - 1);
+        let own = tokio::task::spawn_blocking(move || store.read_header(round).ok().flatten());
+        conflicting_headers.extend(own.await.ok().flatten().into_iter().chain([other.clone()]));
+    }
     responder.build_response(&Status {
         name: view.find_validator(&api.public_key).map(|validator| validator.name),
         version: env!("CARGO_PKG_VERSION").into(),
@@ -113,6 +133,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         stall_reason: explain_stall(&status, time_ms),
         peers,
         newest_rules_version: zkpot_ledger::NEWEST_RULES_VERSION,
+        conflicting_headers,
     })
 }
 
@@ -188,6 +209,8 @@ impl Api {
         metrics.report_delay_seconds.set(convert_to_seconds(delay_ms));
         set_gauge(&metrics.quorum_size, get_quorum_size(configuration.validators.len()));
         set_gauge(&metrics.recovering, status.is_recovering);
+        set_gauge(&metrics.rollback_suspected, status.rollback_suspicion.is_some());
+        set_gauge(&metrics.conflicting_record, status.conflicting_header.is_some());
         set_gauge(&metrics.reporting_stopped, status.invalid_admission.is_some());
         set_gauge(&metrics.disk_stalled, status.is_disk_stalled);
         let is_duplicated = |key| self.transport.is_peer_duplicated(key);

@@ -42,7 +42,7 @@ impl RepairMailbox {
     }
 
     /// Waits for `duration`. Returns `None` if the validator stops.
-    pub(super) fn sleep_for(&self, duration: Duration) -> Option<()> {
+    pub fn sleep_for(&self, duration: Duration) -> Option<()> {
         let mut state = self.state.lock();
         self.changed.wait_while_for(&mut state, |state| !state.is_stopped, duration);
         (!state.is_stopped).then_some(())

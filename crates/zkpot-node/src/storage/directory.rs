@@ -11,6 +11,7 @@ use zkpot_ledger::{ConfigurationHash, PublicKey};
 
 use super::StorageError;
 use super::disk::{DiskFile, SegmentedFile, open_file};
+use super::origin::{ORIGIN_FILE, Origin, OriginFile};
 
 const SEGMENT_LENGTH: u64 = 1 << 30;
 const LOG_DIRECTORY: &str = "log";
@@ -56,6 +57,7 @@ impl DataDirectory {
         let identity_path = path.join("identity");
         if !fs::exists(&identity_path)? {
             check_unused(path)?;
+            OriginFile::new(path).write_origin(Origin::Empty, 0)?;
             expected.write_file(&identity_path, IfExists::Fail)?;
         }
         let actual = DirectoryIdentity::read_file(&identity_path)?;
@@ -84,6 +86,10 @@ impl DataDirectory {
 
     pub fn get_identity_file(&self) -> IdentityFile {
         IdentityFile { path: self.path.join("identity"), identity: self.identity }
+    }
+
+    pub fn get_origin_file(&self) -> OriginFile {
+        OriginFile::new(&self.path)
     }
 
     pub fn get_benchmark_directory(&self) -> PathBuf {
@@ -124,7 +130,8 @@ fn lock_file(file: File) -> Result<File, StorageError> {
 fn check_unused(path: &Path) -> Result<(), StorageError> {
     for entry in fs::read_dir(path)? {
         let name = entry?.file_name();
-        if name != "lost+found" && !name.as_encoded_bytes().starts_with(b".") {
+        if name != "lost+found" && name != ORIGIN_FILE && !name.as_encoded_bytes().starts_with(b".")
+        {
             return Err(StorageError::ForeignDirectory);
         }
     }

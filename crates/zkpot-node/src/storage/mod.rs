@@ -9,6 +9,7 @@ mod disk;
 mod error;
 mod index;
 mod log;
+mod origin;
 mod panic_guard;
 mod replay;
 mod service;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
-use zkpot_consensus::DurableState;
+use zkpot_consensus::{DataOrigin, DurableState};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, FinalHeader, FinalRecord, RecordHash, Round, Transaction,
     TransactionId,
@@ -32,6 +33,7 @@ use self::disk::DiskFile;
 pub use self::error::StorageError;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
 use self::log::{Key, Location, read_frames, read_value};
+pub(crate) use self::origin::{Origin, OriginFile};
 pub(crate) use self::service::{RepairWriter, StorageService, report_damage};
 pub(crate) use self::writer::{Repair, StoreWriter};
 
@@ -88,6 +90,7 @@ impl Store {
             journal,
             stored_transactions,
             max_reported_round,
+            origin: DataOrigin::Original,
         })
     }
 
@@ -99,6 +102,11 @@ impl Store {
     pub fn get_last_record(&self) -> (Round, RecordHash) {
         let ledger = &self.head.lock().snapshot.ledger;
         (ledger.get_round(), ledger.get_record_hash())
+    }
+
+    /// Returns the end offset of the last commit.
+    pub fn get_log_length(&self) -> u64 {
+        self.head.lock().snapshot.log_length
     }
 
     /// Returns the round up to which every transaction has been verified and stored.

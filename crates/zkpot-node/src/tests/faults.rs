@@ -1,7 +1,6 @@
 //! Restarts, lost disks and failing disks.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -176,42 +175,6 @@ fn stops_instead_of_saving_to_a_data_directory_that_was_deleted() {
     assert!(cluster.submit_to(0, &cluster.prove_score(1, 1)).is_err());
     let error = cluster.nodes[0].take().unwrap().stop().unwrap_err();
     assert!(matches!(error, NodeError::Storage(StorageError::Io(_))), "{error}");
-}
-
-/// Counts the messages about rounds that a validator sends.
-#[derive(Default)]
-struct RoundMessageCounter(AtomicUsize);
-
-impl MessageDecorator for RoundMessageCounter {
-    fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
-        self.0.fetch_add(matches!(message, Message::Round(..)).into(), Ordering::SeqCst);
-        vec![message.clone()]
-    }
-}
-
-#[test]
-fn empty_validators_do_not_finalize_an_old_ledger_again_unless_it_is_allowed() {
-    let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
-    cluster.pass_deadline(26);
-    let counter = Arc::new(RoundMessageCounter::default());
-    for index in 0..4 {
-        let message_decorator = Some(counter.clone() as _);
-        let environment = Environment { message_decorator, ..cluster.prepare_start() };
-        cluster.nodes[index] = Some(Node::start(&cluster.configs[index], environment).unwrap());
-    }
-    // The others stop too, or stay recovering without a quorum.
-    let count_failures = || cluster.nodes.iter().flatten().filter(|n| n.has_failed()).count();
-    wait_until(|| count_failures() >= 2);
-    for node in cluster.nodes.iter_mut().filter_map(Option::take) {
-        assert!(matches!(node.stop(), Ok(()) | Err(NodeError::LostLedger)));
-    }
-    assert_eq!(counter.0.load(Ordering::SeqCst), 0);
-
-    cluster.configs[..3].iter_mut().for_each(|config| config.allow_late_start = true);
-    (0..3).for_each(|index| cluster.start_node(index));
-    cluster.finalize_round(26);
-    // One empty validator catches up without the setting.
-    cluster.start_nodes([3]);
 }
 
 #[test]

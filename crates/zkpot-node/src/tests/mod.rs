@@ -15,6 +15,7 @@ mod holdout;
 mod limits;
 mod reads;
 mod repair;
+mod restore;
 mod saturation;
 mod uploads;
 

@@ -86,9 +86,7 @@ impl Arguments {
 
     fn open_devnet(&self) -> anyhow::Result<Devnet> {
         let layout = Layout::new(&self.directory);
-        let mut launcher = Launcher::new(get_program_path()?);
-        // A devnet that was stopped in round 1 has no record when it resumes.
-        launcher.arguments.insert(1, "--allow-late-start".into());
+        let launcher = Launcher::new(get_program_path()?);
         if !layout.get_genesis_path().exists() {
             return Ok(Devnet::create(
                 layout,

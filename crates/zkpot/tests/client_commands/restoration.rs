@@ -1,4 +1,4 @@
-//! The procedure of `docs/operator.md` for the loss of every validator's data.
+//! The procedures of `docs/operator.md` for restored and for lost data directories.
 
 use std::fs;
 
@@ -19,6 +19,8 @@ fn destroy_ledger(cluster: &mut Cluster) -> String {
     cluster.devnet.supervisor.kill_validators(&[0, 1, 2, 3]).unwrap();
     for index in 0..4 {
         fs::remove_dir_all(cluster.devnet.get_layout().get_data_directory(index)).unwrap();
+        // The supervisor then passes `--allow-late-start`, as for any new chain.
+        fs::remove_file(cluster.devnet.get_layout().get_log_path(index)).unwrap();
     }
     fs::copy(cluster.devnet.get_layout().get_genesis_path(), cluster.get_path("old.zkc")).unwrap();
     cluster
@@ -36,6 +38,46 @@ fn start_restored_chain(cluster: &mut Cluster) -> Configuration {
 fn list_balances(report: &Value) -> Vec<u64> {
     let rows = report["balances"].as_array().unwrap().iter();
     rows.map(|row| row["balance"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn status_fails_while_a_quorum_lacks_its_data_and_after_it_has_replaced_a_record() {
+    let mut cluster = Cluster::start();
+    cluster.wait_for_next_round();
+    let receipt = cluster.run_command(format!("submit {} --model model-0", select_bank(0)));
+    let round = receipt.unwrap()["round"].as_u64().unwrap();
+    let read_status = |cluster: &Cluster| cluster.run_command(format!("status {AUDITOR}"));
+    wait_until("validator 3 reports the round", || {
+        let status = read_status(&cluster);
+        status.is_ok_and(|status| status["validators"][3]["reported_round"].as_u64() >= Some(round))
+    });
+    cluster.devnet.supervisor.kill_validators(&[0, 1, 2, 3]).unwrap();
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.devnet.get_layout().get_data_directory(index)).unwrap();
+        cluster.devnet.supervisor.start_validator(index).unwrap();
+    }
+    wait_until("the status names the remedy", || {
+        read_status(&cluster).unwrap_err().to_string().contains("zkpot validator confirm")
+    });
+
+    cluster.devnet.supervisor.kill_validators(&[0, 1, 2]).unwrap();
+    for index in 0..3 {
+        let path = cluster.devnet.get_layout().get_validator_config_path(index);
+        let command = format!("validator confirm --config {} --last-round 0", path.display());
+        cluster.run_command(command).unwrap();
+        cluster.devnet.supervisor.start_validator(index).unwrap();
+    }
+    wait_until("the quorum has replaced the record", || {
+        let status = read_status(&cluster).unwrap_or_else(|status| status);
+        status["validators"][0]["reported_round"].as_u64() >= Some(round)
+    });
+    // A new client knows no hash of the first history.
+    fs::remove_dir_all(cluster.get_path("auditor/state")).unwrap();
+    cluster.devnet.supervisor.start_validator(3).unwrap();
+    wait_until("the status shows the conflict", || {
+        read_status(&cluster)
+            .is_err_and(|status| status["conflicting_round"].as_u64() >= Some(round))
+    });
 }
 
 #[test]

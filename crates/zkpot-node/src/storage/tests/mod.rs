@@ -2,6 +2,7 @@
 
 mod damage;
 mod directory;
+mod origin;
 mod scenario;
 pub(crate) mod simulated_disk;
 

@@ -1,0 +1,93 @@
+//! Tells the replica whether its data directory was restored, and keeps the evidence current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zkpot_consensus::{DataOrigin, DurableState};
+
+use crate::repair::RepairMailbox;
+use crate::storage::{Origin, OriginFile, Store};
+use crate::supervisor::Supervisor;
+use crate::view::ReplicaView;
+use crate::{NodeError, StorageError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause after a write, whose two `fsync` calls share the disk with commits.
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct OriginTracker {
+    file: OriginFile,
+    store: Arc<Store>,
+    origin: Origin,
+}
+
+impl OriginTracker {
+    /// Detects the origin of `store`, for a start at Unix time `wall_ms`.
+    pub fn new(
+        file: OriginFile,
+        store: Arc<Store>,
+        wall_ms: u64,
+        allow_late_start: bool,
+    ) -> Result<Self, StorageError> {
+        let origin = match file.detect_origin(store.get_log_length())? {
+            // Before the first deadline there is no record that the directory could have lost.
+            Origin::Empty if wall_ms < store.get_genesis().timing.get_deadline_ms(1) => {
+                Origin::Original
+            }
+            Origin::Empty if allow_late_start => Origin::Confirmed(0),
+            origin => origin,
+        };
+        Ok(Self { file, store, origin })
+    }
+
+    /// Returns what the replica starts from.
+    pub fn load_state(&self) -> Result<DurableState, StorageError> {
+        let mut state = self.store.load_state()?;
+        match self.origin {
+            Origin::Original => {}
+            Origin::Confirmed(round) => {
+                state.origin = DataOrigin::Confirmed;
+                state.max_reported_round = state.max_reported_round.max(round);
+            }
+            Origin::Empty | Origin::Copied => {
+                tracing::warn!(origin = ?self.origin, "waiting for validators that have kept their data; /ready names the alternatives");
+                state.origin = DataOrigin::Restored;
+            }
+        }
+        Ok(state)
+    }
+
+    /// Starts the thread, which runs until [`RepairMailbox::request_stop`].
+    pub fn start_thread(
+        self,
+        view: Arc<ReplicaView>,
+        mailbox: Arc<RepairMailbox>,
+        supervisor: &Supervisor,
+    ) -> Result<(), NodeError> {
+        supervisor.spawn_thread("storage-origin", move || {
+            self.track_changes(&view, &mailbox);
+            Ok(())
+        })
+    }
+
+    /// Replaces the file whenever the log has grown or recovery has ended.
+    fn track_changes(mut self, view: &ReplicaView, mailbox: &RepairMailbox) {
+        let (mut written, mut pause, mut is_stopped) = (None, Duration::ZERO, false);
+        while !is_stopped {
+            is_stopped = mailbox.sleep_for(pause).is_none();
+            if !view.get_status().is_recovering {
+                self.origin = Origin::Original;
+            }
+            let (origin, log_length) = (self.origin, self.store.get_log_length());
+            pause = POLL_INTERVAL;
+            if written != Some((origin, log_length)) {
+                pause = WRITE_INTERVAL;
+                match self.file.write_origin(origin, log_length) {
+                    Ok(()) => written = Some((origin, log_length)),
+                    // The previous version stays valid, and a failing disk stops the next commit.
+                    Err(error) => tracing::error!(%error, "cannot replace the origin file"),
+                }
+            }
+        }
+    }
+}

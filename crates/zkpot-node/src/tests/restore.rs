@@ -1,0 +1,145 @@
+//! Validators that start on copied or empty data directories (rule R8).
+
+use std::fs;
+use std::ops::Range;
+use std::process::Command;
+use std::time::Duration;
+
+use zkpot_ledger::{FinalRecord, Round};
+
+use super::cluster::{TestCluster, assert_recorded};
+use super::wait_until;
+use crate::{ApiAccess, confirm_ledger};
+
+/// Far longer than a recovery on loopback takes.
+const OBSERVATION_TIME: Duration = Duration::from_secs(2);
+
+/// Runs `script` with the data directory of each of `indexes` as `$1`, and its snapshot as `$2`.
+fn run_script(cluster: &TestCluster, indexes: Range<usize>, script: &str) {
+    for index in indexes {
+        let paths = ["data", "snapshot"].map(|name| cluster.get_path(&format!("{name}-{index}")));
+        let status = Command::new("sh").args(["-ec", script, "sh"]).args(paths).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+}
+
+fn stop_nodes(cluster: &mut TestCluster) {
+    cluster.nodes.iter_mut().filter_map(Option::take).for_each(|node| node.stop().unwrap());
+}
+
+/// Stops all validators, and confirms `last_round` for `indexes`.
+fn confirm_round(cluster: &mut TestCluster, indexes: Range<usize>, last_round: Round) {
+    stop_nodes(cluster);
+    for config in &cluster.configs[indexes] {
+        confirm_ledger(config, &cluster.prepare_start(), last_round).unwrap();
+    }
+}
+
+/// Returns four stopped validators with snapshots of round 1, and their record of round 2.
+fn create_snapshots() -> (TestCluster, FinalRecord) {
+    let mut cluster = TestCluster::start(4);
+    cluster.finalize_round(1);
+    stop_nodes(&mut cluster);
+    run_script(&cluster, 0..4, r#"cp -a "$1" "$2""#);
+    cluster.start_nodes(0..4);
+    let transaction = cluster.prove_score(0, 2);
+    cluster.submit_to(0, &transaction).unwrap();
+    let record = cluster.finalize_round(2);
+    assert_recorded(&record, &[&transaction]);
+    stop_nodes(&mut cluster);
+    (cluster, record)
+}
+
+/// Starts `indexes`, which include 0, and asserts that they do not recover.
+#[track_caller]
+fn assert_blocked(cluster: &mut TestCluster, indexes: Range<usize>) {
+    indexes.for_each(|index| cluster.start_node(index));
+    std::thread::sleep(OBSERVATION_TIME);
+    assert_eq!(cluster.fetch_json("/v1/records/2").1["code"], "recovering");
+    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_rollback_suspected 1"));
+}
+
+#[test]
+fn a_restored_quorum_waits_for_the_validator_that_kept_its_data() {
+    let (mut cluster, record) = create_snapshots();
+    run_script(&cluster, 0..3, r#"rm -r "$1"; mv "$2" "$1""#);
+    assert_blocked(&mut cluster, 0..3);
+    // Another restart does not make the copies original.
+    stop_nodes(&mut cluster);
+    assert_blocked(&mut cluster, 0..3);
+    cluster.start_nodes(0..4);
+    assert_eq!(cluster.finalize_round(2).record, record.record);
+}
+
+#[test]
+fn one_old_directory_among_empty_ones_finalizes_nothing() {
+    let (mut cluster, _) = create_snapshots();
+    run_script(&cluster, 0..4, r#"rm -r "$1""#);
+    fs::rename(cluster.get_path("snapshot-3"), cluster.get_path("data-3")).unwrap();
+    assert_blocked(&mut cluster, 0..4);
+}
+
+#[test]
+fn a_restart_of_all_validators_after_a_long_outage_needs_no_confirmation() {
+    let (mut cluster, _) = create_snapshots();
+    cluster.pass_deadline(30);
+    (0..4).for_each(|index| cluster.start_node(index));
+    wait_until(|| cluster.fetch_json("/v1/records/30").0 == 200);
+}
+
+#[test]
+fn a_restored_quorum_continues_once_its_operators_confirm_a_round_that_it_holds() {
+    let (mut cluster, _) = create_snapshots();
+    run_script(&cluster, 0..4, r#"cp -a "$2"/. "$1""#);
+    assert_blocked(&mut cluster, 0..4);
+    let reason = cluster.fetch_json("/v1/status").1["stall_reason"].to_string();
+    assert!(reason.contains("after round 1"), "{reason}");
+
+    confirm_round(&mut cluster, 0..2, 2);
+    (0..4).for_each(|index| cluster.start_node(index));
+    std::thread::sleep(OBSERVATION_TIME);
+    assert_eq!(cluster.fetch_json("/v1/status").1["peers"][2]["final_round"], 1);
+
+    confirm_round(&mut cluster, 0..2, 1);
+    cluster.start_nodes(0..4);
+    assert_recorded(&cluster.finalize_round(2), &[]);
+    // The confirmation does not cover a later restore.
+    stop_nodes(&mut cluster);
+    run_script(&cluster, 0..4, r#"rm -r "$2"; mv "$1" "$2"; cp -a "$2" "$1""#);
+    assert_blocked(&mut cluster, 0..4);
+}
+
+#[test]
+fn a_validator_that_kept_a_round_shows_the_evidence_when_a_quorum_replaces_it() {
+    let (mut cluster, record) = create_snapshots();
+    run_script(&cluster, 1..4, r#"rm -r "$1"; mv "$2" "$1""#);
+    confirm_round(&mut cluster, 1..4, 1);
+    cluster.pass_deadline(3);
+    cluster.start_nodes(1..4);
+    let next = cluster.finalize_round(3);
+    cluster.start_node(0);
+    wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1"));
+    let status = cluster.runtime.block_on(cluster.connect_to(0).fetch_status()).unwrap();
+    let headers: Vec<_> = status.conflicting_headers.into_iter().map(|each| each.header).collect();
+    assert_eq!(headers, [record.record.header, next.record.header]);
+}
+
+#[test]
+fn empty_validators_start_after_the_first_deadline_only_if_that_is_allowed() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
+    cluster.pass_deadline(1);
+    assert_blocked(&mut cluster, 0..4);
+    stop_nodes(&mut cluster);
+    cluster.configs[..2].iter_mut().for_each(|config| config.allow_late_start = true);
+    cluster.start_nodes(0..4);
+    cluster.finalize_round(2);
+}
+
+#[test]
+fn a_rebuilt_directory_is_original_at_the_next_start() {
+    let (mut cluster, _) = create_snapshots();
+    run_script(&cluster, 0..2, r#"rm -r "$1""#);
+    cluster.start_nodes(0..4);
+    stop_nodes(&mut cluster);
+    cluster.start_nodes(0..3);
+}
