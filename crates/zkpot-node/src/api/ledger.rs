@@ -76,7 +76,7 @@ impl Api {
     }
 
     fn load_transaction(&self, round: Round, id: TransactionId) -> ApiResult<Transaction> {
-        self.check_read(self.store.read_transaction(round, id))?.ok_or_else(|| {
+        self.check_read(self.store.read_recorded_transaction(round, id))?.ok_or_else(|| {
             let message = format!("this validator does not hold transaction {id} of round {round}");
             Failure::new(ErrorCode::NotFound, message)
         })

@@ -60,6 +60,8 @@ struct Repairer {
     next_scrub_time: Instant,
     /// The last scrubbed round. A scrub wraps around, so that restarts do not favour any rounds.
     scrubbed_round: Round,
+    /// Where the current scrub wraps around: the last round that was final at its start.
+    last_scrub_round: Round,
     /// The rounds that the current scrub has left.
     remaining_round_count: Round,
     /// The last benchmark that the current scrub has found intact.
@@ -86,6 +88,7 @@ pub(crate) fn start_repairer(
         next_head_time: first_check_time,
         next_scrub_time: first_check_time,
         scrubbed_round: rand::random_range(0..=settings.store.get_last_record().0),
+        last_scrub_round: 0,
         remaining_round_count: 0,
         scrubbed_benchmark: None,
         has_checkpoint: false,
@@ -145,14 +148,13 @@ impl Repairer {
 
     fn start_scrub(&mut self) {
         self.next_scrub_time = Instant::now() + self.scrub_interval;
-        (self.remaining_round_count, self.scrubbed_benchmark) =
-            (self.store.get_last_record().0, None);
+        self.last_scrub_round = self.store.get_last_record().0;
+        (self.remaining_round_count, self.scrubbed_benchmark) = (self.last_scrub_round, None);
     }
 
     /// Returns the number of bytes that were read.
     fn scrub_next_round(&mut self) -> u64 {
-        let (last_round, _) = self.store.get_last_record();
-        self.scrubbed_round = self.scrubbed_round % last_round + 1;
+        self.scrubbed_round = self.scrubbed_round % self.last_scrub_round + 1;
         let length = self.check_round(self.scrubbed_round);
         if length.is_none() {
             self.suspected_rounds.insert(self.scrubbed_round);

@@ -138,6 +138,26 @@ impl Store {
         result.inspect_err(|_| self.record_damage(round))
     }
 
+    /// Like [`Store::read_transaction`], but the absence of a transaction that a backfilled record
+    /// lists is damage. An index that was rebuilt from a damaged log has no entry for it.
+    pub fn read_recorded_transaction(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<Option<Transaction>, StorageError> {
+        let is_backfilled = round <= self.get_backfilled_round();
+        let transaction = self.read_transaction(round, id)?;
+        if transaction.is_none()
+            && is_backfilled
+            && let Some(FinalRecord { record, .. }) = self.read_record(round)?
+            && record.entries.iter().any(|entry| entry.header.compute_id() == id)
+        {
+            self.record_damage(round);
+            return Err(StorageError::MissingValue { kind: "transaction", round });
+        }
+        Ok(transaction)
+    }
+
     pub fn has_transaction(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
         Ok(self.find_transaction(round, id).inspect_err(|_| self.record_damage(round))?.is_some())
     }

@@ -139,6 +139,70 @@ fn finds_and_repairs_damage_that_nobody_reads() {
 }
 
 #[test]
+fn a_read_of_a_transaction_that_the_index_lacks_starts_a_repair() {
+    let mut cluster = TestCluster::start(4);
+    let history = History::create(&cluster);
+    let transaction = &history.transactions[1];
+    (0..4).for_each(|index| cluster.stop_node(index));
+    flip_bit_in(&get_log_path(&cluster), &transaction.proof[..64]);
+    fs::remove_file(cluster.get_path("data-0/index.redb")).unwrap();
+    // Without peers it repairs nothing, and its next start replays no damaged commit.
+    cluster.start_node(0);
+    cluster.stop_node(0);
+    cluster.start_nodes(0..4);
+    let (endpoint, id) = (cluster.connect_to(0), transaction.get_header().compute_id());
+    assert_eq!(cluster.expect_code(endpoint.fetch_transaction(2, id)), ErrorCode::NotFound);
+    assert_eq!(cluster.expect_code(endpoint.fetch_transaction(1, id)), ErrorCode::Internal);
+    wait_until(|| history.is_served(&cluster));
+}
+
+/// Drops the transactions of round 2 that a validator serves, and counts those messages.
+#[derive(Default)]
+struct TransactionFilter(AtomicUsize);
+
+impl MessageDecorator for TransactionFilter {
+    fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
+        let is_dropped = matches!(message, Message::Transactions(2, _));
+        self.0.fetch_add(is_dropped.into(), Ordering::SeqCst);
+        Vec::from_iter((!is_dropped).then(|| message.clone()))
+    }
+}
+
+#[test]
+fn a_scrub_covers_every_old_round_while_new_ones_become_final() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
+    let filter = Arc::new(TransactionFilter::default());
+    (1..4).for_each(|index| start_with_decorator(&mut cluster, index, filter.clone()));
+    cluster.start_nodes(0..4);
+    let (endpoint, metrics) = (cluster.connect_to(0), &cluster.nodes[0].as_ref().unwrap().metrics);
+    // A read of the damaged header of `round` starts a scrub.
+    let damage_history = |round, transactions: &[Transaction]| {
+        let header = borsh::to_vec(&cluster.finalize_round(round).record.header).unwrap();
+        // Damage to commits that the index lacks would start a second scrub.
+        std::thread::sleep(Duration::from_secs(3));
+        filter.0.store(0, Ordering::SeqCst);
+        transactions.iter().for_each(|each| flip_bit_in(&get_log_path(&cluster), &each.proof));
+        flip_bit_in(&get_log_path(&cluster), &header);
+        let request = endpoint.fetch_header(RoundSelector::Number(round), Duration::ZERO);
+        assert_eq!(cluster.expect_code(request), ErrorCode::Internal);
+    };
+    let transactions = [1, 2].map(|round| cluster.prove_score(0, round));
+    cluster.submit_to(0, &transactions[0]).unwrap();
+    damage_history(1, &[]);
+    wait_until(|| metrics.scrubs.get() > 0);
+
+    // The next scrub begins with round 2, and waits there for each peer's timeout.
+    cluster.submit_to(0, &transactions[1]).unwrap();
+    damage_history(3, &transactions);
+    wait_until(|| filter.0.load(Ordering::SeqCst) > 0);
+    let scrub_count = metrics.scrubs.get();
+    cluster.finalize_round(4);
+    wait_until(|| metrics.scrubs.get() > scrub_count);
+    let request = endpoint.fetch_transaction(1, transactions[0].get_header().compute_id());
+    assert_eq!(cluster.runtime.block_on(request).unwrap(), transactions[0]);
+}
+
+#[test]
 fn starts_on_a_truncated_log_with_or_without_its_index() {
     for has_index in [true, false] {
         let mut cluster = TestCluster::start(4);
