@@ -175,11 +175,13 @@ impl SubmissionMachine {
             // The attempt was sent, even though its poll was not.
             (RequestKind::Poll(_), Answer::NotSent(_)) => Answer::Unknown(error),
             // The API gives these codes before the replica sees the poll, so they refuse no attempt.
-            (RequestKind::Poll(_), Answer::Refused(ApiError { code, .. }))
-                if matches!(code, ErrorCode::UnknownBank | ErrorCode::MalformedRequest) =>
-            {
-                Answer::Unknown(error)
-            }
+            (
+                RequestKind::Poll(_),
+                Answer::Refused(ApiError {
+                    code: ErrorCode::UnknownBank | ErrorCode::MalformedRequest,
+                    ..
+                }),
+            ) => Answer::Unknown(error),
             (_, answer) => answer,
         };
         if matches!((kind, &answer), (RequestKind::Poll(_), Answer::Refused(_))) {
