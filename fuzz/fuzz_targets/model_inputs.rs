@@ -26,7 +26,7 @@ fuzz_target!(|bytes: &[u8]| {
     {
         dataset.quantize_rows(&fitted_schema);
     }
-    if let Ok(model) = import_model_file(&path, schema, &ImportOptions::default()) {
+    if let Ok(model) = import_model_file(&path, schema, &ImportOptions::default()).map(|model| model.source) {
         drop(ModelFile::from_source(model, schema));
     }
 });

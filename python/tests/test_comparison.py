@@ -20,8 +20,6 @@ from sklearn.svm import LinearSVC
 from test_estimators import BOOSTERS, COLUMNS, FEATURES, LABELS, generate_mixed_rows
 from zkpot import Benchmark, FidelityError, Model
 
-pytestmark = pytest.mark.filterwarnings("error:the model was not compared")
-
 VALIDATION = generate_rows(500, seed=2)
 RULES = [{}, {"threshold": 0.2}, {"metric": "cost:1:20", "validation": VALIDATION}]
 
@@ -48,6 +46,13 @@ def test_comparison_follows_the_decision_rule(classifier, positive_label, option
     assert counts["benchmark"]["flagged_row_count"] >= model.predict(benchmark).sum() > 100
 
 
+def test_export_has_a_lower_limit_than_rounding(benchmark):
+    classifier = LogisticRegression().fit(FEATURES, LABELS)
+    classifier.predict = lambda features: (classifier.decision_function(features) > 0.3).astype(int)
+    with pytest.raises(FidelityError, match=r"on [1-4]\d of the 5\d\d rows"):
+        Model.from_estimator(classifier, benchmark)
+
+
 def test_rows_that_the_estimator_refuses_are_not_compared():
     rows = generate_mixed_rows(2000, seed=0)
     training_rows = rows[rows["country"] != "FR"].dropna()
@@ -58,11 +63,11 @@ def test_rows_that_the_estimator_refuses_are_not_compared():
     assert model.report["estimator"]["benchmark"]["row_count"] == (rows["country"] != "FR").sum()
 
 
-def test_estimator_that_cannot_predict_gives_a_warning(benchmark):
+def test_estimator_that_cannot_predict_is_refused(benchmark):
     classifier = LogisticRegression().fit(FEATURES, LABELS)
     classifier.predict = lambda features: 1 / 0
-    with pytest.warns(RuntimeWarning, match="not compared .* division by zero"):
-        assert Model.from_estimator(classifier, benchmark).report["estimator"] is None
+    with pytest.raises(FidelityError, match="cannot be compared .* division by zero"):
+        Model.from_estimator(classifier, benchmark)
 
 
 @pytest.mark.parametrize(

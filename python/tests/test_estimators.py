@@ -100,12 +100,9 @@ def test_boosters_without_a_wrapper_predict_as_their_libraries_do(benchmark, ben
 
 def test_settings_that_an_export_would_lose_are_refused(benchmark):
     linear_trees = clone(BOOSTERS["lightgbm"]).set_params(linear_tree=True)
-    for classifier, expected in [
-        (clone(BOOSTERS["xgboost"]).set_params(missing=-1), "missing is -1"),
-        (make_pipeline(StandardScaler(), linear_trees), "linear_tree"),
-    ]:
-        with pytest.raises(InputError, match=expected):
-            Model.from_estimator(classifier.fit(FEATURES, LABELS), benchmark)
+    with pytest.raises(InputError, match="linear_tree"):
+        classifier = make_pipeline(StandardScaler(), linear_trees).fit(FEATURES, LABELS)
+        Model.from_estimator(classifier, benchmark)
 
 
 def generate_mixed_rows(row_count, seed):
@@ -165,6 +162,7 @@ def test_pipeline_with_sparse_or_dense_features(name, sparse_threshold):
     [
         CLASSIFIERS["histogram boosting"],
         make_pipeline(BOOSTERS["lightgbm"]),
+        make_pipeline(clone(BOOSTERS["xgboost"]).set_params(enable_categorical=True)),
         TunedThresholdClassifierCV(BOOSTERS["lightgbm"], cv=2),
     ],
 )

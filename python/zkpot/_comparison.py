@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from zkpot import _native
-from zkpot._estimator_rows import EstimatorRows
+from zkpot._estimator_rows import EstimatorRows, FeatureFormat
 from zkpot._exporters import get_classes, is_instance
+from zkpot.errors import FidelityError
 
 
 class DecisionRule(NamedTuple):
@@ -25,28 +26,29 @@ def compare_with_estimator(
     estimator: Any,
     model: _native.Model,
     row_sets: dict[str, _native.Benchmark],
-    input_columns: list[str],
-    float_type: str,
+    feature_format: FeatureFormat,
     rule: DecisionRule,
-) -> dict[str, dict[str, int]] | None:
-    """Returns the counts for each of `row_sets`, or raises `FidelityError`.
-
-    Warns and returns `None` if the estimator accepts none of the rows.
-    """
+    import_report: dict[str, Any],
+) -> dict[str, dict[str, int]]:
+    """Returns the counts for each of `row_sets`, or raises `FidelityError`."""
     estimator = getattr(estimator, "best_estimator_", estimator)
     outputs, predictions = {}, {}
     for name, rows in row_sets.items():
         try:
             with warnings.catch_warnings():
                 warnings.simplefilter("ignore")
-                estimator_rows = EstimatorRows(estimator, rows, input_columns, float_type)
+                estimator_rows = EstimatorRows(estimator, rows, feature_format)
                 row_indexes, outputs[name] = estimator_rows.predict(
                     lambda features: compute_outputs(estimator, features, rule)
                 )
         except Exception as error:
-            message = f"the model was not compared with its estimator, which fails on the {name}"
-            warnings.warn(f"{message} rows: {error}", RuntimeWarning, stacklevel=3)
-            return None
+            raise FidelityError(
+                f"the model cannot be compared with its estimator, which fails on all {name} rows: "
+                f"{error}"
+            ) from error
+        # Neither model sees a category whose text is not known, so such a row cannot differ.
+        is_compared = ~estimator_rows.lacks_category[row_indexes]
+        row_indexes, outputs[name] = row_indexes[is_compared], outputs[name][is_compared]
         predictions[name] = np.frombuffer(model.evaluate(rows, None)[1], np.bool_)[row_indexes]
 
     scores = np.concatenate(list(outputs.values()))
@@ -62,8 +64,9 @@ def compare_with_estimator(
         # As in the importer, a measurement on the validation rows overrules an estimate.
         is_decisive = not (rows.is_estimated and len(row_sets) > 1)
         expected = outputs[name].astype(np.float64) >= min_score
+        rounded_count = import_report.get(name, import_report)["changed_row_count"]
         changed_count, flagged_count = _native.compare_predictions(
-            predictions[name].tobytes(), expected.tobytes(), name, is_decisive
+            predictions[name].tobytes(), expected.tobytes(), name, rounded_count, is_decisive
         )
         report[name] = {
             "row_count": len(expected),

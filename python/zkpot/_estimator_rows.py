@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -14,19 +15,39 @@ from zkpot._exporters import is_instance, list_parts
 
 # Stands for a category whose text a fetched benchmark does not have.
 UNNAMED_CATEGORY = str(1 << 30)
+PANDAS_MISSING_MARKERS = ["NA", "N/A", "n/a", "None"]
 BASELINE_CANDIDATE_COUNT = 32
+
+
+@dataclass
+class FeatureFormat:
+    """How an estimator received the benchmark's columns in training."""
+
+    input_columns: list[str]
+    float_type: str
+    # The categories that the import has found, by column index.
+    exported_categories: dict[int, list[str]] = field(default_factory=dict)
+    stated_categories: dict[str, Any] = field(default_factory=dict)
+    missing_categories: dict[str, str] = field(default_factory=dict)
+    missing_value: float | None = None
+    # The columns in which it distinguishes categories that the schema does not name.
+    unnamed_columns: list[str] = field(default_factory=list)
 
 
 class EstimatorRows:
     """The original values of a benchmark, or their estimate, as the features of an estimator."""
 
     def __init__(
-        self, estimator: Any, rows: _native.Benchmark, input_columns: list[str], float_type: str
+        self, estimator: Any, rows: _native.Benchmark, feature_format: FeatureFormat
     ) -> None:
         content, categories = rows.list_original_rows()
         values = np.frombuffer(content, np.float64).reshape(rows.row_count, -1)
+        self.lacks_category = np.zeros(len(values), np.bool_)
+        for name, codes, named in zip(rows.feature_names, values.T, categories, strict=True):
+            if name in feature_format.unnamed_columns:
+                self.lacks_category |= codes >= len(named or [])
         self.names = get_fitted_names(estimator)
-        indexes = [rows.find_column(name) for name in input_columns or self.names]
+        indexes = [rows.find_column(name) for name in feature_format.input_columns or self.names]
         if all(index is None for index in indexes):
             indexes = list(range(len(categories)))
         text_indexes = [
@@ -38,6 +59,16 @@ class EstimatorRows:
         self.has_category_type = not is_instance(estimator, "catboost", "CatBoost")
         self.discrete_indexes = {*text_indexes, *self.category_indexes}
         fitted_categories = list_fitted_categories(estimator)
+        stated = {
+            rows.find_column(name): item for name, item in feature_format.stated_categories.items()
+        }
+        # Without its own list, XGBoost reads the codes of the data frame's categories.
+        self.category_orders = [stated.get(index) for index in indexes]
+        self.category_indexes = [
+            position
+            for position in self.category_indexes
+            if stated.get(indexes[position], []) is not None
+        ]
         self.columns = []
         for position, index in enumerate(indexes):
             # The benchmark may lack a feature that no split tests.
@@ -46,9 +77,18 @@ class EstimatorRows:
             if texts is None and position in self.category_indexes:
                 codes, numbers = pd.factorize(column)
                 column, texts = np.where(codes < 0, np.nan, codes), [str(item) for item in numbers]
-            if texts is not None:
-                column = decode_categories(column, texts, fitted_categories)
-            self.columns.append(column.astype(float_type) if texts is None else column)
+            if texts is not None and index is not None:
+                exported = feature_format.exported_categories.get(index, [])
+                names = stated.get(index) or choose_categories(texts, fitted_categories) or exported
+                missing_text = feature_format.missing_categories.get(rows.feature_names[index])
+                column = decode_categories(column, texts, names, missing_text)
+            elif texts is None:
+                column = column.astype(feature_format.float_type)
+                if feature_format.missing_value is not None:
+                    column[
+                        column.astype(np.float32) == np.float32(feature_format.missing_value)
+                    ] = np.nan
+            self.columns.append(column)
 
     def predict(self, compute: Callable[[Any], Any]) -> tuple[Any, Any]:
         """Returns the indexes of the rows that the estimator accepts, and `compute` of them.
@@ -104,8 +144,10 @@ class EstimatorRows:
         for position, column in enumerate(columns):
             series = pd.Series(column, dtype=column.dtype)
             if position in self.category_indexes:
+                order = self.category_orders[position]
+                cells = list(series.where(series.isin(order)) if order else column)
                 features[position] = (
-                    pd.Categorical(list(column)) if self.has_category_type else series
+                    pd.Categorical(cells, order) if self.has_category_type else series
                 )
             else:
                 is_text = column.dtype == object and any(isinstance(cell, str) for cell in column)
@@ -161,33 +203,46 @@ def list_fitted_categories(estimator: Any) -> list[list[Any]]:
     return [list(names) for names in getattr(booster, "pandas_categorical", None) or encoded]
 
 
-def decode_categories(codes: Any, texts: list[str], fitted_categories: list[list[Any]]) -> Any:
-    """Returns the cells as the estimator spells them. `codes` index `texts`, or are NaN."""
-    texts = [_native.normalize_category(text) for text in texts]
-    spellings = max(
-        (
-            {_native.normalize_category(str(name)): name for name in names}
-            for names in fitted_categories
-        ),
-        key=lambda names: len(names.keys() & texts) / len(names.keys() | texts),
-        default={},
+def choose_categories(texts: list[str], fitted_categories: list[list[Any]]) -> list[Any]:
+    """Returns the list of `fitted_categories` that is most similar to `texts`, if any overlaps."""
+
+    def measure_similarity(names: list[Any]) -> float:
+        indexes = _native.match_categories(texts, list(map(str, names)))
+        shared_count = len(set(indexes) - {None})
+        return shared_count / max(len(names) + len(texts) - shared_count, 1)
+
+    return max([[], *fitted_categories], key=measure_similarity)
+
+
+def parse_scalar(text: str) -> bool | int | float:
+    """Returns the Boolean or the number that `text` spells."""
+    if text in ("false", "true"):
+        return text == "true"
+    return float(text) if "." in text else int(text)
+
+
+def decode_categories(
+    codes: Any, texts: list[str], names: list[Any], missing_text: str | None
+) -> Any:
+    """Returns the cells as the fitted `names` spell them. `codes` index `texts`, or are NaN."""
+    # A missing cell gets the category that the user filled in before fitting.
+    missing_cell = next((name for name in names if str(name) == missing_text), missing_text)
+    if missing_cell is None or (names and missing_cell not in names):
+        missing_cell = None if None in names else np.nan
+    is_text = any(isinstance(name, str) for name in names) or not all(
+        re.fullmatch(r"-?\d+(\.\d+)?|true|false", text) for text in texts
     )
-    if spellings.keys().isdisjoint(texts):
-        spellings = {}
-    is_text = any(isinstance(name, str) for name in spellings.values()) or not all(
-        re.fullmatch(r"-?\d+|true|false", text) for text in texts
-    )
-    booleans = {"true": True, "false": False}
-    cells = [
-        spellings.get(text, text if is_text else booleans[text] if text in booleans else int(text))
-        for text in [*texts, UNNAMED_CATEGORY]
-    ]
-    # The importer gives a missing cell the category that the user filled in before fitting.
-    fillers = (
-        name
-        for text, name in spellings.items()
-        if _native.is_missing_spelling(text) and text not in texts
-    )
-    cells.append(next(fillers, np.nan))
-    indexes = np.where(np.isnan(codes), len(texts) + 1, np.minimum(codes, len(texts)))
+    texts = [*texts, UNNAMED_CATEGORY]
+    cells = []
+    for text, index in zip(
+        texts, _native.match_categories(texts, list(map(str, names))), strict=True
+    ):
+        if index is not None:
+            cells.append(names[index])
+        elif text in PANDAS_MISSING_MARKERS:
+            cells.append(missing_cell)
+        else:
+            cells.append(text if is_text else parse_scalar(text))
+    cells.append(missing_cell)
+    indexes = np.where(np.isnan(codes), len(texts), np.minimum(codes, len(texts) - 1))
     return np.array(cells, dtype=object)[indexes.astype(np.intp)]

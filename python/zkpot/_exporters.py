@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import copy
 import io
-import math
+import json
 import sys
 import warnings
 from typing import Any, NamedTuple
@@ -21,6 +21,16 @@ class ExportedModel(NamedTuple):
     input_columns: list[str]
     positive_label: str | None
     classes: list[str] | None
+    # The columns whose categories the export is known not to have lost.
+    plain_columns: list[str]
+
+
+class TrainingFacts(NamedTuple):
+    """What the user states about the training data, because the export may lack it."""
+
+    categories: dict[str, list[str] | None]
+    missing_categories: dict[str, str | None]
+    missing_value: float | None
 
 
 def is_instance(value: object, module_name: str, class_name: str) -> bool:
@@ -48,6 +58,7 @@ def export_estimator(
 ) -> ExportedModel:
     """Serializes `estimator`. Without column names, it takes `input_columns` or all features."""
     classes, column_count = None, len(input_columns or benchmark.feature_names)
+    plain_columns = []
     try:
         # A hyperparameter search predicts with its best estimator.
         estimator = getattr(estimator, "best_estimator_", estimator)
@@ -68,6 +79,7 @@ def export_estimator(
 
             fitted_names = list(getattr(estimator, "feature_names_in_", []))
             input_columns = input_columns or fitted_names
+            plain_columns = benchmark.feature_names
             content = export_sklearn(
                 estimator, fitted_names, column_count, benchmark.categories, float_type
             )
@@ -77,7 +89,7 @@ def export_estimator(
             )
     except Exception as error:
         raise InputError(f"{type(estimator).__name__} cannot be exported: {error}") from error
-    return ExportedModel(content, input_columns, positive_label, classes)
+    return ExportedModel(content, input_columns, positive_label, classes, plain_columns)
 
 
 def get_classes(estimator: Any) -> list[str] | None:
@@ -87,16 +99,17 @@ def get_classes(estimator: Any) -> list[str] | None:
 
 
 def export_xgboost_classifier(classifier: Any) -> bytes:
-    """Returns the JSON of the classifier's booster."""
-    if classifier.missing is not None and not math.isnan(classifier.missing):
-        raise ValueError(f"missing is {classifier.missing}, but a model file can only mean NaN")
-    return bytes(classifier.get_booster().save_raw("json"))
+    """Returns the JSON of the classifier's booster, with `missing` where XGBoost 1 saved it."""
+    booster = classifier.get_booster().copy()
+    missing = None if classifier.missing is None else float(classifier.missing)
+    booster.set_attr(scikit_learn=json.dumps({"missing": missing}))
+    return bytes(booster.save_raw("json"))
 
 
 def export_xgboost_booster(booster: Any) -> bytes:
     """Returns the JSON of all trees, because `Booster.predict` ignores the best iteration."""
     booster = booster.copy()
-    booster.set_attr(best_iteration=None)
+    booster.set_attr(best_iteration=None, scikit_learn=None)
     return bytes(booster.save_raw("json"))
 
 

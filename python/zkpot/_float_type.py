@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from zkpot import _native
-from zkpot._estimator_rows import EstimatorRows
+from zkpot._estimator_rows import EstimatorRows, FeatureFormat
 from zkpot._exporters import is_instance, list_parts
 
 
@@ -32,7 +32,7 @@ def infer_float_type(estimator: Any, rows: _native.Benchmark, input_columns: lis
             return max(
                 ["float64", "float32"],
                 key=lambda name: count_split_values(
-                    estimator, EstimatorRows(estimator, rows, input_columns, name)
+                    estimator, EstimatorRows(estimator, rows, FeatureFormat(input_columns, name))
                 ),
             )
     return "float64"

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 from zkpot import _native
 from zkpot._benchmark import Benchmark
-from zkpot._exporters import export_estimator
+from zkpot._exporters import TrainingFacts, export_estimator
 from zkpot._rows import (
     DecimalMark,
     FilePath,
@@ -48,6 +48,9 @@ class Model:
         positive_label: Label | None = None,
         threshold: float | None = None,
         weight_bits: Literal[8, 16] | None = None,
+        categories: Mapping[str, Iterable[Label] | None] | None = None,
+        missing_categories: Mapping[str, str | None] | None = None,
+        missing_value: float | None = None,
         validation: RowSource | None = None,
         metric: str | None = None,
         label_column: str | None = None,
@@ -61,8 +64,12 @@ class Model:
         `metric` chooses the threshold on the `validation` rows, which the last three parameters
         describe. Raises `FidelityError` if the result differs too much from the estimator's own
         predictions on those rows or on the benchmark's.
+
+        `categories`, `missing_categories` and `missing_value` state what the estimator has not kept
+        of its training data. An `InputError` asks for them where they are needed.
         """
         from zkpot._comparison import DecisionRule, compare_with_estimator
+        from zkpot._estimator_rows import FeatureFormat
         from zkpot._float_type import infer_float_type
 
         check_type("benchmark", benchmark, Benchmark)
@@ -87,16 +94,32 @@ class Model:
                 fill_missing=fill_missing,
                 decimal_mark=decimal_mark,
             )
-        native, report, validation_rows = _native.Model.create(
-            exported, benchmark._native, threshold, rows, metric, weight_bits
+        stated_categories = {
+            name: None if values is None else list(values)
+            for name, values in (categories or {}).items()
+        }
+        category_texts: dict[str, list[str] | None] = dict.fromkeys(exported.plain_columns)
+        for name, values in stated_categories.items():
+            category_texts[name] = None if values is None else list(map(str, values))
+        facts = TrainingFacts(category_texts, dict(missing_categories or {}), missing_value)
+        native, report_text, validation_rows, texts = _native.Model.create(
+            exported, facts, benchmark._native, threshold, rows, metric, weight_bits
         )
         row_sets = {"validation": validation_rows} if validation_rows else {}
         row_sets["benchmark"] = benchmark._native
         rule = DecisionRule(exported.positive_label, threshold, metric)
-        counts = compare_with_estimator(
-            estimator, native, row_sets, exported.input_columns, float_type, rule
+        report = json.loads(report_text)
+        feature_format = FeatureFormat(
+            exported.input_columns,
+            float_type,
+            dict(enumerate(texts)),
+            stated_categories,
+            report.get("missing_categories", {}),
+            missing_value,
+            list(report.get("unnamed_categories", [])),
         )
-        return cls(native, {**json.loads(report), "estimator": counts})
+        counts = compare_with_estimator(estimator, native, row_sets, feature_format, rule, report)
+        return cls(native, {**report, "estimator": counts})
 
     @classmethod
     def load(cls, path: FilePath, *, passphrase: str | None = None) -> Model:

@@ -2,7 +2,7 @@ from os import PathLike
 from pathlib import Path
 from typing import final
 
-from zkpot._exporters import ExportedModel
+from zkpot._exporters import ExportedModel, TrainingFacts
 from zkpot._rows import Rows
 
 __all__ = [
@@ -13,8 +13,7 @@ __all__ = [
     "Model",
     "compare_predictions",
     "find_positive_class",
-    "is_missing_spelling",
-    "normalize_category",
+    "match_categories",
     "run_command_line",
 ]
 
@@ -24,11 +23,10 @@ VERSION: str
 
 def run_command_line(arguments: list[str], script_path: _Path) -> bool: ...
 def compare_predictions(
-    first: bytes, second: bytes, rows_name: str, is_decisive: bool
+    first: bytes, second: bytes, rows_name: str, rounded_row_count: int, is_decisive: bool
 ) -> tuple[int, int]: ...
 def find_positive_class(classes: list[str], positive_label: str | None) -> int | None: ...
-def normalize_category(text: str) -> str: ...
-def is_missing_spelling(text: str) -> bool: ...
+def match_categories(texts: list[str], categories: list[str]) -> list[int | None]: ...
 
 @final
 class MemoryFile:
@@ -63,12 +61,13 @@ class Model:
     @staticmethod
     def create(
         exported: ExportedModel,
+        facts: TrainingFacts,
         benchmark: Benchmark,
         threshold: float | None,
         validation: Rows | None,
         metric: str | None,
         weight_bits: int | None,
-    ) -> tuple[Model, str, Benchmark | None]: ...
+    ) -> tuple[Model, str, Benchmark | None, list[list[str]]]: ...
     @staticmethod
     def load(path: _Path, passphrase: str | None) -> Model: ...
     def save(self, path: _Path, passphrase: str | None, is_seed_replaceable: bool) -> Model: ...

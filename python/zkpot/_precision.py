@@ -1,4 +1,4 @@
-"""Exports the scalers and imputers before trees with scikit-learn's own arithmetic.
+"""Exports scalers, imputers and functions of numbers with scikit-learn's own arithmetic.
 
 skl2onnx computes in float32, and multiplies by a reciprocal. Its result can be one unit in the last
 digit from scikit-learn's, which moves every row whose value equals a split's threshold.
@@ -9,9 +9,11 @@ from typing import Any
 import numpy as np
 from onnx import TensorProto
 from onnx.helper import make_node, np_dtype_to_tensor_dtype
+from skl2onnx.operator_converters.function_transformer import convert_sklearn_function_transformer
 from sklearn.preprocessing import MaxAbsScaler, MinMaxScaler, RobustScaler, StandardScaler
 
 SCALER_TYPES = [MaxAbsScaler, MinMaxScaler, RobustScaler, StandardScaler]
+FUNCTION_OPERATORS = {np.abs: "Abs", np.log: "Log", np.log1p: "Log", np.sqrt: "Sqrt"}
 # Marks the nodes that take unrounded values.
 NODE_PREFIX = "unrounded"
 LAYOUT_OPERATORS = {"ArrayFeatureExtractor", "Concat", "Gather", "Identity", "Reshape", "Slice"}
@@ -71,23 +73,51 @@ def convert_scaler(scope: Any, operator: Any, container: Any, *, float_type: str
     add_output(scope, operator, container, output)
 
 
+def convert_function(scope: Any, operator: Any, container: Any, *, float_type: str) -> None:
+    """Converts a `FunctionTransformer` whose function is one of `FUNCTION_OPERATORS`."""
+    function = operator.raw_operator.func
+    if function is None:
+        convert_sklearn_function_transformer(scope, operator, container)
+        return
+    if function not in FUNCTION_OPERATORS or operator.raw_operator.kw_args:
+        raise ValueError(
+            f"its FunctionTransformer has the function {getattr(function, '__name__', function)}; "
+            "pass numpy.log1p itself or, before trees, also numpy.log, numpy.sqrt or numpy.abs"
+        )
+    output = add_input(scope, operator, container, float_type)
+    output = add_node(scope, container, "Cast", [output], to=TensorProto.DOUBLE)
+    if function is np.log1p:
+        output = add_node(scope, container, "Add", [output, np.ones(1)])
+    output = add_node(scope, container, FUNCTION_OPERATORS[function], [output])
+    add_output(scope, operator, container, output)
+
+
 def is_plain_imputer(imputer: Any) -> bool:
-    """Returns whether `imputer` only replaces NaN by a number, in every column."""
+    """Returns whether `imputer` replaces NaN by numbers."""
     return bool(
-        imputer.statistics_.dtype.kind == "f"
+        not any(isinstance(value, str) for value in imputer.statistics_)
         and isinstance(imputer.missing_values, float)
         and np.isnan(imputer.missing_values)
-        and not imputer.add_indicator
-        and not np.isnan(imputer.statistics_).any()
     )
 
 
 def convert_plain_imputer(scope: Any, operator: Any, container: Any) -> None:
-    """Converts a `SimpleImputer` without rounding its values."""
-    values = operator.raw_operator.statistics_
+    """Converts a `SimpleImputer` without rounding its values, and with its indicators."""
+    imputer = operator.raw_operator
+    values = imputer.statistics_
+    values = values if values.dtype.kind == "f" else values.astype(np.float64)
     features = add_input(scope, operator, container, values.dtype)
     is_missing = add_node(scope, container, "IsNaN", [features])
-    output = add_node(scope, container, "Where", [is_missing, values, features])
+    output = add_node(scope, container, "Where", [is_missing, np.nan_to_num(values), features])
+    # The imputer drops a column that had no value in training.
+    output = add_node(
+        scope, container, "Gather", [output, np.flatnonzero(~np.isnan(values))], axis=1
+    )
+    if imputer.add_indicator and len(indexes := imputer.indicator_.features_) > 0:
+        data_type = np_dtype_to_tensor_dtype(values.dtype)
+        flags = add_node(scope, container, "Cast", [is_missing], to=data_type)
+        flags = add_node(scope, container, "Gather", [flags, indexes], axis=1)
+        output = add_node(scope, container, "Concat", [output, flags], axis=1)
     add_output(scope, operator, container, output)
 
 

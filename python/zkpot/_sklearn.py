@@ -14,10 +14,11 @@ from skl2onnx.operator_converters.imputer_op import convert_sklearn_imputer
 from sklearn.compose import ColumnTransformer
 from sklearn.impute import SimpleImputer
 from sklearn.pipeline import FeatureUnion, Pipeline
-from sklearn.preprocessing import KBinsDiscretizer, OneHotEncoder
+from sklearn.preprocessing import FunctionTransformer, KBinsDiscretizer, OneHotEncoder
 from sklearn.utils.validation import check_is_fitted
 
 from zkpot import _precision
+from zkpot._encoders import tabulate_encoders
 from zkpot._exporters import is_instance, list_parts
 
 # The converter ignores these, and so would give other predictions.
@@ -40,26 +41,33 @@ def export_sklearn(
 ) -> bytes:
     """Returns the graph, which has one input per column if a step selects columns by name."""
     check_is_fitted(estimator)
-    if any(hasattr(part, "_predictors") for part in list_parts(estimator)):
-        estimator = copy.deepcopy(estimator)
+    estimator = copy.deepcopy(estimator)
     parts = list_parts(estimator)
     for part in parts:
         if hasattr(part, "_predictors"):
             _precision.round_thresholds(part)
         check_categorical_splits(part)
         register_booster(part)
-    if fitted_names and any(isinstance(part, ColumnTransformer) for part in parts):
-        inputs = [(name, choose_input_type(categories.get(name, []))) for name in fitted_names]
+    classifiers = [part for part in parts if hasattr(part, "predict")]
+    missing_values = take_missing_values(classifiers)
+    pipelines = [part for part in classifiers if isinstance(part, Pipeline) and is_fitted(part)]
+    text_names = tabulate_encoders(pipelines, categories)
+    if text_names or (fitted_names and any(isinstance(part, ColumnTransformer) for part in parts)):
+        inputs = [
+            (name, choose_input_type(categories.get(name, []), name in text_names))
+            for name in fitted_names
+        ]
     else:
         width = getattr(estimator, "n_features_in_", column_count)
         inputs = [("features", FloatTensorType([None, width]))]
     # scikit-learn imputes NaN but not None, and the graph cannot distinguish the two.
     has_none = any(None in names for part in parts for names in getattr(part, "categories_", []))
     has_scaled_trees = any(map(is_tree_model, parts)) and any(
-        type(part) in _precision.SCALER_TYPES for part in parts
+        type(part) in _precision.SCALER_TYPES or getattr(part, "func", None) for part in parts
     )
     converters: dict[type, Any] = {
-        SimpleImputer: partial(convert_imputer, has_none=has_none, is_unrounded=has_scaled_trees)
+        SimpleImputer: partial(convert_imputer, has_none=has_none, is_unrounded=has_scaled_trees),
+        FunctionTransformer: partial(_precision.convert_function, float_type=float_type),
     }
     if has_scaled_trees:
         converters |= dict.fromkeys(
@@ -70,15 +78,22 @@ def export_sklearn(
         initial_types=inputs,
         target_opset=OPSETS,
         custom_conversion_functions=converters,
+        custom_shape_calculators={
+            SimpleImputer: declare_imputer_output,
+            FunctionTransformer: declare_function_output,
+        },
     )
     if has_scaled_trees:
         _precision.defer_rounding(model.graph)
-    classifiers = [part for part in parts if hasattr(part, "predict")]
-    has_xgboost = any(is_instance(part, "xgboost", "XGBModel") for part in classifiers)
-    if has_xgboost and any(has_sparse_output(part) for part in classifiers):
-        make_zeros_missing(model.graph)
+    for value in missing_values:
+        make_value_missing(model.graph, value)
     content: bytes = model.SerializeToString()
     return content
+
+
+def is_fitted(pipeline: Any) -> bool:
+    """Returns whether `pipeline` was fitted on named columns, unlike a wrapper's template."""
+    return hasattr(pipeline, "feature_names_in_")
 
 
 def is_tree_model(part: Any) -> bool:
@@ -90,6 +105,8 @@ def check_categorical_splits(part: Any) -> None:
     """Refuses the categorical features that the converters would export as plain numbers."""
     is_categorical = getattr(part, "is_categorical_", None)
     has_splits = is_categorical is not None and any(is_categorical)
+    if is_instance(part, "xgboost", "XGBModel") and part.__sklearn_is_fitted__():
+        has_splits = "c" in (part.get_booster().feature_types or [])
     if has_splits or getattr(getattr(part, "booster_", None), "pandas_categorical", None):
         raise ValueError(
             f"the ONNX converter loses the categories of {type(part).__name__}; give it numbers "
@@ -110,13 +127,27 @@ def has_sparse_output(step: Any) -> bool:
     return bool(getattr(step, "sparse_output_", False))
 
 
-def make_zeros_missing(graph: Any) -> None:
-    """Replaces 0 by NaN before each ensemble: XGBoost reads an absent sparse entry as missing."""
+def take_missing_values(classifiers: list[Any]) -> set[float]:
+    """Returns the numbers that XGBoost reads as missing: its parameter, and a sparse matrix's 0.
+
+    It resets that parameter, which the converter refuses.
+    """
+    boosters = [part for part in classifiers if is_instance(part, "xgboost", "XGBModel")]
+    values = {float(booster.missing) for booster in boosters if booster.missing is not None}
+    for booster in boosters:
+        booster.missing = math.nan
+    if boosters and any(map(has_sparse_output, classifiers)):
+        values.add(0.0)
+    return {value for value in values if not math.isnan(value)}
+
+
+def make_value_missing(graph: Any, value: float) -> None:
+    """Replaces `value` by NaN before each ensemble."""
     for index, node in reversed(list(enumerate(graph.node))):
         if node.op_type.startswith("TreeEnsemble"):
-            output_name = f"sparse_features_{index}"
+            output_name = f"features_without_{value}_{index}"
             values: dict[str, Any] = {
-                "replaced_value_float": 0.0,
+                "replaced_value_float": value,
                 "imputed_value_floats": [math.nan],
             }
             imputer = make_node("Imputer", node.input, [output_name], domain=node.domain, **values)
@@ -124,15 +155,39 @@ def make_zeros_missing(graph: Any) -> None:
             graph.node.insert(index, imputer)
 
 
+def count_outputs(imputer: Any) -> int:
+    """Returns the number of columns that `imputer` outputs."""
+    return len(imputer.get_feature_names_out())
+
+
+def declare_imputer_output(operator: Any) -> None:
+    """Sets the type of a `SimpleImputer`'s output. skl2onnx omits the indicators."""
+    shape = [None, count_outputs(operator.raw_operator)]
+    operator.outputs[0].type = type(operator.inputs[0].type)(shape)
+
+
+def declare_function_output(operator: Any) -> None:
+    """Sets the type of a `FunctionTransformer`'s output, which has a column for each input."""
+    shape = [None, sum(value.get_second_dimension() for value in operator.inputs)]
+    is_identity = operator.raw_operator.func is None
+    operator.outputs[0].type = (type(operator.inputs[0].type) if is_identity else FloatTensorType)(
+        shape
+    )
+
+
 def convert_imputer(
     scope: Any, operator: Any, container: Any, *, has_none: bool, is_unrounded: bool
 ) -> None:
     """Converts a `SimpleImputer`. For text, skl2onnx needs a text in place of the default NaN."""
+    imputer = operator.raw_operator
     is_float = all(isinstance(value.type, FloatTensorType) for value in operator.inputs)
-    if is_unrounded and is_float and _precision.is_plain_imputer(operator.raw_operator):
+    is_text = isinstance(operator.inputs[0].type, StringTensorType)
+    changes_columns = imputer.add_indicator or count_outputs(imputer) != imputer.n_features_in_
+    if _precision.is_plain_imputer(imputer) and (changes_columns or (is_unrounded and is_float)):
         _precision.convert_plain_imputer(scope, operator, container)
         return
-    is_text = isinstance(operator.inputs[0].type, StringTensorType)
+    if imputer.add_indicator:
+        raise ValueError("add_indicator needs missing_values=nan, or an encoder as the next step")
     if is_text and not isinstance(operator.raw_operator.missing_values, str):
         if has_none:
             raise ValueError("its SimpleImputer passed None on as a category; replace None by NaN")
@@ -140,12 +195,12 @@ def convert_imputer(
     convert_sklearn_imputer(scope, operator, container)
 
 
-def choose_input_type(categories: list[str]) -> Any:
+def choose_input_type(categories: list[str], is_text: bool) -> Any:
     """Returns the type of a column's input. A numeric column has no `categories`."""
     if not categories:
         return FloatTensorType([None, 1])
     is_integer = all(re.fullmatch(r"-?\d+|true|false", category) for category in categories)
-    return (Int64TensorType if is_integer else StringTensorType)([None, 1])
+    return (Int64TensorType if is_integer and not is_text else StringTensorType)([None, 1])
 
 
 def register_booster(step: Any) -> None:
@@ -161,6 +216,9 @@ def register_booster(step: Any) -> None:
     elif name == "XGBClassifier":
         from onnxmltools.convert.xgboost.operator_converters import XGBoost
 
+        if step.__sklearn_is_fitted__():
+            # The converter accepts only generated names.
+            step.get_booster().feature_names = None
         converter = XGBoost.convert_xgboost
     elif name == "CatBoostClassifier":
         converter, parser = convert_catboost, parse_catboost

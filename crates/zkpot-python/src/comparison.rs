@@ -1,7 +1,7 @@
 //! The importer's rules, for comparing a model with the estimator that it was imported from.
 
 use pyo3::prelude::*;
-use zkpot_train::{EstimatorComparison, ImportOptions, MISSING_SPELLINGS};
+use zkpot_train::{CategoryMatcher, EstimatorComparison, ImportOptions};
 
 use crate::errors::{Error, ErrorKind};
 
@@ -12,11 +12,12 @@ pub fn compare_predictions(
     first: &[u8],
     second: &[u8],
     rows_name: &str,
+    rounded_row_count: usize,
     is_decisive: bool,
 ) -> PyResult<(usize, usize)> {
     let pairs = first.iter().zip(second).map(|(&first, &second)| (first != 0, second != 0));
     let comparison = EstimatorComparison::from_predictions(pairs);
-    if is_decisive && let Err(error) = comparison.check_tolerance() {
+    if is_decisive && let Err(error) = comparison.check_tolerance(rounded_row_count) {
         Err(Error::new(ErrorKind::Fidelity, format!("on the {rows_name} rows: {error}")))?;
     }
     Ok((comparison.changed_row_count, comparison.flagged_row_count))
@@ -29,14 +30,9 @@ pub fn find_positive_class(classes: [String; 2], positive_label: Option<String>)
     zkpot_train::find_positive_class(&classes, &options)
 }
 
-/// Returns the text by which a benchmark names the category `text`.
+/// Returns the index in `categories` of each of `texts`, in any spelling.
 #[pyfunction]
-pub fn normalize_category(text: &str) -> String {
-    zkpot_model::normalize_category(text).into()
-}
-
-/// Returns whether a model's category `text` may stand for a missing cell.
-#[pyfunction]
-pub fn is_missing_spelling(text: &str) -> bool {
-    MISSING_SPELLINGS.iter().any(|spelling| text.eq_ignore_ascii_case(spelling))
+pub fn match_categories(texts: Vec<String>, categories: Vec<String>) -> Vec<Option<usize>> {
+    let matcher = CategoryMatcher::new(&categories);
+    texts.iter().map(|text| matcher.find_index(text)).collect()
 }

@@ -10,13 +10,18 @@ use zkpot_client::{ReadError, SessionError};
 use zkpot_files::{FileError, FileErrorKind};
 
 /// The command's options that messages name, and the corresponding Python parameters.
-const PARAMETER_NAMES: [(&str, &str); 11] = [
+const PARAMETER_NAMES: [(&str, &str); 16] = [
+    ("pass a JSON file with --categories", "pass a dict as categories"),
+    ("--categories", "categories"),
     ("--categorical-column", "categorical_columns"),
     ("--decimal-mark", "decimal_mark"),
     ("--fill-missing", "fill_missing=True"),
     ("--ignore-column", "ignore_columns"),
     ("--input-columns", "input_columns"),
     ("--metric", "metric"),
+    ("--missing-category COLUMN=TEXT", "missing_categories={COLUMN: TEXT}"),
+    ("--missing-category COLUMN", "missing_categories={COLUMN: None}"),
+    ("--missing-value", "missing_value"),
     ("--passphrase-file", "the parameter passphrase"),
     ("--positive-label", "positive_label"),
     ("--schema-from", "schema_from"),
@@ -103,9 +108,9 @@ impl From<CreationError> for Error {
     fn from(error: CreationError) -> Self {
         match error {
             CreationError::File(error) => error.into(),
-            CreationError::Fidelity(_) | CreationError::ValidationFidelity(_) => {
-                Self::new(ErrorKind::Fidelity, error)
-            }
+            CreationError::Fidelity(_)
+            | CreationError::UncomparedRows(_)
+            | CreationError::ValidationFidelity(_) => Self::new(ErrorKind::Fidelity, error),
             _ => Self::from_input(error),
         }
     }

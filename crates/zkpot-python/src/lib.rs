@@ -26,9 +26,7 @@ mod _native {
     use crate::{bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model};
 
     #[pymodule_export]
-    use crate::comparison::{
-        compare_predictions, find_positive_class, is_missing_spelling, normalize_category,
-    };
+    use crate::comparison::{compare_predictions, find_positive_class, match_categories};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -1,10 +1,11 @@
 //! The native part of `zkpot.Model`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use zkpot_bank::creation::{CreationError, ModelInputs, ModelReport, Origin};
+use zkpot_bank::creation::{CreationError, ModelInputs, ModelReport, NewModel};
 use zkpot_bank::{Passphrase, have_equal_parameters, read_model_file_with_keyring};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
@@ -17,6 +18,8 @@ use crate::rows::{RowArguments, Rows};
 use crate::secrets::create_keyring;
 use crate::to_json;
 
+type ColumnTexts = Vec<Vec<String>>;
+
 /// The attributes of `zkpot._exporters.ExportedModel`.
 #[derive(FromPyObject)]
 struct ExportedModel {
@@ -24,6 +27,14 @@ struct ExportedModel {
     input_columns: Vec<String>,
     positive_label: Option<String>,
     classes: Option<[String; 2]>,
+}
+
+/// The attributes of `zkpot._exporters.TrainingFacts`.
+#[derive(FromPyObject)]
+struct TrainingFacts {
+    categories: BTreeMap<String, Option<Vec<String>>>,
+    missing_categories: BTreeMap<String, Option<String>>,
+    missing_value: Option<f64>,
 }
 
 #[pyclass(frozen, module = "zkpot._native")]
@@ -46,21 +57,33 @@ impl Model {
 
 #[pymethods]
 impl Model {
-    /// Returns the model, its report and the `validation` rows.
+    /// Returns the model, its report, the `validation` rows, and its categories for each column.
     #[staticmethod]
+    #[allow(clippy::too_many_arguments, reason = "they are the parameters of `from_estimator`")]
     fn create(
         py: Python,
         exported: ExportedModel,
+        facts: TrainingFacts,
         benchmark: &Benchmark,
         threshold: Option<f64>,
         validation: Option<RowArguments>,
         metric: Option<&str>,
         weight_bits: Option<i64>,
-    ) -> PyResult<(Self, String, Option<Benchmark>)> {
+    ) -> PyResult<(Self, String, Option<Benchmark>, ColumnTexts)> {
         let ExportedModel { content, input_columns, positive_label, classes } = exported;
         let threshold =
             threshold.map(|value| parse_parameter("threshold", &value.to_string())).transpose()?;
-        let options = ImportOptions { input_columns, positive_label, classes, threshold };
+        let TrainingFacts { categories, missing_categories, missing_value } = facts;
+        let options = ImportOptions {
+            input_columns,
+            positive_label,
+            classes,
+            threshold,
+            categories,
+            missing_categories,
+            missing_value,
+            iteration_count: None,
+        };
         let validation = validation.map(Rows::new).transpose()?;
         let mut inputs = ModelInputs::new(Arc::clone(&benchmark.0));
         inputs.metric = metric.map(|text| parse_parameter("metric", text)).transpose()?;
@@ -77,11 +100,13 @@ impl Model {
                 })?;
             }
             let validation_rows = inputs.get_validation_rows().map(Benchmark);
-            let (model_file, report) = inputs.create_model(model, Origin::Imported)?;
+            let texts = model.categories.texts.clone();
+            let (model_file, report) = inputs.create_model(NewModel::Imported(model))?;
             Ok((
                 Self { file: model_file.into(), passphrase: None },
                 to_json(&report),
                 validation_rows,
+                texts,
             ))
         })
     }

@@ -15,8 +15,10 @@ use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork};
 
 /// A model is refused if it changes more than this many rows, and more than one in
 /// [`FLAGGED_ROWS_PER_CHANGE`] of the rows that either model predicts positive.
-const TOLERATED_CHANGE_COUNT: usize = 5;
+pub(crate) const TOLERATED_CHANGE_COUNT: usize = 5;
 const FLAGGED_ROWS_PER_CHANGE: usize = 10;
+/// An export may only change what its floating-point arithmetic does.
+const FLAGGED_ROWS_PER_EXPORT_CHANGE: usize = 100;
 /// A network is worth the cost of 16-bit weights if it changes over one in this many flagged rows,
 /// or over one in [`ROWS_PER_NARROW_CHANGE`] of all rows.
 const FLAGGED_ROWS_PER_NARROW_CHANGE: usize = 33;
@@ -98,7 +100,7 @@ pub fn check_fidelity(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the integer model differs from the estimator's own predictions on {changed_row_count} of the \
-     {flagged_row_count} rows that either flags; the limit is 1 in {FLAGGED_ROWS_PER_CHANGE}. The \
+     {flagged_row_count} rows that either flags; rounding does not explain that. The \
      export omits a step or a setting of the estimator, such as an overridden method"
 )]
 pub struct EstimatorComparison {
@@ -119,14 +121,42 @@ impl EstimatorComparison {
         comparison
     }
 
-    /// Applies the limit of [`check_fidelity`].
-    pub fn check_tolerance(self) -> Result<(), Self> {
-        let is_exceeded = exceeds_tolerance(self.changed_row_count, self.flagged_row_count);
+    /// Limits the changes beyond the `rounded_row_count` that the import itself has measured.
+    pub fn check_tolerance(self, rounded_row_count: usize) -> Result<(), Self> {
+        let excess_count = self.changed_row_count.saturating_sub(rounded_row_count);
+        let is_exceeded = exceeds_tolerance(self.changed_row_count, self.flagged_row_count)
+            || excess_count > TOLERATED_CHANGE_COUNT
+                && excess_count * FLAGGED_ROWS_PER_EXPORT_CHANGE > self.flagged_row_count;
         if is_exceeded { Err(self) } else { Ok(()) }
     }
 }
 
+/// A benchmark on which an import cannot be compared with its source model.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the model distinguishes categories of the columns {columns:?} that the schema does not name, and \
+     so reads as one. {row_count} rows of the benchmark have such a category, but not its text, so \
+     the effect cannot be measured there; pass your own rows that have such categories with \
+     --validation, or train with them merged into one"
+)]
+pub struct UncomparedRows {
+    columns: Vec<String>,
+    row_count: usize,
+}
+
 impl Evaluation {
+    /// Applies the limit of [`check_fidelity`] as if every uncompared row had changed.
+    pub fn check_uncompared_rows(&self) -> Result<(), UncomparedRows> {
+        let row_count = self.uncompared_row_count;
+        if row_count > 0
+            && exceeds_tolerance(self.changed_row_indexes.len() + row_count, self.flagged_row_count)
+        {
+            let columns = self.unnamed_categories.keys().cloned().collect();
+            return Err(UncomparedRows { columns, row_count });
+        }
+        Ok(())
+    }
+
     /// Returns whether so many predictions changed that a wide network is worth its cost.
     pub fn needs_more_precision(&self) -> bool {
         let changed_count = self.changed_row_indexes.len();

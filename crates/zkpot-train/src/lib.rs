@@ -6,6 +6,7 @@
 //! generates a benchmark and a private data set per bank from a seed.
 
 mod batches;
+mod categories;
 mod dataset;
 mod fidelity;
 mod float_model;
@@ -24,15 +25,16 @@ pub mod table;
 mod threshold;
 mod trainer;
 
+pub use categories::{CategoryBindings, CategoryError, CategoryMatcher};
 pub use dataset::{Dataset, QuantizedDataset, view_features};
-pub use fidelity::{EstimatorComparison, FidelityError, check_fidelity};
+pub use fidelity::{EstimatorComparison, FidelityError, UncomparedRows, check_fidelity};
 pub use float_model::{FloatLayer, FloatModel, FloatModelError};
-pub use forest::input::MISSING_SPELLINGS;
 pub use forest::{ForestSize, SourceForest, SourceForestError, train_forest};
 pub use import::{
-    ImportError, ImportOptions, find_positive_class, import_model, import_model_file,
+    ImportError, ImportOptions, ImportedModel, UnstatedFact, find_positive_class, import_model,
+    import_model_file, parse_category_lists,
 };
-pub use model_file::{Evaluation, ModelFile, SchemaMismatch};
+pub use model_file::{Evaluation, ModelFile, SchemaMismatch, list_other_category_rows};
 pub use names::match_names;
 pub use original_values::{OriginalValues, list_original_rows};
 pub use quantizer::quantize_model;

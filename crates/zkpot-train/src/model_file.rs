@@ -1,12 +1,14 @@
 //! The file in which a bank keeps a model.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use zkpot_files::{Access, FileErrorKind, FileFormat};
 use zkpot_model::{
-    Benchmark, ConfusionMatrix, FeatureSchema, Forest, IntegerModel, Model, PrivateModel,
+    Benchmark, ConfusionMatrix, FeatureSchema, Forest, IntegerModel, Model, OTHER_CATEGORY_CODE,
+    PrivateModel, to_feature,
 };
 
 use crate::quantizer::quantize_with_logit_step;
@@ -46,6 +48,11 @@ pub struct Evaluation {
     pub changed_row_indexes: Vec<usize>,
     /// The number of rows that either form predicts positive.
     pub flagged_row_count: usize,
+    /// By column, the categories that the source model distinguishes and the schema does not name.
+    pub unnamed_categories: BTreeMap<String, BTreeSet<String>>,
+    /// The rows that may have one of `unnamed_categories`, and whose original values are not known.
+    /// No comparison on them can show the effect of that category.
+    pub uncompared_row_count: usize,
     /// The integer model's prediction for each row.
     pub predictions: Vec<bool>,
 }
@@ -165,9 +172,23 @@ impl ModelFile {
             let labels = benchmark.get_labels().iter().copied();
             ConfusionMatrix::count_outcomes(labels.zip(predictions.iter().copied()))
         };
-        let is_changed = |&index: &usize| predictions[index] != source_predictions[index];
         let is_flagged = |&index: &usize| predictions[index] || source_predictions[index];
+        let schema = benchmark.get_schema();
+        let columns = schema.get_columns().iter().enumerate().map(|(index, column)| {
+            (column.name.clone(), self.source_model.list_unnamed_categories(schema, index))
+        });
+        let unnamed_categories = columns.filter(|(_, categories)| !categories.is_empty()).collect();
+        let uncompared_row_indexes = match original_values {
+            Some(_) => Vec::new(),
+            None => list_other_category_rows(benchmark, &unnamed_categories),
+        };
+        let is_changed = |index: &usize| {
+            predictions[*index] != source_predictions[*index]
+                && uncompared_row_indexes.binary_search(index).is_err()
+        };
         Ok(Evaluation {
+            uncompared_row_count: uncompared_row_indexes.len(),
+            unnamed_categories,
             integer_score: compute_score(&predictions),
             source_score: compute_score(&source_predictions),
             changed_row_indexes: (0..predictions.len()).filter(is_changed).collect(),
@@ -175,6 +196,21 @@ impl ModelFile {
             predictions,
         })
     }
+}
+
+/// Returns the indexes of the rows that have an unnamed category in a column of `unnamed_categories`.
+pub fn list_other_category_rows(
+    benchmark: &Benchmark,
+    unnamed_categories: &BTreeMap<String, BTreeSet<String>>,
+) -> Vec<usize> {
+    let columns = benchmark.get_schema().get_columns();
+    let indexes = Vec::from_iter(
+        (0..columns.len()).filter(|&index| unnamed_categories.contains_key(&columns[index].name)),
+    );
+    let rows = benchmark.get_features().chunks_exact(columns.len());
+    let has_other =
+        |row: &[i16]| indexes.iter().any(|&index| row[index] == to_feature(OTHER_CATEGORY_CODE));
+    rows.enumerate().filter_map(|(index, row)| has_other(row).then_some(index)).collect()
 }
 
 /// The private model, then its source.

@@ -1,10 +1,15 @@
 //! The model of either family that a bank trained or imported, before anything is rounded.
 
+use std::collections::BTreeSet;
+
 use zkpot_model::{Benchmark, FeatureSchema, Model};
 
 use crate::{
     FloatModelError, OriginalValues, SourceForest, SourceForestError, SourceNetwork, quantize_model,
 };
+
+/// Stands for all unnamed categories of a column that a model reads as a quantity.
+pub(crate) const ANY_NUMBER: &str = "any other number";
 
 /// A source model that has no provable form.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +40,21 @@ impl SourceModel {
             Self::Network(network) => quantize_model(&network.to_schema_units(schema)?).into(),
             Self::Forest(forest) => forest.quantize_forest(schema)?.0.into(),
         })
+    }
+
+    /// Returns the categories that the model distinguishes in the column at `column_index`, and to
+    /// which `schema` gives the one code of all other categories.
+    pub(crate) fn list_unnamed_categories(
+        &self,
+        schema: &FeatureSchema,
+        column_index: usize,
+    ) -> BTreeSet<String> {
+        let column = &schema.get_columns()[column_index];
+        match self {
+            _ if column.get_categories().is_none() => BTreeSet::new(),
+            Self::Network(network) => network.list_unnamed_categories(column_index, column),
+            Self::Forest(forest) => forest.list_unnamed_categories(column_index, column),
+        }
     }
 
     /// Returns the prediction for each row of `benchmark`, from `original_values` or else from an

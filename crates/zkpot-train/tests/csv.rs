@@ -271,6 +271,16 @@ fn missing_value_stays_missing_unless_the_schema_has_format_1() {
 }
 
 #[test]
+fn composed_and_decomposed_accents_are_one_category() {
+    let file = write_file("city,label\nZ\u{fc}rich,1\nZu\u{308}rich,0\n".as_bytes());
+    let options =
+        TableOptions { categorical_columns: vec!["city".into()], ..TableOptions::default() };
+    let (dataset, summary) = read_dataset(file.path(), "label", &options).unwrap();
+    assert_eq!(dataset.categories, [Some(vec!["Z\u{fc}rich".to_owned()])]);
+    assert!(summary.merged_categories.contains_key("city"));
+}
+
+#[test]
 fn categories_are_sorted_and_later_files_may_have_others() {
     let text = "city;code;label\nOslo;10;1\n none ;9,0;0\nNA;;0\n\"Bern\";10.0;1\n";
     let (dataset, summary) =
@@ -278,18 +288,18 @@ fn categories_are_sorted_and_later_files_may_have_others() {
     let schema = dataset.fit_schema().unwrap();
     let categories =
         schema.get_columns().iter().map(|column| column.get_categories().unwrap().join(" "));
-    assert_eq!(Vec::from_iter(categories), ["Bern Oslo none", "9 10"]);
-    let expected = array![[1, 1], [2, 0], [MISSING_CODE; 2], [0, 1]];
+    assert_eq!(Vec::from_iter(categories), ["Bern NA Oslo none", "9 10"]);
+    let expected = array![[2, 1], [3, 0], [1, MISSING_CODE], [0, 1]];
     assert_eq!(
         (dataset.quantize_rows(&schema).features.mapv(to_code), summary.missing_cell_count),
-        (expected, 2)
+        (expected, 1)
     );
 
     let file =
         write_file(format!("label,code,city\n1,9,Lima\n0,{},Oslo\n", "x".repeat(300)).as_bytes());
     let (rows, summary) =
         read_quantized_dataset(file.path(), &schema, "label", &TableOptions::default()).unwrap();
-    let expected = array![[OTHER_CATEGORY_CODE, 0], [1, OTHER_CATEGORY_CODE]];
+    let expected = array![[OTHER_CATEGORY_CODE, 0], [2, OTHER_CATEGORY_CODE]];
     assert_eq!((rows.features.mapv(to_code), summary.other_category_cell_count), (expected, 2));
     assert_eq!(summary.other_categories["city"], "Lima");
 }

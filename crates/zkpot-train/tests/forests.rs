@@ -63,7 +63,7 @@ fn import_bytes(
     options: &ImportOptions,
 ) -> Result<ModelFile, String> {
     let source = import_model(bytes, schema, options).map_err(|error| error.to_string())?;
-    ModelFile::from_source(source, schema).map_err(|error| error.to_string())
+    ModelFile::from_source(source.source, schema).map_err(|error| error.to_string())
 }
 
 /// Returns the predictions as digits, after checking that both forms of the model make them.
@@ -183,7 +183,20 @@ fn invalid_and_unprovable_models_are_refused_with_the_cause() {
         ("xgboost.json", "\"name\":\"gbtree\"", "\"name\":\"gblinear\"", "booster=\"gbtree\""),
         ("xgboost.json", "\"num_target\":\"1\"", "\"num_target\":\"2\"", "2 classes or targets"),
         ("xgboost.json", "binary:logistic", "count:poisson", "\"count:poisson\" is not"),
-        ("xgboost.json", "\"version\":[3,2,0]", "\"version\":[2,1,4]", "before 3.1"),
+        ("lightgbm.txt", "version=v4", "version=v5", "knows only v2 to v4"),
+        ("lightgbm.txt", "label_index=0", "offset=1", "the key \"offset\""),
+        ("lightgbm.txt", "shrinkage=", "leaf_scale=", "the key \"leaf_scale\""),
+        ("lightgbm.txt", "sigmoid:1", "sigmoid:1 sqrt", "the key \"sqrt\""),
+        ("lightgbm.txt", "decision_type=", "decision_type=2", "decision_type"),
+        ("xgboost.json", "\"version\":[3,2,0]", "\"version\":[3,99,0]", "version \"3.99.0\""),
+        ("xgboost.json", "\"tree_info\"", "\"scales\":[2],\"tree_info\"", "model.scales\""),
+        ("xgboost.json", "\"parents\"", "\"slopes\"", "trees.0.slopes\""),
+        ("xgboost.json", "\"num_class\"", "\"link\":\"1\",\"num_class\"", "param.link\""),
+        ("xgboost.json", "\"name\":\"gbtree\"", "\"name\":\"gbforest\"", "booster \"gbforest\""),
+        ("xgboost.json", "\"type\":15", "\"type\":7", "category type"),
+        ("xgboost.json", "binary:logistic", "reg:squarederror", "--threshold 0.5"),
+        ("catboost.json", "\"leaf_weights\"", "\"leaf_scales\"", "leaf_scales\""),
+        ("catboost.json", "\"AsIs\"", "\"AsZero\"", "AsZero"),
         ("catboost.json", "OneHotFeature", "OnlineCtr", "one_hot_max_size"),
         ("catboost.json", "Logloss", "RMSE", "\"RMSE\" is not"),
         ("catboost.json", "\"class_names\": [0, 1]", "\"class_names\": [0, 1, 2]", "3 classes"),

@@ -35,7 +35,7 @@ fn import_model(
     schema: &FeatureSchema,
     options: &ImportOptions,
 ) -> Result<SourceNetwork, OnnxError> {
-    match import_model_file(path, schema, options) {
+    match import_model_file(path, schema, options).map(|model| model.source) {
         Ok(SourceModel::Network(network)) => Ok(network),
         Err(ImportError::Onnx(error)) => Err(error),
         other => panic!("expected a network or an ONNX error, found {other:?}"),
@@ -195,7 +195,8 @@ fn corrupted_files_import_or_fail_without_a_panic() {
                     [0, 1, 2, 0x7f, 0xff, rng.random()][rng.random_range(0..6)];
             }
             fs::write(&path, bytes).unwrap();
-            let model = import_model_file(&path, get_schema(), &ImportOptions::default());
+            let model = import_model_file(&path, get_schema(), &ImportOptions::default())
+                .map(|model| model.source);
             match model.map(|model| ModelFile::from_source(model, get_schema())) {
                 Ok(Ok(_)) => success_count += 1,
                 _ => failure_count += 1,

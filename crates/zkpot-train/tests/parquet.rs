@@ -5,6 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ndarray::array;
+use parquet::data_type::Int32Type;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use zkpot_train::table::{TableOptions, read_dataset};
 
 fn get_fixture_path(name: &str) -> PathBuf {
@@ -26,7 +29,8 @@ fn assert_fails_with(path: &Path, options: &TableOptions, expected: &str) {
     assert!(message.contains(expected), "{message}");
 }
 
-const READABLE_FILES: [(&str, &[&str]); 3] = [
+const READABLE_FILES: [(&str, &[&str]); 4] = [
+    ("pandas_lz4.parquet", &[]),
     ("pandas.parquet", &[]),
     ("pandas_gzip.parquet", &[]),
     ("duckdb_zstd.parquet", &["details", "time"]),
@@ -65,6 +69,44 @@ fn integers_booleans_and_nulls_are_read_as_categories() {
     );
 }
 
+/// The column has pages of two, zero and two values, which none of the three writers produces.
+#[test]
+fn page_without_values_is_skipped() {
+    let path = get_fixture_path("empty_page.parquet");
+    let (dataset, _) = read_dataset(&path, "label", &TableOptions::default()).unwrap();
+    assert_eq!(dataset.features, array![[10.0], [20.0], [30.0], [40.0]]);
+}
+
+#[test]
+fn only_an_inapplicable_annotation_is_ignored() {
+    let schema = "message rows { required int32 count (DATE); \
+                  required int32 amount (DECIMAL(9, 2)); required int32 label; }";
+    let schema = parse_message_type(schema).unwrap().into();
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    while let Some(mut column) = group.next_column().unwrap() {
+        column.typed::<Int32Type>().write_batch(&[0, 1], None, None).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    let mut bytes = writer.into_inner().unwrap();
+    let (date_annotation, uuid_annotation) = ([0x4c, 0x6c, 0, 0], [0x4c, 0xec, 0, 0]);
+    let offset = bytes.windows(4).position(|window| window == date_annotation).unwrap();
+    bytes[offset..][..4].copy_from_slice(&uuid_annotation);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, bytes).unwrap();
+    let (dataset, _) = read_dataset(file.path(), "label", &TableOptions::default()).unwrap();
+    assert_eq!(dataset.features, array![[0.0, 0.0], [1.0, 0.01]]);
+}
+
+#[test]
+fn encrypted_file_is_refused_as_such() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, b"PARE\x2e\0\0\0\xff\x81PARE").unwrap();
+    assert_fails_with(file.path(), &TableOptions::default(), "the Parquet file is encrypted");
+}
+
 #[test]
 fn errors_name_the_column_and_the_cause() {
     for (name, options, expected) in [
@@ -73,7 +115,6 @@ fn errors_name_the_column_and_the_cause() {
             TableOptions { positive_label: None, ..create_options(&[]) },
             "--positive-label",
         ),
-        ("pandas_lz4.parquet", create_options(&[]), "compressed with lz4; write the file with"),
         ("duckdb_zstd.parquet", create_options(&["details"]), "\"time\" has the type DATE"),
         ("duckdb_zstd.parquet", create_options(&["time"]), "\"details\" has the type LIST, MAP or"),
         ("spark", create_options(&["details"]), "\"time\" has the type TIMESTAMP"),

@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let centre = ndarray::Array2::zeros((1, features.ncols()));
     println!("model | product | no correction | bias at centre | bias on rows | and compensation");
     for path in paths {
-        let model = import_model_file(&path, benchmark.get_schema(), &ImportOptions::default())?;
+        let model = import_model_file(&path, benchmark.get_schema(), &ImportOptions::default())?.source;
         let SourceModel::Network(model) = model else { return Err("expected a network".into()) };
         let model = model.to_schema_units(benchmark.get_schema())?;
         let logits = model.compute_logits(features.mapv(f64::from));

@@ -3,7 +3,9 @@
 use zkpot_files::FileError;
 use zkpot_model::{BenchmarkError, SchemaError};
 use zkpot_train::table::TableError;
-use zkpot_train::{FidelityError, QuantizationError, SchemaMismatch, ThresholdError};
+use zkpot_train::{
+    FidelityError, QuantizationError, SchemaMismatch, ThresholdError, UncomparedRows, UnstatedFact,
+};
 
 /// Why a benchmark or a model was not created.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +25,10 @@ pub enum CreationError {
     Quantization(#[from] QuantizationError),
     #[error(transparent)]
     Threshold(#[from] ThresholdError),
+    #[error(transparent)]
+    UnstatedFact(#[from] UnstatedFact),
+    #[error(transparent)]
+    UncomparedRows(#[from] UncomparedRows),
     #[error(transparent)]
     Fidelity(FidelityError),
     #[error("on the validation rows: {0}")]

@@ -9,7 +9,7 @@ mod table_report;
 
 pub use self::benchmark::{BenchmarkReport, SchemaSource, create_benchmark};
 pub use self::error::CreationError;
-pub use self::model::{ModelInputs, Origin, WeightBits};
+pub use self::model::{ModelInputs, NewModel, WeightBits};
 pub use self::model_report::{ModelReport, Score, ValidationReport};
 pub use self::rows::ScoringRows;
 pub use self::table_report::TableReport;

@@ -6,18 +6,17 @@ use std::sync::Arc;
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::table::{TableOptions, read_schema_dataset};
-use zkpot_train::{Evaluation, ModelFile, SourceModel};
+use zkpot_train::{Evaluation, ImportedModel, ModelFile, SourceModel, list_other_category_rows};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
 /// A trained model is fitted to the rounded features, so only an imported one can differ from the
 /// model that the bank tested.
-#[derive(PartialEq, Eq)]
-pub enum Origin {
+pub enum NewModel {
     /// From [`zkpot_train::train_model`].
-    Trained,
+    Trained(SourceModel),
     /// From another library.
-    Imported,
+    Imported(ImportedModel),
 }
 
 /// The width of a network's weights. That of its inputs follows from it.
@@ -92,29 +91,48 @@ impl ModelInputs {
     }
 
     /// Quantizes `model`, chooses its threshold, and refuses an import that rounding has changed.
-    pub fn create_model(
-        self,
-        model: impl Into<SourceModel>,
-        origin: Origin,
-    ) -> Result<(ModelFile, ModelReport), CreationError> {
-        let Candidate { model_file, evaluation, validation } =
-            self.choose_precision(model.into())?;
+    pub fn create_model(self, model: NewModel) -> Result<(ModelFile, ModelReport), CreationError> {
+        let (candidate, missing_categories) = match model {
+            NewModel::Trained(source) => (self.choose_precision(source)?, Default::default()),
+            NewModel::Imported(model) => {
+                let validation_rows = self.validation.iter().map(|(rows, _)| rows);
+                for rows in validation_rows.chain([&self.benchmark_rows]) {
+                    model.check_assumptions(&rows.benchmark, rows.original_values.as_ref())?;
+                }
+                let candidate = self.choose_precision(model.source)?;
+                self.check_import(&candidate)?;
+                (candidate, model.categories.missing_texts)
+            }
+        };
+        let Candidate { model_file, evaluation, validation } = candidate;
         let rows = &self.benchmark_rows;
-        if origin == Origin::Imported {
-            if let (Some((rows, _)), Some(evaluation)) = (&self.validation, &validation) {
-                rows.check_fidelity(&model_file, evaluation)
-                    .map_err(CreationError::ValidationFidelity)?;
-            }
-            if self.is_benchmark_decisive() {
-                rows.check_fidelity(&model_file, &evaluation).map_err(CreationError::Fidelity)?;
-            }
-        }
         let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated())
             .with_metric(self.metric);
         let validation = self.validation.zip(validation);
         let validation = validation
             .map(|((_, data), evaluation)| ValidationReport::new(data, &evaluation, self.metric));
-        Ok((model_file, ModelReport { validation, ..report }))
+        Ok((model_file, ModelReport { validation, missing_categories, ..report }))
+    }
+
+    fn check_import(&self, candidate: &Candidate) -> Result<(), CreationError> {
+        let Candidate { model_file, evaluation, validation } = candidate;
+        let mut has_measured_other_categories = false;
+        if let (Some((rows, _)), Some(evaluation)) = (&self.validation, validation) {
+            rows.check_fidelity(model_file, evaluation)
+                .map_err(CreationError::ValidationFidelity)?;
+            has_measured_other_categories =
+                !list_other_category_rows(&rows.benchmark, &evaluation.unnamed_categories)
+                    .is_empty();
+        }
+        if self.is_benchmark_decisive() {
+            self.benchmark_rows
+                .check_fidelity(model_file, evaluation)
+                .map_err(CreationError::Fidelity)?;
+        }
+        if !has_measured_other_categories {
+            evaluation.check_uncompared_rows()?;
+        }
+        Ok(())
     }
 
     /// A measurement on the validation rows overrules an estimate on the benchmark.

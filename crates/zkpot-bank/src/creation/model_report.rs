@@ -1,5 +1,6 @@
 //! The scores that every `zkpot model` command prints.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
@@ -8,6 +9,9 @@ use zkpot_model::{ConfusionMatrix, ModelShape};
 use zkpot_train::{Evaluation, ModelFile};
 
 use super::TableReport;
+
+/// The text report names this many of a column's unnamed categories. The JSON report names all.
+const MAX_LISTED_CATEGORY_COUNT: usize = 10;
 
 /// The scores of both forms of a model on a benchmark.
 #[derive(Serialize)]
@@ -30,6 +34,11 @@ pub struct ModelReport {
     pub flagged_row_count: usize,
     /// Whether `float` and the two row counts rest on an estimate of the original values.
     pub is_estimated: bool,
+    pub uncompared_row_count: usize,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unnamed_categories: BTreeMap<String, BTreeSet<String>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub missing_categories: BTreeMap<String, String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub validation: Option<ValidationReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -54,6 +63,9 @@ impl ModelReport {
             changed_row_count: evaluation.changed_row_indexes.len(),
             flagged_row_count: evaluation.flagged_row_count,
             is_estimated,
+            uncompared_row_count: evaluation.uncompared_row_count,
+            unnamed_categories: evaluation.unnamed_categories.clone(),
+            missing_categories: BTreeMap::new(),
             validation: None,
             training_data: None,
             output: None,
@@ -93,14 +105,40 @@ impl fmt::Display for ModelReport {
             writeln!(formatter, "{:<20}{integer:>18}{float:>12}", metric.to_string())?;
         }
         let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
+        let compared_count = row_count - self.uncompared_row_count as u64;
         let majority_count = counts.get_positive_count().max(counts.get_negative_count());
         let qualifier = if self.is_estimated { "an estimated " } else { "" };
         writeln!(
             formatter,
-            "\nRounding the weights and features changed {qualifier}{changed_count} of {row_count} \
+            "\nRounding the weights and features changed {qualifier}{changed_count} of {compared_count} \
              predictions; either model flags {} rows.",
             self.flagged_row_count
         )?;
+        writeln!(
+            formatter,
+            "That compares two forms of the model in zkpot, and involves no other library."
+        )?;
+        if self.uncompared_row_count > 0 {
+            writeln!(
+                formatter,
+                "Another {} rows have an unnamed category without its text, and could not be compared.",
+                self.uncompared_row_count
+            )?;
+        }
+        for (name, categories) in &self.unnamed_categories {
+            let examples = Vec::from_iter(categories.iter().take(MAX_LISTED_CATEGORY_COUNT));
+            writeln!(
+                formatter,
+                "The schema does not name {} of the model's categories in column {name:?}, which are proven as unseen ones: {examples:?}",
+                categories.len()
+            )?;
+        }
+        for (name, category) in &self.missing_categories {
+            writeln!(
+                formatter,
+                "A missing cell in column {name:?} is the model's category {category:?}."
+            )?;
+        }
         if self.is_estimated {
             writeln!(
                 formatter,

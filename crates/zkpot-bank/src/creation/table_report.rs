@@ -101,6 +101,18 @@ impl fmt::Display for TableReport {
                 summary.other_categories
             )?;
         }
+        for (name, [first, second]) in &summary.merged_categories {
+            writeln!(
+                formatter,
+                "Column {name:?} has spellings that are one category, such as {first:?} and {second:?}."
+            )?;
+        }
+        for (name, markers) in &summary.marker_categories {
+            writeln!(
+                formatter,
+                "In column {name:?}, {markers:?} are categories, and not missing values."
+            )?;
+        }
         Ok(())
     }
 }

@@ -134,15 +134,6 @@ impl FeatureColumn {
         self.encode_cell(raw_value).0
     }
 
-    /// Returns the code of `category`, which is [`OTHER_CATEGORY_CODE`] if the column lacks it.
-    pub fn encode_category(&self, category: &str) -> u16 {
-        let category = normalize_category(category);
-        let mut categories = self.get_categories().unwrap_or_default().iter();
-        categories
-            .position(|name| *name == category)
-            .map_or(OTHER_CATEGORY_CODE, |code| code as u16)
-    }
-
     /// Returns the most likely number that has `code`, or NaN if no number has it.
     ///
     /// Data is mostly integers or short decimals, and a tree's threshold is often one of them. So a
@@ -246,9 +237,8 @@ mod tests {
     fn categories_match_in_normal_form() {
         let names = ["3", "true", "Visa", "007"].map(String::from);
         let column = FeatureColumn::new_categorical("a", names.into());
-        let codes = ["3.0", " TRUE", "Visa", "007", "visa", "7", "3.5"]
-            .map(|category| column.encode_category(category));
-        assert_eq!(codes, [0, 1, 2, 3, 511, 511, 511]);
+        let texts = ["3.0", " TRUE", "Visa", "007", "3.5"].map(normalize_category);
+        assert_eq!(texts, ["3", "true", "Visa", "007", "3.5"]);
         assert_eq!([2.0, 4.0, f64::NAN].map(|index| column.encode_value(index)), [2, 511, 16383]);
         assert_eq!(column.decode_value(0), 3.0);
         assert!([2, 511, 16383].iter().all(|&code| column.decode_value(code).is_nan()));

@@ -52,6 +52,11 @@ impl Knots {
         is_valid.then_some(Self(knots)).ok_or(KnotsError)
     }
 
+    /// Returns whether `value` is that of a knot, and so has a code of its own.
+    pub fn has_value(&self, value: f64) -> bool {
+        self.0.binary_search_by(|knot| knot.value.total_cmp(&value)).is_ok()
+    }
+
     /// Returns the code of `value`, which is not NaN, and the fraction of a code that remains. A
     /// value beyond the first or last knot has that knot's code.
     pub fn encode_value(&self, value: f64) -> (u16, i16) {

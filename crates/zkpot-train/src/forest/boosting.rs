@@ -63,7 +63,7 @@ pub fn train_forest(
         (f64::from(prior_odds * positive_weight).ln(), f64::from(positive_weight));
     let columns = schema.get_columns().par_iter().enumerate();
     let mut trainer = Trainer {
-        builder: ForestBuilder::new(schema),
+        builder: ForestBuilder::new(schema, &Default::default()),
         columns: columns
             .map(|(index, column)| BinnedColumn::new(column, dataset.features.column(index)))
             .collect(),

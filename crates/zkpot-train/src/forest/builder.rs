@@ -1,12 +1,13 @@
 //! Assembles a source forest from untrusted nodes, within limits of size.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use zkpot_model::{FeatureColumn, FeatureSchema, Node, OTHER_CATEGORY_CODE, Tree};
+use zkpot_model::{FeatureColumn, FeatureSchema, Node, Tree};
 
-use super::input::{CategoryIds, Cell, ForestInput, Operation, is_missing_spelling};
+use super::input::{CategoryIds, Cell, ForestInput, MISSING_ID, Operation};
 use super::quantizer::find_max_magnitude;
 use super::{SourceForest, SourceForestError, SourceSplit, SourceTest, SourceTree};
+use crate::categories::{CategoryBinder, MissingSupport};
 
 /// No provable forest has as many nodes and set members.
 const MAX_SIZE: usize = 1 << 22;
@@ -14,6 +15,7 @@ const MAX_INPUT_COUNT: usize = 1 << 14;
 
 pub(crate) struct ForestBuilder<'a> {
     pub schema: &'a FeatureSchema,
+    pub binder: CategoryBinder<'a>,
     category_ids: CategoryIds,
     inputs: Vec<ForestInput>,
     input_indexes: HashMap<InputKey, usize>,
@@ -24,9 +26,14 @@ pub(crate) struct ForestBuilder<'a> {
 type InputKey = (usize, usize);
 
 impl<'a> ForestBuilder<'a> {
-    pub fn new(schema: &'a FeatureSchema) -> Self {
+    /// Takes the parameters of [`CategoryBinder::new`].
+    pub fn new(
+        schema: &'a FeatureSchema,
+        missing_categories: &BTreeMap<String, Option<String>>,
+    ) -> Self {
+        let binder = CategoryBinder::new(schema, missing_categories);
         let (category_ids, inputs, input_indexes) = Default::default();
-        Self { schema, category_ids, inputs, input_indexes, size: 0 }
+        Self { schema, binder, category_ids, inputs, input_indexes, size: 0 }
     }
 
     pub fn get_column(&self, column_index: usize) -> &'a FeatureColumn {
@@ -35,26 +42,23 @@ impl<'a> ForestBuilder<'a> {
 
     /// Returns the id that [`Operation::ReadCategory`] gives `text` in the column.
     pub fn assign_category_id(&mut self, column_index: usize, text: &str) -> f64 {
-        self.category_ids.assign_id(self.get_column(column_index), text)
+        let is_missing_text = self.binder.get_missing_text(column_index) == Some(text);
+        if is_missing_text {
+            return MISSING_ID;
+        }
+        self.category_ids.assign_id(self.binder.resolve_text(column_index, text))
     }
 
-    /// Refuses the model's complete list of `categories` if no cell of the column can be one of them.
-    pub fn check_categories(
-        &self,
-        column_index: usize,
-        categories: &[impl AsRef<str>],
-    ) -> Result<(), SourceForestError> {
-        let column = self.get_column(column_index);
-        let can_occur = |text| match column.get_categories() {
-            Some(_) => column.encode_category(text) != OTHER_CATEGORY_CODE,
-            None => Cell::Category(text).to_number().is_some(),
-        };
-        let mut texts =
-            categories.iter().map(AsRef::as_ref).filter(|text| !is_missing_spelling(column, text));
-        if texts.clone().next().is_some() && !texts.any(can_occur) {
-            return Err(SourceForestError::ForeignCategories { name: column.name.clone() });
-        }
-        Ok(())
+    /// Returns the categories that [`Operation::ReadCategory`] must give the id of a missing cell.
+    pub fn list_missing_names(&self, column_index: usize) -> Vec<String> {
+        let Some(text) = self.binder.get_missing_text(column_index) else { return Vec::new() };
+        let aliases = self.binder.list_missing_aliases(column_index).into_iter().cloned();
+        // The user may have filled missing cells with a real category.
+        let name = self
+            .binder
+            .can_occur(column_index, text)
+            .then(|| self.binder.resolve_text(column_index, text));
+        aliases.chain(name).collect()
     }
 
     /// Returns the operations that give a category its index in `categories`, and others NaN.
@@ -64,7 +68,8 @@ impl<'a> ForestBuilder<'a> {
         categories: &[String],
     ) -> Result<Vec<Operation>, SourceForestError> {
         self.add_size(categories.len())?;
-        self.check_categories(column_index, categories)?;
+        self.binder.check_overlap(column_index, categories)?;
+        self.binder.bind_categories(column_index, categories, MissingSupport::Native)?;
         let ids = categories.iter().map(|text| self.assign_category_id(column_index, text));
         let lookup = Operation::new_lookup(ids.zip((0..).map(f64::from)), f64::NAN);
         Ok(vec![Operation::ReadCategory, lookup])
@@ -81,7 +86,15 @@ impl<'a> ForestBuilder<'a> {
         } else if self.inputs.len() == MAX_INPUT_COUNT {
             return Err(SourceForestError::TooLarge { item: "inputs", max: MAX_INPUT_COUNT }.into());
         }
-        let input = create_input(self)?;
+        let mut input = create_input(self)?;
+        let names = self.list_missing_names(input.column_index).into_iter();
+        let ids = names.map(|name| self.category_ids.assign_id(name));
+        let replacements = Vec::from_iter(ids.map(|id| Operation::new_replacement(id, MISSING_ID)));
+        for operation in std::mem::take(&mut input.operations) {
+            let reads_category = operation == Operation::ReadCategory;
+            input.operations.push(operation);
+            input.operations.extend(replacements.iter().filter(|_| reads_category).cloned());
+        }
         self.add_size(input.count_items())?;
         let column = self.get_column(input.column_index);
         if input.operations.contains(&Operation::ReadNumber)

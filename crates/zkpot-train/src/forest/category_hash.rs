@@ -1,21 +1,43 @@
 //! The hash by which a CatBoost model names a category.
 
+use unicode_normalization::UnicodeNormalization;
+
+use crate::categories::{format_numeral, to_canonical};
+
+/// The most zeros that are tried before or after a number.
+const MAX_PADDING_LENGTH: usize = 8;
+
 /// Returns the low 32 bits of the CityHash64 of `text`.
 pub(crate) fn hash_category(text: &str) -> i32 {
     naive_cityhash::cityhash64(text.as_bytes()) as i32
 }
 
-/// Returns the hash among the ascending `known_hashes` of a text whose normal form is `category`.
+/// Returns the texts that files and data frames have for the schema's `category`, itself first.
+pub(crate) fn list_spellings(category: &str) -> Vec<String> {
+    let canonical = to_canonical(category);
+    let mut spellings = vec![category.into(), canonical.clone(), canonical.nfd().collect()];
+    // A file may have a space beside each delimiter.
+    spellings.extend([format!(" {category}"), format!("{category} ")]);
+    match canonical.as_str() {
+        "true" | "1" => spellings.extend(["true", "True", "TRUE", "1"].map(String::from)),
+        "false" | "0" => spellings.extend(["false", "False", "FALSE", "0"].map(String::from)),
+        _ => {}
+    }
+    if format_numeral(&canonical).is_some() {
+        let point = if canonical.contains('.') { "" } else { "." };
+        for zeros in (1..=MAX_PADDING_LENGTH).map(|length| "0".repeat(length)) {
+            spellings.extend([format!("{zeros}{canonical}"), format!("{canonical}{point}{zeros}")]);
+        }
+    }
+    spellings
+}
+
+/// Returns the hash among the ascending `known_hashes` of a spelling of `category`.
 pub(crate) fn find_known_hash(category: &str, known_hashes: &[i32]) -> Option<i32> {
-    let spellings = match category {
-        "true" => ["True", "TRUE", "1"].map(String::from),
-        "false" => ["False", "FALSE", "0"].map(String::from),
-        // A file may have a space beside each delimiter, and a data frame gives integers a fraction.
-        _ => [format!(" {category}"), format!("{category} "), format!("{category}.0")],
+    let find_hash = |text: &str| {
+        Some(hash_category(text)).filter(|hash| known_hashes.binary_search(hash).is_ok())
     };
-    let mut hashes =
-        [category].into_iter().chain(spellings.iter().map(String::as_str)).map(hash_category);
-    hashes.find(|hash| known_hashes.binary_search(hash).is_ok())
+    find_hash(category).or_else(|| list_spellings(category).iter().find_map(|text| find_hash(text)))
 }
 
 #[cfg(test)]

@@ -1,13 +1,14 @@
 //! How a source forest computes each of its inputs from one cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_model::{FeatureColumn, normalize_category};
+use zkpot_model::FeatureColumn;
 
 use super::category_hash::find_known_hash;
 use crate::InputType;
+use crate::categories::to_canonical;
 
 /// The id of a category that the model does not name.
 const UNKNOWN_ID: f64 = -1.0;
@@ -15,21 +16,6 @@ const UNKNOWN_ID: f64 = -1.0;
 pub(crate) const MISSING_ID: f64 = -2.0;
 /// The number of a category that has none. No library has it in a set of categories.
 const UNNAMED_NUMBER: f64 = (1 << 30) as f64;
-/// What users write for a missing category before a library that needs text, in lower case.
-pub const MISSING_SPELLINGS: [&str; 12] = [
-    "",
-    "nan",
-    "none",
-    "<na>",
-    "na",
-    "n/a",
-    "#n/a",
-    "null",
-    "missing",
-    "missing_value",
-    "__missing__",
-    "unknown",
-];
 
 /// The content of one cell of a table.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,6 +62,9 @@ impl<'a> Cell<'a> {
     fn convert_text(self, missing: f64, other: f64, convert: impl Fn(&str) -> f64) -> f64 {
         match self {
             Self::Number(value) if value.is_nan() => missing,
+            Self::Number(value) if value.fract() != 0.0 => {
+                convert(&to_canonical(&value.to_string()))
+            }
             // Adding 0 turns -0 into 0.
             Self::Number(value) => convert(&(value + 0.0).to_string()),
             Self::Category(name) => convert(name),
@@ -84,25 +73,20 @@ impl<'a> Cell<'a> {
     }
 }
 
-/// Returns whether `text`, which a model names as a category of `column`, stands for a missing cell.
-pub(crate) fn is_missing_spelling(column: &FeatureColumn, text: &str) -> bool {
-    let text = normalize_category(text);
-    MISSING_SPELLINGS.iter().any(|spelling| text.eq_ignore_ascii_case(spelling))
-        && !column.get_categories().unwrap_or_default().iter().any(|name| *name == text)
-}
-
 /// The ids of the categories that a model names.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CategoryIds(BTreeMap<String, u32>);
 
 impl CategoryIds {
-    /// Returns the id that [`Operation::ReadCategory`] gives a cell of `column` with `text`.
-    pub fn assign_id(&mut self, column: &FeatureColumn, text: &str) -> f64 {
-        if is_missing_spelling(column, text) {
-            return MISSING_ID;
-        }
+    /// Returns the id that [`Operation::ReadCategory`] gives a cell with the category `name`.
+    pub fn assign_id(&mut self, name: String) -> f64 {
         let next_id = self.0.len() as u32;
-        (*self.0.entry(normalize_category(text).into()).or_insert(next_id)).into()
+        (*self.0.entry(name).or_insert(next_id)).into()
+    }
+
+    /// Returns the category of each id.
+    pub fn list_texts(&self) -> HashMap<u32, &String> {
+        self.0.iter().map(|(text, &id)| (id, text)).collect()
     }
 }
 

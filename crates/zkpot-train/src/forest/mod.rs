@@ -8,6 +8,7 @@ mod histogram;
 pub(crate) mod input;
 mod quantizer;
 mod split_quantizer;
+mod unnamed_categories;
 
 use std::{fmt, io};
 
@@ -19,8 +20,7 @@ use zkpot_model::{Benchmark, Forest, Tree, to_code};
 pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
 pub(crate) use self::input::Cell;
-use self::input::{CategoryIds, ForestInput};
-pub(crate) use self::input::{MISSING_SPELLINGS, is_missing_spelling};
+use self::input::{CategoryIds, ForestInput, Operation};
 pub use self::quantizer::SourceForestError;
 use crate::OriginalValues;
 use crate::original_values::OriginalRows;
@@ -96,6 +96,39 @@ impl SourceForest {
 
     fn iter_splits(&self) -> impl Iterator<Item = &SourceSplit> {
         self.trees.iter().flat_map(Tree::iter_splits)
+    }
+
+    /// Returns the forest whose trees read `value` as missing, after rounding both to float32.
+    pub(crate) fn with_missing_value(mut self, value: f64) -> Self {
+        let replacement = Operation::new_replacement((value as f32).into(), f64::NAN);
+        self.inputs.iter_mut().for_each(|input| input.operations.push(replacement.clone()));
+        self
+    }
+
+    /// Iterates over the splits that take a column's number without any preprocessing.
+    pub(crate) fn iter_number_splits(
+        &self,
+        column_index: usize,
+    ) -> impl Iterator<Item = &SourceSplit> {
+        let is_plain = |operation: &Operation| {
+            matches!(operation, Operation::ReadNumber | Operation::Convert(_))
+        };
+        self.iter_splits().filter(move |split| {
+            let input = &self.inputs[split.input_index];
+            input.column_index == column_index && input.operations.iter().all(is_plain)
+        })
+    }
+
+    /// Returns whether the thresholds on a column send a missing value to both sides. A library that
+    /// has seen none there sends it to one.
+    pub(crate) fn has_learned_missing_values(&self, column_index: usize) -> bool {
+        [false, true].into_iter().all(|is_left| {
+            self.iter_splits().any(|split| {
+                self.inputs[split.input_index].column_index == column_index
+                    && matches!(split.test, SourceTest::AtMost(_))
+                    && split.is_missing_left == is_left
+            })
+        })
     }
 
     /// Returns the prediction for each row of `benchmark`, from `original_values` or else from an

@@ -8,6 +8,7 @@ use zkpot_model::{FeatureSchema, Forest, ForestError, MARGIN_BITS, Node, Tree};
 use super::cutting::cut_tree;
 use super::split_quantizer::{QuantizedSplit, SplitQuantizer, WorkBudget, list_cells};
 use super::{SourceForest, SourceSplit, SourceTree};
+use crate::CategoryError;
 
 /// The leaves take half of the margin's range, so that the bias can hold any threshold.
 const MAX_LEAF_SUM: f64 = ((1 << (MARGIN_BITS - 1)) - 1) as f64;
@@ -28,15 +29,12 @@ pub enum SourceForestError {
     NoSplit,
     #[error(
         "the model takes column {name:?} as a number, but the benchmark has text such as \
-         {category:?} in it; train on a data frame with the category type (XGBoost 3.1 or later), or \
-         export the encoder as part of the model"
+         {category:?} in it; train on a data frame with the category type, export the encoder \
+         as part of the model, or list the categories in the order of their codes with --categories"
     )]
     TextColumn { name: String, category: String },
-    #[error(
-        "none of the model's categories for column {name:?} occurs in the benchmark; train on the \
-         column's original values, not on codes"
-    )]
-    ForeignCategories { name: String },
+    #[error(transparent)]
+    Category(#[from] CategoryError),
     #[error("{0}; train fewer or smaller trees, with a limit on their depth (max_depth)")]
     Shape(ForestError),
 }

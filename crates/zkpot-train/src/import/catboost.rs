@@ -1,22 +1,45 @@
 //! The JSON that CatBoost's `save_model` writes.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
-use zkpot_model::{FeatureColumn, FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, Node};
+use zkpot_model::{FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, Node};
 
 use super::columns::ColumnBinding;
 use super::decision::Decision;
 use super::error::unsupported;
-use super::json::Label;
-use super::{ImportError, ImportOptions};
-use crate::forest::category_hash::{find_known_hash, hash_category};
-use crate::forest::input::{ForestInput, MISSING_SPELLINGS, Operation, is_missing_spelling};
+use super::json::{Label, parse_strictly, to_texts};
+use super::{ImportError, ImportOptions, ImportedModel};
+use crate::categories::{MissingSupport, PLACEHOLDERS};
+use crate::forest::category_hash::{hash_category, list_spellings};
+use crate::forest::input::{ForestInput, MISSING_ID, Operation};
 use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree, find_text_category};
-use crate::{InputType, SourceForest, SourceForestError};
+use crate::{CategoryError, InputType};
 
 /// CatBoost's own limit on the depth of an oblivious tree.
 const MAX_DEPTH: usize = 16;
 /// The most categories of one feature that may all be absent from the benchmark.
 const MAX_RARE_CATEGORY_COUNT: usize = 3;
+
+/// Returns whether no prediction depends on `key` in the object `parent`. Target statistics, texts
+/// and embeddings matter only through splits, which are refused.
+fn is_irrelevant(parent: &str, key: &str) -> bool {
+    let keys = match parent {
+        // These describe the training run, and users store their own metadata beside them.
+        "model_info" | "params" | "loss_function" => return true,
+        "" => "ctr_data",
+        "features_info" => {
+            "ctrs cat_features_hash text_features embedding_features estimated_features"
+        }
+        "float_features" | "categorical_features" => "borders feature_index",
+        "class_params" | "multiclass_params" => "class_label_type classes_count",
+        "oblivious_trees" => "leaf_weights",
+        "trees" | "left" | "right" => "weight",
+        "splits" | "split" => "split_index ctr_target_border_idx",
+        _ => "",
+    };
+    keys.split(' ').any(|known| known == key)
+}
 
 #[derive(Deserialize)]
 struct Document {
@@ -44,10 +67,21 @@ struct Feature {
     #[serde(default)]
     feature_id: String,
     flat_feature_index: usize,
-    nan_value_treatment: Option<String>,
+    #[serde(default)]
+    has_nans: bool,
+    nan_value_treatment: Option<NanTreatment>,
     /// The hashes of the categories that splits test.
     #[serde(default)]
     values: Vec<i32>,
+}
+
+/// The result of comparing NaN with a border. `AsIs` gives false.
+#[derive(PartialEq, Deserialize)]
+#[allow(clippy::enum_variant_names, reason = "the file has these names")]
+enum NanTreatment {
+    AsIs,
+    AsFalse,
+    AsTrue,
 }
 
 #[derive(Default, Deserialize)]
@@ -60,6 +94,9 @@ struct Information {
 #[derive(Deserialize)]
 struct Classes {
     class_names: Vec<Label>,
+    /// The index in `class_names` of each output, or its label if there are no names.
+    #[serde(default)]
+    class_to_label: Vec<f64>,
 }
 
 #[derive(Deserialize)]
@@ -128,11 +165,19 @@ pub(super) fn import_forest(
     text: &[u8],
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceForest, ImportError> {
+) -> Result<ImportedModel, ImportError> {
     let Document { features_info: features, model_info, oblivious_trees, trees, scale_and_bias } =
-        serde_json::from_slice(text)?;
+        parse_strictly(text, is_irrelevant)?;
+    options.refuse_iteration_count()?;
     let (scale, bias) = scale_and_bias.unwrap_or((1.0, Values::Single(0.0)));
-    let decision = Decision { scale, offset: bias.to_margin()?, ..read_objective(model_info)? };
+    let first_leaf = std::iter::successors(trees.first(), |node| node.left.as_deref()).last();
+    let has_class_scores = matches!(first_leaf, Some(NestedNode { value: Some(Values::PerClass(values)), .. }) if values.len() > 1)
+        || oblivious_trees.first().is_some_and(|tree| {
+            tree.leaf_values.len().max(1).ilog2() as usize
+                > tree.splits.as_ref().map_or(0, Vec::len)
+        });
+    let decision = read_objective(model_info, has_class_scores, options)?;
+    let decision = Decision { scale, offset: bias.to_margin()?, ..decision };
 
     let mut all_features =
         Vec::from_iter(features.float_features.iter().chain(&features.categorical_features));
@@ -143,7 +188,7 @@ pub(super) fn import_forest(
     let names = Vec::from_iter(all_features.iter().map(|feature| feature.feature_id.clone()));
     let reader =
         TreeReader { columns: ColumnBinding::new(schema, names.len(), &names, options)?, features };
-    let mut builder = ForestBuilder::new(schema);
+    let mut builder = ForestBuilder::new(schema, &options.missing_categories);
     let mut source_trees = Vec::new();
     for tree in &oblivious_trees {
         source_trees.push(reader.read_oblivious_tree(&mut builder, tree)?);
@@ -154,19 +199,19 @@ pub(super) fn import_forest(
     decision.build_forest(builder, source_trees, options)
 }
 
-fn read_objective(information: Information) -> Result<Decision, ImportError> {
+/// A model with a score for each class predicts the larger, and ignores its probability threshold.
+fn read_objective(
+    information: Information,
+    has_class_scores: bool,
+    options: &ImportOptions,
+) -> Result<Decision, ImportError> {
     let loss_function = information.params.and_then(|parameters| parameters.loss_function);
-    let classes = match information.class_params.map(|classes| classes.class_names) {
-        Some(names) if !names.is_empty() => {
-            let names: [Label; 2] = names
-                .try_into()
-                .map_err(|names: Vec<_>| ImportError::ClassCount { actual: names.len() })?;
-            Some(names.map(|label| label.0))
-        }
-        _ => None,
-    };
+    let classes = information.class_params.map(read_classes).transpose()?.flatten();
     // A sum of models has no loss function, and a custom loss is named after its Python interface.
     let is_logit = match loss_function.as_ref().map(|loss_function| loss_function.name.as_str()) {
+        None if classes.is_none() && options.threshold.is_none() => {
+            return Err(unsupported::UNKNOWN_SCORE);
+        }
         None | Some("Logloss" | "CrossEntropy" | "Focal" | "MultiClass") => true,
         Some("PythonUserDefinedPerObject") if classes.is_some() => true,
         Some("MultiClassOneVsAll") => false,
@@ -177,8 +222,8 @@ fn read_objective(information: Information) -> Result<Decision, ImportError> {
             });
         }
     };
-    let probability =
-        information.binclass_probability_threshold.map_or(Ok(0.5), |label| label.0.parse());
+    let threshold = information.binclass_probability_threshold.filter(|_| !has_class_scores);
+    let probability = threshold.map_or(Ok(0.5), |label| label.0.parse());
     let probability: f64 = probability
         .map_err(|_| ImportError::Malformed { item: "binclass_probability_threshold" })?;
     Ok(Decision {
@@ -187,6 +232,27 @@ fn read_objective(information: Information) -> Result<Decision, ImportError> {
         classes,
         ..Decision::default()
     })
+}
+
+fn read_classes(
+    Classes { class_names, class_to_label }: Classes,
+) -> Result<Option<[String; 2]>, ImportError> {
+    let names = to_texts(class_names);
+    let labels = match class_to_label.len() {
+        _ if names.len() > 2 => names,
+        0 => names,
+        _ if names.is_empty() => class_to_label.iter().map(f64::to_string).collect(),
+        _ => {
+            let labels = class_to_label.iter().map(|&index| names.get(index as usize).cloned());
+            labels
+                .collect::<Option<_>>()
+                .ok_or(ImportError::Malformed { item: "class_to_label" })?
+        }
+    };
+    match labels.len() {
+        0 => Ok(None),
+        actual => labels.try_into().map(Some).map_err(|_| ImportError::ClassCount { actual }),
+    }
 }
 
 struct TreeReader<'a> {
@@ -258,10 +324,9 @@ impl TreeReader<'_> {
         let input_index = builder.find_input((feature.flat_feature_index, 0), |builder| {
             let column_index = self.columns.find_column(feature.flat_feature_index)?;
             Ok::<_, ImportError>(if is_categorical {
-                ForestInput::new(
-                    column_index,
-                    [read_hash(builder.get_column(column_index), feature)?],
-                )
+                let stated =
+                    self.columns.get_stated_categories(feature.flat_feature_index).flatten();
+                ForestInput::new(column_index, read_hash(builder, column_index, feature, stated)?)
             } else {
                 ForestInput::new(
                     column_index,
@@ -274,37 +339,69 @@ impl TreeReader<'_> {
             (SourceTest::new_set([hash.into()]), false, if_true, if_false)
         } else {
             let border = condition.border.ok_or_else(malformed)? as f32;
-            let is_missing_true = feature.nan_value_treatment.as_deref() == Some("AsTrue");
+            let is_missing_true =
+                feature.has_nans && feature.nan_value_treatment == Some(NanTreatment::AsTrue);
             (SourceTest::AtMost(border.into()), !is_missing_true, if_false, if_true)
         };
         Ok(Node::Branch { split: SourceSplit { input_index, test, is_missing_left }, left, right })
     }
 }
 
-/// CatBoost refuses a missing category, so the model knows it by the text that replaced it.
-fn read_hash(column: &FeatureColumn, feature: &Feature) -> Result<Operation, SourceForestError> {
+/// The file has only the hashes of the categories that splits test, so their texts are found among
+/// the spellings of the column's categories and of a missing cell, or among the `stated` ones.
+fn read_hash(
+    builder: &mut ForestBuilder,
+    column_index: usize,
+    feature: &Feature,
+    stated: Option<&Vec<String>>,
+) -> Result<Vec<Operation>, ImportError> {
+    let column = builder.get_column(column_index);
+    let name = column.name.clone();
     let mut known_hashes = feature.values.clone();
     known_hashes.sort_unstable();
-    let spellings = MISSING_SPELLINGS.into_iter().flat_map(|text| {
+    let is_known = |text: &String| known_hashes.binary_search(&hash_category(text)).is_ok();
+    let placeholders = PLACEHOLDERS.into_iter().flat_map(|text| {
         let (first, rest) = text.split_at(text.len().min(1));
         [text.into(), first.to_uppercase() + rest, text.to_uppercase()]
     });
-    let missing_hash = (spellings.chain(["NaN".into()]))
-        .filter(|text| is_missing_spelling(column, text))
-        .map(|text| hash_category(&text))
-        .find(|hash| known_hashes.binary_search(hash).is_ok());
-    // The file has only the categories that splits test, so a few may all be rare. Integers that
-    // stand for texts are not.
-    let is_known = |text: &str| find_known_hash(text, &known_hashes).is_some();
+    let categories = column.get_categories().unwrap_or_default();
+    let spellings = categories.iter().flat_map(|name| list_spellings(name));
+    let texts =
+        BTreeSet::from_iter(spellings.chain(placeholders).chain(["NaN".into()]).filter(is_known));
+    let texts = stated.cloned().unwrap_or_else(|| texts.into_iter().collect());
+    builder.binder.bind_categories(column_index, &texts, MissingSupport::Placeholder)?;
+    let missing_hash = builder.binder.get_missing_text(column_index).map(hash_category);
+
+    // A few tested categories may all be rare. Integers that stand for texts are not.
     let is_any_expected = known_hashes.len() > MAX_RARE_CATEGORY_COUNT
         || find_text_category(column).is_some()
             && (0..MAX_CATEGORY_COUNT).any(|code| is_known(&code.to_string()));
     let can_occur = match column.get_categories() {
-        Some(categories) => categories.iter().any(|name| is_known(name)),
-        None => (0..MISSING_CODE).any(|code| is_known(&column.decode_value(code).to_string())),
+        Some(_) => texts.iter().any(|text| builder.binder.can_occur(column_index, text)),
+        None => (0..MISSING_CODE).any(|code| {
+            list_spellings(&column.decode_value(code).to_string()).iter().any(is_known)
+        }),
     };
     if is_any_expected && !can_occur {
-        return Err(SourceForestError::ForeignCategories { name: column.name.clone() });
+        let text = format!("hash {}", known_hashes[0]);
+        return Err(CategoryError::new_foreign(column, &text).into());
     }
-    Ok(Operation::ReadHash { known_hashes, missing_hash })
+    let read_hash = Operation::ReadHash { known_hashes, missing_hash };
+    match (missing_hash, builder.binder.list_missing_aliases(column_index).first()) {
+        (Some(_), Some(&category)) if stated.is_none() => {
+            Err(ImportError::UnstatedMarker { name, category: category.clone() })
+        }
+        (Some(hash), Some(_)) => {
+            let [missing_id, hash] = [MISSING_ID, hash.into()].map(Operation::new_constant);
+            Ok(vec![
+                Operation::ReadCategory,
+                missing_id,
+                Operation::Equal,
+                hash,
+                read_hash,
+                Operation::Select,
+            ])
+        }
+        _ => Ok(vec![read_hash]),
+    }
 }

@@ -1,5 +1,7 @@
 //! Binds the features of a tree library's model to the columns of a feature schema.
 
+use std::collections::HashMap;
+
 use zkpot_model::FeatureSchema;
 
 use super::{ImportError, ImportOptions};
@@ -14,6 +16,8 @@ pub(super) struct ColumnBinding<'a> {
     column_names: Vec<&'a str>,
     /// For each feature, its name and its column's index.
     features: Vec<(String, Option<usize>)>,
+    /// [`ImportOptions::categories`] by column index.
+    stated_categories: HashMap<usize, Option<&'a Vec<String>>>,
 }
 
 impl<'a> ColumnBinding<'a> {
@@ -22,7 +26,7 @@ impl<'a> ColumnBinding<'a> {
         schema: &'a FeatureSchema,
         feature_count: usize,
         feature_names: &[String],
-        options: &ImportOptions,
+        options: &'a ImportOptions,
     ) -> Result<Self, ImportError> {
         let column_names =
             Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
@@ -53,7 +57,12 @@ impl<'a> ColumnBinding<'a> {
             let expected = if features.is_empty() { column_names.len() } else { features.len() };
             return Err(ImportError::FeatureCount { expected, actual: feature_count });
         }
-        Ok(Self { column_names, features })
+        Ok(Self { column_names, features, stated_categories: options.index_categories(schema) })
+    }
+
+    /// Returns the user's statement on a feature's categories, which overrides the file.
+    pub fn get_stated_categories(&self, feature_index: usize) -> Option<Option<&'a Vec<String>>> {
+        self.stated_categories.get(&self.features.get(feature_index)?.1?).copied()
     }
 
     pub fn find_column(&self, feature_index: usize) -> Result<usize, ImportError> {

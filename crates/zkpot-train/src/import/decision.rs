@@ -1,8 +1,7 @@
 //! Turns a library's rule for predicting a class into a bound on the sum of the leaves.
 
 use super::error::unsupported;
-use super::{ImportError, ImportOptions};
-use crate::SourceForest;
+use super::{ImportError, ImportOptions, ImportedModel};
 use crate::forest::{ForestBuilder, SourceTree};
 use crate::table::{is_same_label, parse_binary_label};
 
@@ -29,15 +28,18 @@ impl Decision {
         builder: ForestBuilder,
         trees: Vec<SourceTree>,
         options: &ImportOptions,
-    ) -> Result<SourceForest, ImportError> {
-        let is_second_positive = match self.classes.or_else(|| options.classes.clone()) {
+    ) -> Result<ImportedModel, ImportError> {
+        let classes = self.classes.or_else(|| options.classes.clone());
+        let stated_class = options.positive_label.as_deref().and_then(parse_binary_label);
+        let is_class_order_assumed = classes.is_none() && stated_class.is_none();
+        let is_second_positive = match classes {
             Some(classes) => {
                 find_positive_class(&classes, options)
                     .ok_or(ImportError::PositiveClass { classes })?
                     == 1
             }
             // The classes are 0 and 1, and any other label is the validation rows' name for 1.
-            None => options.positive_label.as_deref().and_then(parse_binary_label) != Some(false),
+            None => stated_class != Some(false),
         };
         let sign = if is_second_positive { 1.0 } else { -1.0 };
         let min_sum = match options.threshold {
@@ -48,7 +50,11 @@ impl Decision {
         };
         let trees =
             trees.into_iter().map(|tree| tree.map_leaves(|value| sign * self.scale * value));
-        Ok(builder.build_forest(trees.collect(), min_sum)?)
+        let model = ImportedModel::new(
+            builder.binder.list_bindings(),
+            builder.build_forest(trees.collect(), min_sum)?,
+        );
+        Ok(ImportedModel { is_class_order_assumed, ..model })
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use crate::SourceForestError;
 use crate::onnx::OnnxError;
+use crate::{CategoryError, SourceForestError};
 
 /// A model that cannot be imported.
 #[derive(Debug, thiserror::Error)]
@@ -43,8 +43,34 @@ pub enum ImportError {
     )]
     UnknownColumn { name: String, columns: String },
     #[error(
-        "XGBoost before 3.1 does not save the categories of column {name:?}; train with a later \
-         release"
+        "the model's file has the key {key:?}, which this release of zkpot does not know and which \
+         may affect predictions; upgrade zkpot, or save the model with an earlier release of its library"
+    )]
+    UnknownKey { key: String },
+    #[error(
+        "the model's file has {item} {actual:?}, but this release of zkpot knows only {expected}; \
+         upgrade zkpot, or save the model with one of those"
+    )]
+    UnknownValue { item: &'static str, actual: String, expected: &'static str },
+    #[error("an option names the column {name:?}, but the benchmark has {columns:?}")]
+    StatedColumn { name: String, columns: String },
+    #[error(
+        "the model has {actual} iterations, and its best has {best}. XGBoost predicts with all of \
+         them as a Booster, but with the best as a classifier; state which with --iterations"
+    )]
+    UnstatedIterations { best: usize, actual: usize },
+    #[error("--iterations is {expected}, but the model has {actual}")]
+    IterationCount { expected: usize, actual: usize },
+    #[error(
+        "the benchmark has the category {category:?} in column {name:?}, and the model's file does not \
+         show whether it was one in training or was read as missing; list the column's categories in \
+         training with --categories"
+    )]
+    UnstatedMarker { name: String, category: String },
+    #[error(
+        "XGBoost has not saved the categories of column {name:?}, as before release 3.1 and after \
+         slicing or save_best; pass a JSON file with --categories, such as {{{name:?}: [\"a\", \"b\"]}} \
+         for list(column.cat.categories), or {{{name:?}: null}} if the column had plain integers"
     )]
     UnsavedCategories { name: String },
     #[error(
@@ -54,6 +80,8 @@ pub enum ImportError {
     TruncatedCategories { name: String },
     #[error(transparent)]
     Forest(#[from] SourceForestError),
+    #[error(transparent)]
+    Category(#[from] CategoryError),
     #[error(transparent)]
     Onnx(#[from] OnnxError),
 }
@@ -106,8 +134,21 @@ pub(super) mod unsupported {
         "splits on text or embedding features cannot be proven; train on numbers and categories",
     );
     pub const PANDAS_CATEGORIES: ImportError = describe_unsupported(
-        "the model does not say which columns its pandas categories belong to; train with the \
-         unordered category type on every categorical column, and on no other",
+        "the model does not say which columns its pandas categories belong to, and the benchmark's \
+         columns do not decide it; pass a JSON file with --categories that has the list of each \
+         column of type category, and null for each column of plain integers",
+    );
+    pub const UNKNOWN_SCORE: ImportError = describe_unsupported(
+        "the model has a regression objective, a custom one or none, so its file does not say where \
+         the classes divide; train a classifier or, if its output is log-odds, pass --threshold 0.5",
+    );
+    pub const ITERATIONS_OPTION: ImportError =
+        describe_unsupported("--iterations applies only to XGBoost's JSON");
+    pub const CATEGORIES_OPTION: ImportError = describe_unsupported(
+        "--categories applies only to tree ensembles; export the encoder with the network",
+    );
+    pub const MISSING_VALUE_OPTION: ImportError = describe_unsupported(
+        "--missing-value applies only to tree ensembles; export an imputer with the network",
     );
     pub const NO_PROBABILITY: ImportError = describe_unsupported(
         "--threshold needs a probability, which this objective does not give; omit it, or choose \

@@ -1,14 +1,14 @@
 //! The JSON that the tree libraries write.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use zkpot_model::FeatureSchema;
 
 use super::error::unsupported;
-use super::{ImportError, ImportOptions, catboost, xgboost};
-use crate::SourceForest;
+use super::{ImportError, ImportOptions, ImportedModel, catboost, xgboost};
 
 /// The keys that tell the libraries apart.
 #[derive(Deserialize)]
@@ -21,13 +21,62 @@ pub(super) fn import_forest(
     text: &[u8],
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceForest, ImportError> {
+) -> Result<ImportedModel, ImportError> {
     let text = replace_non_finite_numbers(text);
     match serde_json::from_slice(&text)? {
         Keys { learner: Some(_), .. } => xgboost::import_forest(&text, schema, options),
         Keys { features_info: Some(_), .. } => catboost::import_forest(&text, schema, options),
         _ => Err(unsupported::JSON_DUMP),
     }
+}
+
+/// Parses `text`, and refuses any key that `T` does not read, unless `is_irrelevant` holds for the
+/// name of its parent and its own.
+pub(super) fn parse_strictly<T: DeserializeOwned>(
+    text: &[u8],
+    is_irrelevant: impl Fn(&str, &str) -> bool,
+) -> Result<T, ImportError> {
+    let mut unknown_key = None;
+    let mut parser = serde_json::Deserializer::from_slice(text);
+    let result = serde_ignored::deserialize(&mut parser, |path| {
+        let mut keys = iter_keys(&path);
+        let (key, parent) = (keys.next().unwrap_or_default(), keys.next().unwrap_or_default());
+        if unknown_key.is_none() && !is_irrelevant(parent, key) {
+            unknown_key = Some(path.to_string().replace("?.", ""));
+        }
+    });
+    // An unknown key may also be why a known one is absent.
+    unknown_key.map_or(Ok(()), |key| Err(ImportError::UnknownKey { key }))?;
+    Ok(result?)
+}
+
+/// Iterates over the keys of `path`, innermost first.
+fn iter_keys<'a>(path: &'a serde_ignored::Path<'a>) -> impl Iterator<Item = &'a str> {
+    use serde_ignored::Path;
+    let ancestors = std::iter::successors(Some(path), |path| match path {
+        Path::Root => None,
+        Path::Seq { parent, .. }
+        | Path::Map { parent, .. }
+        | Path::Some { parent }
+        | Path::NewtypeStruct { parent }
+        | Path::NewtypeVariant { parent } => Some(parent),
+    });
+    ancestors
+        .filter_map(|path| if let Path::Map { key, .. } = path { Some(key.as_str()) } else { None })
+}
+
+/// Parses [`ImportOptions::categories`] from a JSON object.
+pub fn parse_category_lists(
+    text: &[u8],
+) -> serde_json::Result<BTreeMap<String, Option<Vec<String>>>> {
+    let text =
+        replace_non_finite_numbers(text.strip_prefix(super::BYTE_ORDER_MARK).unwrap_or(text));
+    let lists: BTreeMap<String, Option<Vec<Label>>> = serde_json::from_slice(&text)?;
+    Ok(lists.into_iter().map(|(name, list)| (name, list.map(to_texts))).collect())
+}
+
+pub(super) fn to_texts(labels: Vec<Label>) -> Vec<String> {
+    labels.into_iter().map(|label| label.0).collect()
 }
 
 /// The libraries write `NaN` and `Infinity`, which JSON lacks. They become null, and a number that

@@ -1,6 +1,6 @@
 //! The text that LightGBM's `save_model` writes.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::str::FromStr;
 
 use zkpot_model::{FeatureSchema, Node};
@@ -8,11 +8,12 @@ use zkpot_model::{FeatureSchema, Node};
 use super::columns::ColumnBinding;
 use super::decision::{Decision, get_class_sign};
 use super::error::unsupported;
-use super::json::{Label, replace_non_finite_numbers};
-use super::{ImportError, ImportOptions};
+use super::json::{Label, replace_non_finite_numbers, to_texts};
+use super::lightgbm_categories::assign_lists;
+use super::{ImportError, ImportOptions, ImportedModel};
+use crate::InputType;
 use crate::forest::input::{ForestInput, Operation};
-use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree, find_text_category};
-use crate::{InputType, SourceForest};
+use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree};
 
 /// The flags of a split's `decision_type`. The two bits above them are the missing type.
 const CATEGORICAL_FLAG: u8 = 1;
@@ -20,9 +21,14 @@ const DEFAULT_LEFT_FLAG: u8 = 2;
 const MISSING_TYPE_SHIFT: u8 = 2;
 const MISSING_TYPE_NONE: u8 = 0;
 const MISSING_TYPE_ZERO: u8 = 1;
+const MISSING_TYPE_NAN: u8 = 2;
 
-/// The most lines in the header or in one tree.
-const MAX_SECTION_LINE_COUNT: usize = 64;
+/// The keys that the importer reads, or that no prediction depends on.
+const HEADER_KEYS: &str = "version num_class num_tree_per_iteration label_index max_feature_idx \
+    objective average_output feature_names monotone_constraints feature_infos tree_sizes";
+const TREE_KEYS: &str = "num_leaves num_cat split_feature split_gain threshold decision_type \
+    left_child right_child leaf_value leaf_weight leaf_count internal_value internal_weight \
+    internal_count cat_boundaries cat_threshold is_linear shrinkage";
 
 /// How a split reads its feature.
 #[derive(Clone, Copy)]
@@ -36,9 +42,15 @@ enum Reading {
 struct Section<'a>(HashMap<&'a str, &'a str>);
 
 impl<'a> Section<'a> {
-    fn parse_lines(text: &'a str) -> Self {
-        let lines = text.lines().take(MAX_SECTION_LINE_COUNT);
-        Self(lines.map(|line| line.split_once('=').unwrap_or((line, ""))).collect())
+    /// Skips the first line, which is the section's title, and refuses a key outside `known_keys`.
+    fn parse_lines(text: &'a str, known_keys: &str) -> Result<Self, ImportError> {
+        let lines = text.lines().skip(1).filter(|line| !line.trim().is_empty());
+        let entries = lines.map(|line| match line.split_once('=').unwrap_or((line, "")) {
+            ("is_linear", value) if value.trim() != "0" => Err(unsupported::LINEAR_LEAVES),
+            (key, value) if known_keys.split(' ').any(|known| known == key) => Ok((key, value)),
+            (key, _) => Err(ImportError::UnknownKey { key: key.chars().take(60).collect() }),
+        });
+        entries.collect::<Result<_, _>>().map(Self)
     }
 
     /// Returns no items if the key is absent.
@@ -61,23 +73,43 @@ pub(super) fn import_forest(
     text: &[u8],
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceForest, ImportError> {
+) -> Result<ImportedModel, ImportError> {
     let text = String::from_utf8_lossy(text);
     let (body, trailer) = text
         .split_once("\nend of trees")
         .ok_or(ImportError::Malformed { item: "\"end of trees\" line" })?;
-    let mut sections = body.split("\nTree=").map(Section::parse_lines);
+    options.refuse_iteration_count()?;
+    let mut sections = body.split("\nTree=");
     let header = sections.next().expect("splitting gives at least one part");
+    let header = Section::parse_lines(header, HEADER_KEYS)?;
+    let version = header.parse_list::<String>("version")?.concat();
+    if !["v2", "v3", "v4"].contains(&version.as_str()) {
+        return Err(ImportError::UnknownValue {
+            item: "the version",
+            actual: version,
+            expected: "v2 to v4",
+        });
+    }
     let (mut decision, class_count) = read_objective(&header)?;
 
     let feature_count = header.parse_count("max_feature_idx")?.saturating_add(1);
     let columns =
         ColumnBinding::new(schema, feature_count, &header.parse_list("feature_names")?, options)?;
-    let categories = assign_pandas_categories(&header, trailer, &columns, schema)?;
-    let mut reader = TreeReader { builder: ForestBuilder::new(schema), columns, categories };
+    let builder = ForestBuilder::new(schema, &options.missing_categories);
+    let descriptions: Vec<String> = header.parse_list("feature_infos")?;
+    if descriptions.len() != feature_count {
+        return Err(ImportError::Malformed { item: "feature_infos" });
+    }
+    let categories = match &read_pandas_categories(trailer)?[..] {
+        [] => HashMap::new(),
+        lists => assign_lists(lists, &descriptions, &columns, &builder)?,
+    };
+    let mut reader = TreeReader { builder, columns, categories };
     let trees = sections.enumerate().map(|(index, section)| {
         let sign = get_class_sign(index % class_count, class_count);
-        Ok(reader.read_tree(&section)?.map_leaves(|value| sign * value))
+        Ok(reader
+            .read_tree(&Section::parse_lines(section, TREE_KEYS)?)?
+            .map_leaves(|value| sign * value))
     });
     let trees: Vec<_> = trees.collect::<Result<_, ImportError>>()?;
     if header.0.contains_key("average_output") {
@@ -105,63 +137,19 @@ fn read_objective(header: &Section) -> Result<(Decision, usize), ImportError> {
             });
         }
     };
+    let is_known = |word: &&String| word.starts_with("sigmoid:") || word.starts_with("num_class:");
+    if let Some(word) = words.iter().skip(1).find(|word| !is_known(word)) {
+        return Err(ImportError::UnknownKey { key: word.clone() });
+    }
     Ok((Decision { scale, is_logit, ..Decision::default() }, class_count))
 }
 
-/// Returns the categories of each feature that had pandas' category type.
-///
-/// The file lists them in the order of the features, without saying which features those are. They
-/// include every column of text. Others are categorical features or columns, unless the counts show
-/// that such features were plain integers.
-fn assign_pandas_categories(
-    header: &Section,
-    trailer: &str,
-    columns: &ColumnBinding,
-    schema: &FeatureSchema,
-) -> Result<HashMap<usize, Vec<String>>, ImportError> {
-    let find_line = |prefix| trailer.lines().rev().find_map(|line| line.strip_prefix(prefix));
-    let json = find_line("pandas_categorical:").unwrap_or("null");
-    let lists: Option<Vec<Vec<Label>>> =
-        serde_json::from_slice(&replace_non_finite_numbers(json.as_bytes()))?;
-    let lists = Vec::from_iter(
-        lists
-            .into_iter()
-            .flatten()
-            .map(|list| Vec::from_iter(list.into_iter().map(|label| label.0))),
-    );
-    if lists.is_empty() {
-        return Ok(HashMap::new());
-    }
-    let parameter = find_line("[categorical_feature: ").unwrap_or_default().trim_end_matches(']');
-    let declared_indexes = BTreeSet::from_iter(
-        parameter.split(',').filter_map(|index| index.trim().parse::<usize>().ok()),
-    );
-    let descriptions: Vec<String> = header.parse_list("feature_infos")?;
-    if descriptions.len() != header.parse_count("max_feature_idx")? + 1 {
-        return Err(ImportError::Malformed { item: "feature_infos" });
-    }
-    let get_column =
-        |index| columns.find_column(index).ok().map(|index| &schema.get_columns()[index]);
-    let is_text = |index| get_column(index).and_then(find_text_category).is_some();
-    let is_categorical_column =
-        |index| get_column(index).is_some_and(|column| column.get_categories().is_some());
-    // A numeric feature is described by its range, and an unused one as "none".
-    let is_categorical_feature = |index: usize| {
-        declared_indexes.contains(&index) || !descriptions[index].starts_with(['[', 'n'])
-    };
-    let rules: [&dyn Fn(usize) -> bool; 4] = [
-        &|index| is_text(index) || is_categorical_feature(index),
-        &|index| is_categorical_column(index) || is_categorical_feature(index),
-        &is_categorical_column,
-        &is_text,
-    ];
-    let mut candidates = rules
-        .into_iter()
-        .map(|rule| Vec::from_iter((0..descriptions.len()).filter(|&index| rule(index))));
-    let feature_indexes = candidates
-        .find(|indexes| indexes.len() == lists.len())
-        .ok_or(unsupported::PANDAS_CATEGORIES)?;
-    Ok(feature_indexes.into_iter().zip(lists).collect())
+/// Returns the categories of the features that had pandas' category type.
+fn read_pandas_categories(trailer: &str) -> Result<Vec<Vec<String>>, ImportError> {
+    let json = trailer.lines().rev().find_map(|line| line.strip_prefix("pandas_categorical:"));
+    let json = replace_non_finite_numbers(json.unwrap_or("null").as_bytes());
+    let lists: Option<Vec<Vec<Label>>> = serde_json::from_slice(&json)?;
+    Ok(lists.into_iter().flatten().map(to_texts).collect())
 }
 
 struct TreeReader<'a> {
@@ -173,9 +161,6 @@ struct TreeReader<'a> {
 
 impl TreeReader<'_> {
     fn read_tree(&mut self, section: &Section) -> Result<SourceTree, ImportError> {
-        if section.parse_list::<u8>("is_linear")? == [1] {
-            return Err(unsupported::LINEAR_LEAVES);
-        }
         let features: Vec<usize> = section.parse_list("split_feature")?;
         let thresholds: Vec<f64> = section.parse_list("threshold")?;
         let decision_types: Vec<u8> = section.parse_list("decision_type")?;
@@ -217,6 +202,14 @@ impl TreeReader<'_> {
             let (at_most, is_default_left) =
                 (SourceTest::AtMost(threshold), flags & DEFAULT_LEFT_FLAG != 0);
             let (reading, test, is_missing_left) = match flags >> MISSING_TYPE_SHIFT {
+                missing_type if missing_type > MISSING_TYPE_NAN => {
+                    let actual = flags.to_string();
+                    return Err(ImportError::UnknownValue {
+                        item: "the decision_type",
+                        actual,
+                        expected: "0 to 11",
+                    });
+                }
                 _ if flags & CATEGORICAL_FLAG != 0 => {
                     (Reading::Truncated, read_set(builder, threshold)?, false)
                 }
@@ -229,7 +222,9 @@ impl TreeReader<'_> {
                 create_input(
                     builder,
                     columns.find_column(feature_index)?,
-                    categories.get(&feature_index),
+                    columns
+                        .get_stated_categories(feature_index)
+                        .unwrap_or(categories.get(&feature_index)),
                     reading,
                 )
             })?;

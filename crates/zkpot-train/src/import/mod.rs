@@ -1,14 +1,18 @@
 //! Reads a model that another library saved, in a format that is recognized by its content.
 
+mod assumptions;
 mod catboost;
 mod columns;
 mod decision;
 mod error;
 mod json;
 mod lightgbm;
+mod lightgbm_categories;
+mod missing_value;
 mod xgboost;
 mod xgboost_categories;
 
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -16,10 +20,14 @@ use std::path::Path;
 use flate2::read::MultiGzDecoder;
 use zkpot_model::FeatureSchema;
 
+pub use self::assumptions::UnstatedFact;
 pub use self::decision::find_positive_class;
 pub use self::error::ImportError;
 use self::error::unsupported;
-use crate::{SourceModel, Threshold, onnx};
+pub use self::json::parse_category_lists;
+pub(crate) use self::missing_value::MissingValueRecord;
+use crate::names::match_names;
+use crate::{CategoryBindings, SourceModel, Threshold, onnx};
 
 /// The limit on a model file, before and after decompression.
 const MAX_FILE_LENGTH: u64 = 128 << 20;
@@ -38,6 +46,69 @@ pub struct ImportOptions {
     pub classes: Option<[String; 2]>,
     /// Replaces the model's own decision rule.
     pub threshold: Option<Threshold>,
+    /// By column, its categories in the order of the model's codes, or `None` if the model takes
+    /// the column's own integers.
+    pub categories: BTreeMap<String, Option<Vec<String>>>,
+    /// By column, the category that the model takes for a missing cell, or `None` if there is none.
+    pub missing_categories: BTreeMap<String, Option<String>>,
+    /// The number that a forest reads as missing, or NaN if there is none.
+    pub missing_value: Option<f64>,
+    /// The boosting iterations of an XGBoost model that predict.
+    pub iteration_count: Option<usize>,
+}
+
+impl ImportOptions {
+    /// Refuses a statement about a column that `schema` lacks.
+    fn check_column_names(&self, schema: &FeatureSchema) -> Result<(), ImportError> {
+        let names = Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
+        let mut stated_names = self.categories.keys().chain(self.missing_categories.keys());
+        stated_names.find(|name| match_names(&names, name).len() != 1).map_or(Ok(()), |name| {
+            Err(ImportError::StatedColumn { name: name.clone(), columns: names.join(", ") })
+        })
+    }
+
+    /// Returns [`Self::categories`] by the index of their column in `schema`.
+    pub(crate) fn index_categories(
+        &self,
+        schema: &FeatureSchema,
+    ) -> HashMap<usize, Option<&Vec<String>>> {
+        let names = Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
+        let entries = self.categories.iter().flat_map(|(name, list)| {
+            match_names(&names, name).into_iter().map(|index| (index, list.as_ref()))
+        });
+        entries.collect()
+    }
+
+    fn refuse_iteration_count(&self) -> Result<(), ImportError> {
+        self.iteration_count.map_or(Ok(()), |_| Err(unsupported::ITERATIONS_OPTION))
+    }
+}
+
+/// A source model, and what its file has left to the importer.
+#[derive(Debug)]
+pub struct ImportedModel {
+    /// The model as the importer has read it.
+    pub source: SourceModel,
+    /// The model's categories.
+    pub categories: CategoryBindings,
+    pub(crate) missing_value_record: MissingValueRecord,
+    /// The columns whose categories the file may have lost.
+    pub(crate) unstated_column_indexes: Vec<usize>,
+    /// Whether neither the file nor the user says which class is positive.
+    pub(crate) is_class_order_assumed: bool,
+}
+
+impl ImportedModel {
+    /// Returns a model whose file leaves nothing open.
+    pub(crate) fn new(categories: CategoryBindings, source: impl Into<SourceModel>) -> Self {
+        Self {
+            source: source.into(),
+            categories,
+            missing_value_record: MissingValueRecord::Complete,
+            unstated_column_indexes: Vec::new(),
+            is_class_order_assumed: false,
+        }
+    }
 }
 
 /// Reads `bytes` as a model over the columns of `schema`. They are LightGBM text, XGBoost JSON,
@@ -46,7 +117,7 @@ pub fn import_model(
     bytes: &[u8],
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceModel, ImportError> {
+) -> Result<ImportedModel, ImportError> {
     import_content(&read_limited(bytes)?, None, schema, options)
 }
 
@@ -55,7 +126,7 @@ pub fn import_model_file(
     path: &Path,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceModel, ImportError> {
+) -> Result<ImportedModel, ImportError> {
     let bytes = read_limited(File::open(path)?)?;
     let directory = std::path::absolute(path)?.with_file_name("").canonicalize()?;
     import_content(&bytes, Some(&directory), schema, options)
@@ -81,11 +152,12 @@ fn import_content(
     directory: Option<&Path>,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceModel, ImportError> {
+) -> Result<ImportedModel, ImportError> {
     let decompressed =
         bytes.starts_with(GZIP_MAGIC).then(|| decompress_bytes(bytes)).transpose()?;
     let bytes = decompressed.as_deref().unwrap_or(bytes);
-    let forest = match bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start() {
+    options.check_column_names(schema)?;
+    let mut model = match bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start() {
         text @ [b't', b'r', b'e', b'e', b'\r' | b'\n', ..] => {
             lightgbm::import_forest(text, schema, options)
         }
@@ -98,8 +170,23 @@ fn import_content(
         [0x80, 2..=5, ..] | [b'P', b'K', 3, 4, ..] => Err(unsupported::PICKLE),
         _ => {
             let graph = onnx::decode_graph(bytes)?.ok_or(ImportError::UnknownFormat)?;
-            return Ok(onnx::import_graph(&graph, directory, schema, options)?);
+            options.refuse_iteration_count()?;
+            let model = onnx::import_graph(&graph, directory, schema, options)?;
+            if matches!(model.source, SourceModel::Network(_))
+                && options.categories.values().any(Option::is_some)
+            {
+                return Err(unsupported::CATEGORIES_OPTION);
+            }
+            Ok(model)
         }
-    };
-    forest.map(SourceModel::Forest)
+    }?;
+    if let Some(value) = options.missing_value {
+        model.missing_value_record = MissingValueRecord::Complete;
+        model.source = match model.source {
+            source if value.is_nan() => source,
+            SourceModel::Forest(forest) => forest.with_missing_value(value).into(),
+            SourceModel::Network(_) => return Err(unsupported::MISSING_VALUE_OPTION),
+        };
+    }
+    Ok(model)
 }

@@ -4,24 +4,59 @@ use std::collections::HashMap;
 use std::str::FromStr;
 
 use serde::Deserialize;
-use zkpot_model::{FeatureColumn, FeatureSchema, Node};
+use zkpot_model::{FeatureSchema, Node};
 
 use super::columns::ColumnBinding;
 use super::decision::{Decision, get_class_sign};
 use super::error::unsupported;
+use super::json::{Label, parse_strictly, replace_non_finite_numbers};
 use super::xgboost_categories::FeatureCategories;
-use super::{ImportError, ImportOptions};
+use super::{ImportError, ImportOptions, ImportedModel, MissingValueRecord};
 use crate::forest::input::{ForestInput, Operation};
 use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree};
-use crate::{InputType, SourceForest};
+use crate::{InputType, SourceModel};
 
-/// The first release that saves the categories of a data frame.
-const CATEGORIES_VERSION: [u32; 3] = [3, 1, 0];
+/// The releases whose predictions the importer is compared with. Another may change a key's meaning.
+const KNOWN_VERSIONS: std::ops::RangeInclusive<[u32; 2]> = [1, 0]..=[3, 5];
+
+/// Returns whether no prediction depends on `key` in the object `parent`.
+fn is_irrelevant(parent: &str, key: &str) -> bool {
+    let keys = match parent {
+        // Users store their own metadata there.
+        "attributes" => return true,
+        // The gblinear booster, whose key is `weights`, is refused by name.
+        "model" => "iteration_indptr weights boosted_rounds",
+        "gbtree_model_param" => "num_trees size_leaf_vector",
+        "cats" => "feature_segments sorted_idx",
+        "trees" => {
+            "base_weights id leaf_child_counts leaf_weights loss_changes parents sum_hessian"
+        }
+        "tree_param" => "num_deleted num_feature num_nodes",
+        "learner_model_param" => "boost_from_average",
+        "objective" => "reg_loss_param softmax_multiclass_param",
+        _ => "",
+    };
+    keys.split(' ').any(|known| known == key)
+}
+
+/// What is checked before the other keys, because it explains them.
+#[derive(Deserialize)]
+struct Summary {
+    learner: LearnerSummary,
+    version: [u32; 3],
+}
+
+#[derive(Deserialize)]
+struct LearnerSummary {
+    learner_model_param: Parameters,
+    objective: Objective,
+}
 
 #[derive(Deserialize)]
 struct Document {
     learner: Learner,
-    version: [u32; 3],
+    #[serde(rename = "version")]
+    _version: [u32; 3],
 }
 
 #[derive(Deserialize)]
@@ -29,14 +64,37 @@ struct Learner {
     attributes: Attributes,
     #[serde(default)]
     feature_names: Vec<String>,
+    #[serde(default)]
+    feature_types: Vec<String>,
     gradient_booster: Booster,
     learner_model_param: Parameters,
-    objective: Objective,
+    #[serde(rename = "objective")]
+    _objective: Objective,
 }
 
 #[derive(Deserialize)]
 struct Attributes {
     best_iteration: Option<String>,
+    /// Releases before 1.6 save this instead of `num_parallel_tree`.
+    best_ntree_limit: Option<String>,
+    /// The JSON of a [`Wrapper`], if a scikit-learn estimator saved the model.
+    scikit_learn: Option<String>,
+}
+
+/// Releases before 2.0 save these parameters of the estimator.
+#[derive(Default, Deserialize)]
+struct Wrapper {
+    /// `Some(None)` is NaN.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    missing: Option<Option<f64>>,
+    #[serde(rename = "classes_")]
+    classes: Option<Vec<Label>>,
+}
+
+fn deserialize_present<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<f64>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
 }
 
 #[derive(Deserialize)]
@@ -69,6 +127,8 @@ struct Ensemble {
     tree_info: Vec<usize>,
     gbtree_model_param: EnsembleParameters,
     cats: Categories,
+    /// Release 3.4 moved the weights of dropout here.
+    weight_drop: Vec<f64>,
 }
 
 #[derive(Default, Deserialize)]
@@ -97,6 +157,9 @@ struct TreeArrays {
     categories_segments: Vec<usize>,
     #[serde(default)]
     categories_sizes: Vec<usize>,
+    /// 1 for a split on a set of categories.
+    #[serde(default)]
+    split_type: Vec<u8>,
     tree_param: TreeParameters,
 }
 
@@ -118,44 +181,122 @@ pub(super) fn import_forest(
     text: &[u8],
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceForest, ImportError> {
-    let Document { learner, version } = serde_json::from_slice(text)?;
-    let (decision, class_count) = read_objective(&learner)?;
-    let Booster { name, model, gbtree, weight_drop } = learner.gradient_booster;
-    if name == "gblinear" {
-        return Err(unsupported::LINEAR_BOOSTER);
+) -> Result<ImportedModel, ImportError> {
+    let Summary { learner, version } = serde_json::from_slice(text)?;
+    if !KNOWN_VERSIONS.contains(&[version[0], version[1]]) {
+        return Err(ImportError::UnknownValue {
+            item: "the version",
+            actual: version.map(|number| number.to_string()).join("."),
+            expected: "XGBoost 1.0 to 3.5",
+        });
     }
-    let mut ensemble = model
-        .or_else(|| gbtree?.model)
-        .ok_or(ImportError::Malformed { item: "gradient_booster" })?;
-    let weights = weight_drop.unwrap_or_else(|| vec![1.0; ensemble.trees.len()]);
-    if [weights.len(), ensemble.tree_info.len()] != [ensemble.trees.len(); 2] {
-        return Err(ImportError::Malformed { item: "number of trees" });
-    }
-    if let Some(best_iteration) = &learner.attributes.best_iteration {
-        let parallel_count =
-            ensemble.gbtree_model_param.num_parallel_tree.as_deref().unwrap_or("1");
-        let parallel_count: u16 = parse_parameter(parallel_count, "num_parallel_tree")?;
-        let iteration_count =
-            parse_parameter::<u32>(best_iteration, "best_iteration")? as usize + 1;
-        ensemble.trees.truncate(iteration_count * usize::from(parallel_count) * class_count);
+    let (mut decision, class_count) = read_objective(&learner, options)?;
+    let Document { learner, .. } = parse_strictly(text, is_irrelevant)?;
+    let wrapper = learner.attributes.scikit_learn.as_ref().map(|json| {
+        serde_json::from_slice::<Wrapper>(&replace_non_finite_numbers(json.as_bytes()))
+    });
+    let Wrapper { missing, classes } = wrapper.transpose()?.unwrap_or_default();
+    decision.classes = classes.and_then(|labels| super::json::to_texts(labels).try_into().ok());
+    let mut ensemble = read_ensemble(learner.gradient_booster)?;
+    let tree_count = count_predicting_trees(&ensemble, &learner.attributes, class_count, options)?;
+    ensemble.trees.truncate(tree_count);
+    if ensemble.tree_info.iter().any(|&class_index| class_index >= class_count) {
+        return Err(ImportError::Malformed { item: "tree_info" });
     }
 
     let feature_count = parse_parameter(&learner.learner_model_param.num_feature, "num_feature")?;
     let mut reader = TreeReader {
-        builder: ForestBuilder::new(schema),
+        builder: ForestBuilder::new(schema, &options.missing_categories),
         columns: ColumnBinding::new(schema, feature_count, &learner.feature_names, options)?,
         categories: ensemble.cats.enc,
-        may_lack_categories: version < CATEGORIES_VERSION && !learner.feature_names.is_empty(),
+        feature_types: learner.feature_types,
+        has_names: !learner.feature_names.is_empty(),
+        version,
     };
-    let trees = ensemble.trees.iter().zip(ensemble.tree_info).zip(weights).map(
+    let trees = ensemble.trees.iter().zip(ensemble.tree_info).zip(ensemble.weight_drop).map(
         |((arrays, class_index), weight)| {
             let factor = weight * get_class_sign(class_index, class_count);
             Ok(reader.read_tree(arrays)?.map_leaves(|value| factor * value))
         },
     );
     let trees = trees.collect::<Result<_, ImportError>>()?;
-    decision.build_forest(reader.builder, trees, options)
+    let mut model = decision.build_forest(reader.builder, trees, options)?;
+    model.missing_value_record = match missing {
+        None => MissingValueRecord::Omitted,
+        // A sparse matrix's zeros are missing in any case.
+        Some(_) => MissingValueRecord::Doubtful,
+    };
+    if let (Some(Some(value)), None, SourceModel::Forest(forest)) =
+        (missing, options.missing_value, &model.source)
+    {
+        model.source = forest.clone().with_missing_value(value).into();
+    }
+    Ok(model)
+}
+
+/// Returns the trees of `booster`, with a weight for each.
+fn read_ensemble(booster: Booster) -> Result<Ensemble, ImportError> {
+    let mut ensemble =
+        match (booster.name.as_str(), booster.model, booster.gbtree, booster.weight_drop) {
+            ("gblinear", ..) => return Err(unsupported::LINEAR_BOOSTER),
+            ("gbtree" | "dart", Some(model), None, None) => model,
+            ("dart", None, Some(inner), Some(weight_drop)) => {
+                Ensemble { weight_drop, ..read_ensemble(*inner)? }
+            }
+            ("gbtree" | "dart", ..) => {
+                return Err(ImportError::Malformed { item: "gradient_booster" });
+            }
+            (name, ..) => {
+                let actual = name.into();
+                return Err(ImportError::UnknownValue {
+                    item: "the booster",
+                    actual,
+                    expected: "gbtree and dart",
+                });
+            }
+        };
+    if ensemble.weight_drop.is_empty() {
+        ensemble.weight_drop = vec![1.0; ensemble.trees.len()];
+    }
+    if [ensemble.weight_drop.len(), ensemble.tree_info.len()] != [ensemble.trees.len(); 2] {
+        return Err(ImportError::Malformed { item: "number of trees" });
+    }
+    Ok(ensemble)
+}
+
+/// A classifier stops at the best iteration, and a plain booster does not.
+fn count_predicting_trees(
+    ensemble: &Ensemble,
+    attributes: &Attributes,
+    class_count: usize,
+    options: &ImportOptions,
+) -> Result<usize, ImportError> {
+    let parse_count = |text: &Option<String>, item| {
+        text.as_deref()
+            .map(|text| parse_parameter::<u32>(text, item).map(|count| count as usize))
+            .transpose()
+    };
+    let best = parse_count(&attributes.best_iteration, "best_iteration")?.map(|index| index + 1);
+    let parallel_count =
+        match parse_count(&ensemble.gbtree_model_param.num_parallel_tree, "num_parallel_tree")? {
+            Some(count) => count,
+            None => parse_count(&attributes.best_ntree_limit, "best_ntree_limit")?
+                .zip(best)
+                .map_or(1, |(limit, best)| limit / best),
+        };
+    let iteration_size = parallel_count.max(1) * class_count;
+    let actual = ensemble.trees.len().div_ceil(iteration_size);
+    let iteration_count = match (options.iteration_count, best) {
+        (Some(expected), _) if expected > actual => {
+            return Err(ImportError::IterationCount { expected, actual });
+        }
+        (Some(count), _) => count,
+        (None, Some(best)) if best < actual && attributes.scikit_learn.is_none() => {
+            return Err(ImportError::UnstatedIterations { best, actual });
+        }
+        (None, best) => best.unwrap_or(actual).min(actual),
+    };
+    Ok(iteration_count * iteration_size)
 }
 
 fn parse_parameter<T: FromStr>(text: &str, item: &'static str) -> Result<T, ImportError> {
@@ -163,7 +304,10 @@ fn parse_parameter<T: FromStr>(text: &str, item: &'static str) -> Result<T, Impo
 }
 
 /// Returns the decision rule and the number of margins.
-fn read_objective(learner: &Learner) -> Result<(Decision, usize), ImportError> {
+fn read_objective(
+    learner: &LearnerSummary,
+    options: &ImportOptions,
+) -> Result<(Decision, usize), ImportError> {
     let Parameters { base_score, num_class, num_target, .. } = &learner.learner_model_param;
     let class_count = parse_parameter::<usize>(num_class, "num_class")?.max(1);
     let target_count = parse_parameter(num_target.as_deref().unwrap_or("1"), "num_target")?;
@@ -182,6 +326,9 @@ fn read_objective(learner: &Learner) -> Result<(Decision, usize), ImportError> {
             }
             // The classifier compares this objective's margin with 0.5, as if it were a probability.
             ("binary:logitraw", 1, &[score]) => (score, 0.5, true),
+            // A custom objective leaves the default objective's name.
+            ("reg:squarederror", 1, &[score]) if options.threshold.is_some() => (score, 0.0, true),
+            ("reg:squarederror", ..) => return Err(unsupported::UNKNOWN_SCORE),
             ("binary:hinge", 1, &[score]) => (score, 0.0, false),
             ("multi:softprob" | "multi:softmax", 2, &[_]) => (0.0, 0.0, true),
             ("multi:softprob" | "multi:softmax", 2, &[first, second]) => {
@@ -202,8 +349,10 @@ struct TreeReader<'a> {
     columns: ColumnBinding<'a>,
     /// By feature index. The model reads a category's index in its feature's list.
     categories: Vec<FeatureCategories>,
-    /// Whether a split's categories may be indexes into a list that the file does not have.
-    may_lack_categories: bool,
+    feature_types: Vec<String>,
+    /// Whether the model was trained on a data frame, whose codes need a list of categories.
+    has_names: bool,
+    version: [u32; 3],
 }
 
 impl TreeReader<'_> {
@@ -236,7 +385,13 @@ impl TreeReader<'_> {
         let sets: HashMap<usize, &[f64]> = sets
             .collect::<Option<_>>()
             .ok_or(ImportError::Malformed { item: "categories_segments" })?;
-        let Self { builder, columns, categories, may_lack_categories } = self;
+        let mut split_types = arrays.split_type.iter().zip(left_children).enumerate();
+        if split_types.any(|(index, (&kind, &left))| {
+            left != -1 && kind != u8::from(sets.contains_key(&index))
+        }) {
+            return Err(ImportError::Malformed { item: "split_type" });
+        }
+        let Self { builder, columns, categories, feature_types, has_names, version } = self;
         builder.grow_tree(node_count / 2, 0, |builder, child: i32| {
             let index = child as usize;
             let condition = split_conditions
@@ -252,15 +407,25 @@ impl TreeReader<'_> {
                 builder.find_input((feature_index, set.is_some().into()), |builder| {
                     let column_index = columns.find_column(feature_index)?;
                     let column = builder.get_column(column_index);
-                    if set.is_some() && *may_lack_categories && !has_index_categories(column) {
-                        return Err(ImportError::UnsavedCategories { name: column.name.clone() });
-                    }
-                    create_input(
-                        builder,
-                        column_index,
+                    let names = match (
+                        columns.get_stated_categories(feature_index),
                         categories.get(feature_index),
-                        set.is_some(),
-                    )
+                    ) {
+                        (Some(stated), _) => stated.cloned().unwrap_or_default(),
+                        (None, saved) => {
+                            let names = saved.map(|saved| saved.list_names(column, *version));
+                            let names = names.transpose()?.unwrap_or_default();
+                            let is_categorical = set.is_some()
+                                || feature_types.get(feature_index).is_some_and(|kind| kind == "c");
+                            if names.is_empty() && is_categorical && *has_names {
+                                return Err(ImportError::UnsavedCategories {
+                                    name: column.name.clone(),
+                                });
+                            }
+                            names
+                        }
+                    };
+                    create_input(builder, column_index, &names, set.is_some())
                 })?;
             let is_default_left =
                 matches!(default_left[index], Flag::Integer(1..) | Flag::Boolean(true));
@@ -280,26 +445,14 @@ impl TreeReader<'_> {
     }
 }
 
-/// Returns whether the categories of `column` are the integers from 0 up, which are their own indexes.
-fn has_index_categories(column: &FeatureColumn) -> bool {
-    column.get_categories().is_some_and(|names| {
-        names.iter().all(|name| name.parse().is_ok_and(|index: usize| index < names.len()))
-    })
-}
-
 fn create_input(
     builder: &mut ForestBuilder,
     column_index: usize,
-    categories: Option<&FeatureCategories>,
+    names: &[String],
     is_set_tested: bool,
 ) -> Result<ForestInput, ImportError> {
-    let column = builder.get_column(column_index);
-    let names = categories.map_or(Ok(Vec::new()), |categories| categories.list_names(column))?;
     if !names.is_empty() {
-        return Ok(ForestInput::new(
-            column_index,
-            builder.encode_categories(column_index, &names)?,
-        ));
+        return Ok(ForestInput::new(column_index, builder.encode_categories(column_index, names)?));
     }
     let mut operations = vec![Operation::ReadNumber, Operation::Convert(InputType::Float32)];
     operations.extend(is_set_tested.then_some(Operation::Convert(InputType::Integer)));

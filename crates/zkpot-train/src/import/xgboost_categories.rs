@@ -4,13 +4,16 @@
 //! category is not ASCII, the offsets are then those of characters, and the last bytes are lost.
 
 use serde::Deserialize;
-use zkpot_model::{FeatureColumn, OTHER_CATEGORY_CODE};
+use zkpot_model::FeatureColumn;
 
 use super::ImportError;
+use crate::CategoryMatcher;
 
 const MALFORMED_LIST: ImportError = ImportError::Malformed { item: "list of categories" };
 /// Stands for a lost name that the benchmark lacks. The empty text would stand for a missing cell.
 const LOST_NAME: &str = "\u{fffd}";
+/// The first release whose offsets always count bytes.
+const BYTE_OFFSETS_VERSION: [u32; 3] = [3, 5, 0];
 /// Bounds the comparisons with the categories of a column.
 const MAX_NAME_COUNT: usize = 1 << 20;
 
@@ -18,14 +21,22 @@ const MAX_NAME_COUNT: usize = 1 << 20;
 pub(super) struct FeatureCategories {
     /// If present, `values` are the bytes of texts that start at these indexes.
     offsets: Option<Vec<usize>>,
+    #[serde(alias = "utf8_bytes")]
     values: Vec<serde_json::Number>,
+    /// The type of integer categories.
+    #[serde(rename = "type")]
+    type_code: Option<u8>,
 }
 
 impl FeatureCategories {
     /// Takes the offsets in the unit that names more categories of `column`.
-    pub fn list_names(&self, column: &FeatureColumn) -> Result<Vec<String>, ImportError> {
+    pub fn list_names(
+        &self,
+        column: &FeatureColumn,
+        version: [u32; 3],
+    ) -> Result<Vec<String>, ImportError> {
         let Some(offsets) = &self.offsets else {
-            return Ok(self.values.iter().map(ToString::to_string).collect());
+            return self.values.iter().map(|value| self.format_integer(value)).collect();
         };
         let bytes = self.values.iter().map(|byte| Some(byte.as_i64()? as u8));
         let bytes: Vec<u8> = bytes.collect::<Option<_>>().ok_or(MALFORMED_LIST)?;
@@ -39,13 +50,14 @@ impl FeatureCategories {
         let by_bytes = Vec::from_iter(
             ranges.clone().map(|range| String::from_utf8_lossy(&bytes[range]).into_owned()),
         );
-        if bytes.is_ascii() {
+        if bytes.is_ascii() || version >= BYTE_OFFSETS_VERSION {
             return Ok(by_bytes);
         }
         let lengths = Vec::from_iter(ranges.map(|range| range.len()));
         let (by_characters, is_ambiguous) = restore_names(&bytes, &lengths, column);
+        let matcher = CategoryMatcher::new(column.get_categories().unwrap_or_default());
         let count_known = |names: &[String]| {
-            names.iter().filter(|name| column.encode_category(name) != OTHER_CATEGORY_CODE).count()
+            names.iter().filter(|name| matcher.find_index(name).is_some()).count()
         };
         match count_known(&by_characters) > count_known(&by_bytes) {
             true if is_ambiguous => {
@@ -54,6 +66,24 @@ impl FeatureCategories {
             true => Ok(by_characters),
             false => Ok(by_bytes),
         }
+    }
+
+    /// An unsigned integer may be saved as the signed one with its bits.
+    fn format_integer(&self, value: &serde_json::Number) -> Result<String, ImportError> {
+        let value = value.as_i128().ok_or(MALFORMED_LIST)?;
+        Ok(match self.type_code.unwrap_or_default() {
+            9 | 11 | 13 | 15 => value,
+            code @ (10 | 12 | 14 | 16) => value.rem_euclid(1 << (8 << ((code - 10) / 2))),
+            code => {
+                let actual = code.to_string();
+                return Err(ImportError::UnknownValue {
+                    item: "the category type",
+                    actual,
+                    expected: "9 to 16",
+                });
+            }
+        }
+        .to_string())
     }
 }
 
@@ -98,8 +128,8 @@ mod tests {
             .map(|byte| (byte as i8).into())
             .collect();
         let categories = ["Genève", "Zürich", "Bern", "Buchs", "Bulle", "Köln"].map(String::from);
-        FeatureCategories { offsets: Some(offsets), values }
-            .list_names(&FeatureColumn::new_categorical("city", categories.into()))
+        FeatureCategories { offsets: Some(offsets), values, type_code: None }
+            .list_names(&FeatureColumn::new_categorical("city", categories.into()), [3, 2, 0])
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::io;
 
 use zkpot_model::ArchitectureError;
 
-use crate::{FloatModelError, SourceForestError};
+use crate::{CategoryError, FloatModelError, SourceForestError};
 
 /// An ONNX file that cannot be imported.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +37,11 @@ pub enum OnnxError {
          export the encoder together with the classifier"
     )]
     TextAsNumber { name: String, category: String },
+    #[error(
+        "the model uses opset {actual} of domain {domain:?}, but this release of zkpot knows only \
+         those up to {max}; export it with one of those"
+    )]
+    OperatorSet { domain: String, actual: i64, max: i64 },
     #[error("the graph has no output that depends on its inputs")]
     NoOutput,
     #[error("outputs {first:?} and {second:?} disagree; export the model with one of them")]
@@ -64,11 +69,8 @@ pub enum NodeError {
          number, or have the benchmark created with --categorical-column {name:?}"
     )]
     NumericColumn { name: String },
-    #[error(
-        "its categories, such as {actual:?}, are none of those of column {name:?}, such as {expected:?}; \
-         train on the benchmark's spelling"
-    )]
-    Categories { name: String, expected: String, actual: String },
+    #[error(transparent)]
+    Category(#[from] CategoryError),
     #[error("the only logarithm of column {name:?} that can be proven is log1p; use log(1 + x)")]
     Logarithm { name: String },
     #[error("the logarithm of column {name:?} needs a benchmark whose feature schema has format 2")]

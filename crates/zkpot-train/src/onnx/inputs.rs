@@ -11,6 +11,7 @@ use super::interpreter::Interpreter;
 use super::proto::{GraphProto, ValueInfoProto};
 use super::tensor::Tensor;
 use super::trees;
+use crate::ImportOptions;
 use crate::names::match_names;
 
 /// Defines each input that a node reads as columns of `schema`, in their original units.
@@ -21,8 +22,10 @@ pub(super) fn bind_inputs<'a>(
     interpreter: &mut Interpreter<'a>,
     graph: &'a GraphProto,
     schema: &FeatureSchema,
-    input_columns: &[String],
+    options: &ImportOptions,
 ) -> Result<(), OnnxError> {
+    let (input_columns, stated_categories) =
+        (&options.input_columns, options.index_categories(schema));
     let used_names: HashSet<&String> = graph.nodes.iter().flat_map(|node| &node.inputs).collect();
     let mut inputs: Vec<&ValueInfoProto> =
         graph.inputs.iter().filter(|input| !interpreter.is_initializer(&input.name)).collect();
@@ -68,8 +71,12 @@ pub(super) fn bind_inputs<'a>(
         let data_type = get_data_type(input).map_err(describe_failure)?;
         let mut elements = Vec::new();
         for index in remaining_columns.by_ref().take(count_row_elements(&shape)) {
-            if interpreter.forest.is_some() {
-                elements.push(trees::read_column(index, data_type));
+            if let Some(state) = &mut interpreter.forest {
+                let categories = stated_categories.get(&index).copied().flatten();
+                elements.push(
+                    trees::read_column(state, index, data_type, categories)
+                        .map_err(describe_failure)?,
+                );
                 continue;
             }
             if data_type == DataType::String

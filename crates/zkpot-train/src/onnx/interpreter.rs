@@ -14,6 +14,7 @@ use super::proto::{AttributeProto, GraphProto, NodeProto, TensorProto};
 use super::tensor::Tensor;
 use super::trees::ForestState;
 use super::variables::Variables;
+use crate::ImportOptions;
 
 /// The most coefficients that all nodes read and produce together. It bounds time and memory.
 const MAX_TOTAL_TERM_COUNT: usize = 1 << 24;
@@ -44,12 +45,13 @@ impl<'a> Interpreter<'a> {
         graph: &'a GraphProto,
         directory: Option<&'a Path>,
         schema: &'a FeatureSchema,
+        options: &ImportOptions,
     ) -> Self {
         Self {
             directory,
             batch_size: None,
             classes: None,
-            variables: Variables::new(schema),
+            variables: Variables::new(schema, options),
             forest: None,
             failures: Vec::new(),
             failure_indexes: HashMap::new(),

@@ -31,18 +31,36 @@ use zkpot_model::FeatureSchema;
 pub use self::error::{NodeError, OnnxError};
 use self::form::{Condition, list_layers};
 use self::interpreter::Interpreter;
-use self::proto::{GraphProto, ModelProto};
+use self::proto::{GraphProto, ModelProto, OperatorSetProto};
 use self::trees::ForestState;
 use self::variables::Variables;
 use crate::forest::Cell;
-use crate::{FloatModel, ImportOptions, SourceModel, SourceNetwork};
+use crate::import::MissingValueRecord;
+use crate::{FloatModel, ImportOptions, ImportedModel, SourceNetwork};
 
 const MAX_NODE_COUNT: usize = 2_000;
+/// The opsets of ONNX 1.24.
+const MAX_OPSET: i64 = 29;
+const MAX_ML_OPSET: i64 = 5;
 
 /// Returns `None` if `bytes` are not an ONNX model.
 pub(crate) fn decode_graph(bytes: &[u8]) -> Result<Option<GraphProto>, OnnxError> {
     proto::check_field_count(bytes)?;
-    Ok(ModelProto::decode(bytes).ok().and_then(|model| model.graph))
+    let Ok(ModelProto { graph: Some(graph), operator_sets }) = ModelProto::decode(bytes) else {
+        return Ok(None);
+    };
+    for OperatorSetProto { domain, version: actual } in operator_sets {
+        // A later opset may change an operator's meaning. The nodes of other domains are refused.
+        let max = match domain.as_str() {
+            "" | "ai.onnx" => MAX_OPSET,
+            "ai.onnx.ml" => MAX_ML_OPSET,
+            _ => continue,
+        };
+        if actual > max {
+            return Err(OnnxError::OperatorSet { domain, actual, max });
+        }
+    }
+    Ok(Some(graph))
 }
 
 /// `directory` is the canonical path of the model's directory, if the model is a file.
@@ -51,22 +69,46 @@ pub(crate) fn import_graph(
     directory: Option<&Path>,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<SourceModel, OnnxError> {
+) -> Result<ImportedModel, OnnxError> {
     let node_count = graph.nodes.len() + graph.inputs.len() + graph.outputs.len();
     if node_count > MAX_NODE_COUNT {
         return Err(OnnxError::NodeCount { actual: node_count, max: MAX_NODE_COUNT });
     }
-    let mut interpreter = Interpreter::new(graph, directory, schema);
-    interpreter.forest = ForestState::new(graph, schema);
-    inputs::bind_inputs(&mut interpreter, graph, schema, &options.input_columns)?;
+    let mut interpreter = Interpreter::new(graph, directory, schema, options);
+    interpreter.forest = ForestState::new(graph, schema, options);
+    inputs::bind_inputs(&mut interpreter, graph, schema, options)?;
     for node in &graph.nodes {
         interpreter.run_node(node)?;
     }
-    if interpreter.forest.is_some() {
-        return Ok(trees::build_forest(interpreter, graph, options)?.into());
+    if let Some(state) = &interpreter.forest {
+        let stated_categories = options.index_categories(schema);
+        let column_indexes = 0..schema.get_feature_count();
+        return Ok(ImportedModel {
+            missing_value_record: infer_missing_value_record(graph),
+            unstated_column_indexes: column_indexes
+                .filter(|index| !stated_categories.contains_key(index))
+                .collect(),
+            ..ImportedModel::new(
+                state.builder.binder.list_bindings(),
+                trees::build_forest(interpreter, graph, options)?,
+            )
+        });
     }
     let condition = outputs::find_positive_condition(&mut interpreter, graph, options)?;
-    Ok(build_network(condition, interpreter.variables)?.into())
+    let categories = interpreter.variables.binder.list_bindings();
+    Ok(ImportedModel::new(categories, build_network(condition, interpreter.variables)?))
+}
+
+/// Only XGBoost, whose thresholds are all strict, and LightGBM can read a number as missing.
+fn infer_missing_value_record(graph: &GraphProto) -> MissingValueRecord {
+    let is_booster = graph.nodes.iter().any(|node| {
+        let has_mode = |mode: &[u8]| {
+            node.attributes.iter().flat_map(|attribute| &attribute.strings).any(|text| text == mode)
+        };
+        node.name.to_lowercase().contains("gbm")
+            || has_mode(b"BRANCH_LT") && !has_mode(b"BRANCH_LEQ")
+    });
+    if is_booster { MissingValueRecord::Doubtful } else { MissingValueRecord::Complete }
 }
 
 fn build_network(condition: Condition, variables: Variables) -> Result<SourceNetwork, OnnxError> {

@@ -8,6 +8,7 @@ use zkpot_model::FeatureColumn;
 use super::data_type::DataType;
 use super::proto::{AttributeProto, NodeProto, TensorProto, ValueInfoProto};
 use super::*;
+use crate::SourceModel;
 
 fn create_constant(name: &str, dimensions: &[i64], values: &[f64]) -> TensorProto {
     TensorProto {
@@ -49,7 +50,7 @@ fn fold_nodes(
     let declare = |name: &str| vec![ValueInfoProto { name: name.into(), value_type: None }];
     let outputs = declare(&nodes.last().unwrap().outputs[0]);
     let graph = GraphProto { nodes, initializers, inputs: declare("x"), outputs };
-    match import_graph(&graph, None, &create_schema(), &ImportOptions::default())? {
+    match import_graph(&graph, None, &create_schema(), &ImportOptions::default())?.source {
         SourceModel::Network(network) => Ok(network),
         forest => panic!("expected a network, found {forest:?}"),
     }

@@ -7,11 +7,13 @@ use zkpot_model::{FeatureColumn, FeatureSchema, MAX_INPUT_COUNT};
 
 use super::error::{NodeError, unsupported};
 use super::form::AffineForm;
-use crate::FloatLayer;
+use crate::categories::CategoryBinder;
 use crate::source_network::{CellFunction, ImportedInputs, SourceInput, Variable};
+use crate::{FloatLayer, ImportOptions};
 
 pub(super) struct Variables<'a> {
     pub schema: &'a FeatureSchema,
+    pub binder: CategoryBinder<'a>,
     /// How the graph reads each column as a number.
     pub columns: Vec<SourceInput>,
     /// For each column with an imputer of text, the cells that it replaces and their new category.
@@ -24,12 +26,13 @@ pub(super) struct Variables<'a> {
 }
 
 impl<'a> Variables<'a> {
-    pub fn new(schema: &'a FeatureSchema) -> Self {
+    pub fn new(schema: &'a FeatureSchema, options: &ImportOptions) -> Self {
         let column_indexes = 0..schema.get_feature_count();
         let values = column_indexes
             .map(|column_index| Variable { column_index, function: CellFunction::Value });
         Self {
             schema,
+            binder: CategoryBinder::new(schema, &options.missing_categories),
             columns: vec![SourceInput::default(); schema.get_feature_count()],
             replacements: HashMap::new(),
             hidden_layers: Rc::default(),

@@ -3,14 +3,15 @@
 mod folding;
 mod variables;
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
 use zkpot_model::{
-    Architecture, Benchmark, FeatureSchema, InputOptions, MAX_FEATURE_MAGNITUDE, NetworkInputs,
-    WIDE_INPUT_BITS, WIDE_INPUT_SCALE,
+    Architecture, Benchmark, FeatureColumn, FeatureSchema, InputOptions, MAX_FEATURE_MAGNITUDE,
+    NetworkInputs, WIDE_INPUT_BITS, WIDE_INPUT_SCALE,
 };
 
 use self::variables::Units;
@@ -18,6 +19,7 @@ pub(crate) use self::variables::{
     CellFunction, ImportedInputs, InputType, SourceInput, Variable, VariableReader,
 };
 use crate::original_values::OriginalRows;
+use crate::source_model::ANY_NUMBER;
 use crate::{FloatLayer, FloatModel, FloatModelError, OriginalValues};
 
 /// The number of rows that inference holds as floats at a time.
@@ -90,6 +92,26 @@ impl SourceNetwork {
             self.network.compute_logits(reader.convert_rows(&rows.select_rows(&row_indexes)))
         });
         logits.map(|logit| logit >= self.min_logit).collect()
+    }
+
+    /// Returns the categories outside `column` that have a weight.
+    pub(crate) fn list_unnamed_categories(
+        &self,
+        column_index: usize,
+        column: &FeatureColumn,
+    ) -> BTreeSet<String> {
+        let names = column.get_categories().unwrap_or_default();
+        let variables = self.inputs.iter().flat_map(|inputs| &inputs.variables);
+        let variables = variables.zip(self.network.get_layers()[0].weights.rows());
+        let variables = variables.filter(|(variable, weights)| {
+            variable.column_index == column_index && weights.iter().any(|&weight| weight != 0.0)
+        });
+        let categories = variables.filter_map(|(variable, _)| match &variable.function {
+            CellFunction::IsCategory(name) => (!names.contains(name)).then(|| name.clone()),
+            CellFunction::Value | CellFunction::Logarithm => Some(ANY_NUMBER.into()),
+            CellFunction::IsMissing => None,
+        });
+        categories.collect()
     }
 
     /// Returns the value that the model's own imputer gives a missing feature.

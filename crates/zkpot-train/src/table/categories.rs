@@ -1,79 +1,159 @@
-//! Numbers the categories of one column as they are read.
+//! Numbers the categories of one column as they are read. Every format passes through here.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
+use unicode_normalization::UnicodeNormalization;
 use zkpot_model::{MAX_CATEGORY_COUNT, MAX_NAME_LENGTH, normalize_category};
 
 use super::CellError;
+use crate::categories::{
+    AMBIGUOUS_MARKERS, CategoryMatcher, MISSING_MARKERS, format_numeral, is_marker, to_canonical,
+};
+
+#[derive(Clone)]
+struct Category {
+    name: String,
+    cell_count: usize,
+    /// The text of its first cell.
+    spelling: Option<String>,
+}
 
 pub(super) struct CategoryIndex {
-    /// The index and the cell count of each category.
-    entries: HashMap<String, (usize, usize)>,
-    /// The number of categories that the schema names, if there is a schema.
-    named_count: Option<usize>,
+    categories: Vec<Category>,
+    /// The index in `categories` of each name.
+    indexes_by_name: HashMap<String, usize>,
+    /// The index of each text so far, or `None` if it is a missing cell.
+    indexes_by_text: HashMap<String, Option<usize>>,
+    /// The categories that the schema names and their number, if there is a schema.
+    schema: Option<(CategoryMatcher, usize)>,
+    /// Two texts that were read as one category.
+    merged_spellings: Option<[String; 2]>,
+}
+
+/// The result of a [`CategoryIndex`].
+pub(super) struct ColumnCategories {
+    /// Starts with the categories that the schema names, or will name.
+    pub names: Vec<String>,
+    /// The index in `names` for each result of [`CategoryIndex::index_cell`], or NaN.
+    pub final_indexes: Vec<f64>,
+    /// The cells that got an index, but are missing.
+    pub missing_cell_count: usize,
+    /// The number of cells whose category the schema does not name, and the most frequent such.
+    pub others: Option<(usize, String)>,
+    pub merged_spellings: Option<[String; 2]>,
 }
 
 impl CategoryIndex {
     /// Gives the categories of the schema, if there is one, the first indexes.
     pub fn new(named_categories: Option<&[String]>) -> Self {
-        let categories = named_categories.unwrap_or_default().iter().cloned();
-        let entries = categories.zip((0..).map(|index| (index, 0))).collect();
-        Self { entries, named_count: named_categories.map(<[_]>::len) }
+        let mut index = Self {
+            categories: Vec::new(),
+            indexes_by_name: HashMap::new(),
+            indexes_by_text: HashMap::new(),
+            schema: named_categories.map(|names| (CategoryMatcher::new(names), names.len())),
+            merged_spellings: None,
+        };
+        for name in named_categories.unwrap_or_default() {
+            index.insert_category(name.clone());
+        }
+        index
     }
 
-    /// Returns the index of the category `cell`, or NaN if it is empty or one of `missing_markers`.
-    /// A marker that the schema names is a category.
-    pub fn index_cell(&mut self, cell: &str, missing_markers: &[&str]) -> Result<f64, CellError> {
-        let category = normalize_category(cell);
-        if let Some((index, cell_count)) = self.entries.get_mut(&*category) {
-            *cell_count += 1;
-            return Ok(*index as f64);
-        } else if category.is_empty() || missing_markers.contains(&&*category) {
-            return Ok(f64::NAN);
-        } else if category.contains(char::REPLACEMENT_CHARACTER) {
-            return Err(CellError::NotUtf8);
-        } else if category.len() > MAX_NAME_LENGTH && self.named_count.is_none() {
-            return Err(CellError::LongCategory { max: MAX_NAME_LENGTH });
-        }
-        let index = self.entries.len();
-        self.entries.insert(category.into_owned(), (index, 1));
+    /// Returns the index of the category `cell`, or NaN if it is missing.
+    pub fn index_cell(&mut self, cell: &str) -> Result<f64, CellError> {
+        let index = match self.indexes_by_text.get(cell) {
+            Some(&index) => index,
+            None => self.insert_text(cell)?,
+        };
+        let Some(index) = index else { return Ok(f64::NAN) };
+        self.categories[index].cell_count += 1;
         Ok(index as f64)
     }
 
-    /// Returns the number of cells whose category the schema does not, or will not, name, and the most
-    /// frequent such category.
-    pub fn summarize_others(&self) -> Option<(usize, &str)> {
-        let entries = self.list_entries();
-        let others = entries.iter().skip(self.named_count.unwrap_or(MAX_CATEGORY_COUNT));
-        let (category, _) =
-            others.clone().min_by_key(|(_, (_, cell_count))| Reverse(cell_count))?;
-        Some((others.map(|(_, (_, cell_count))| cell_count).sum(), category))
-    }
-
-    /// Returns the categories in their final order, and the final index for each index so far.
-    pub fn list_categories(&self) -> (Vec<String>, Vec<usize>) {
-        let entries = self.list_entries();
-        let mut final_indexes = vec![0; entries.len()];
-        entries
-            .iter()
-            .enumerate()
-            .for_each(|(final_index, (_, (index, _)))| final_indexes[*index] = final_index);
-        (entries.into_iter().map(|(category, _)| category.clone()).collect(), final_indexes)
-    }
-
-    /// Without a schema, the most frequent categories come first: integers by value, then text.
-    fn list_entries(&self) -> Vec<(&String, &(usize, usize))> {
-        let mut entries = Vec::from_iter(&self.entries);
-        if self.named_count.is_some() {
-            entries.sort_unstable_by_key(|(_, (index, _))| index);
-            return entries;
+    fn insert_text(&mut self, cell: &str) -> Result<Option<usize>, CellError> {
+        let text = normalize_category(cell);
+        let named_index = self.schema.as_ref().and_then(|(matcher, _)| matcher.find_index(&text));
+        let index = match &self.schema {
+            _ if named_index.is_some() => named_index,
+            Some(_) if is_marker(&text) => None,
+            Some(_) => Some(self.insert_category(to_canonical(&text))),
+            None if MISSING_MARKERS.contains(&&*text) => None,
+            None if text.len() > MAX_NAME_LENGTH => {
+                return Err(CellError::LongCategory { max: MAX_NAME_LENGTH });
+            }
+            None => Some(self.insert_category(text.nfc().collect())),
+        };
+        if let Some(index) = index {
+            let spelling = self.categories[index].spelling.get_or_insert_with(|| cell.into());
+            if spelling != cell {
+                self.merged_spellings.get_or_insert_with(|| [spelling.clone(), cell.into()]);
+            }
         }
-        entries
-            .sort_unstable_by_key(|&(category, (_, cell_count))| (Reverse(cell_count), category));
-        let named_count = entries.len().min(MAX_CATEGORY_COUNT);
-        entries[..named_count]
-            .sort_by_key(|&(category, _)| (category.parse::<i128>().map_err(drop), category));
-        entries
+        self.indexes_by_text.insert(cell.into(), index);
+        Ok(index)
     }
+
+    fn insert_category(&mut self, name: String) -> usize {
+        *self.indexes_by_name.entry(name).or_insert_with_key(|name| {
+            self.categories.push(Category { name: name.clone(), cell_count: 0, spelling: None });
+            self.categories.len() - 1
+        })
+    }
+
+    pub fn into_categories(self) -> ColumnCategories {
+        let mut entries = Vec::from_iter(self.categories.into_iter().enumerate());
+        let mut final_indexes = vec![f64::NAN; entries.len()];
+        let count_cells = |entries: &[(usize, Category)]| {
+            entries.iter().map(|(_, category)| category.cell_count).sum::<usize>()
+        };
+        let cell_count = count_cells(&entries);
+        let named_count =
+            self.schema.map_or_else(|| choose_names(&mut entries), |(_, count)| count);
+        for (final_index, (index, _)) in entries.iter().enumerate() {
+            final_indexes[*index] = final_index as f64;
+        }
+        let others = &entries[named_count..];
+        let most_frequent = others.iter().min_by_key(|(_, category)| Reverse(category.cell_count));
+        ColumnCategories {
+            final_indexes,
+            missing_cell_count: cell_count - count_cells(&entries),
+            others: most_frequent.map(|(_, category)| (count_cells(others), category.name.clone())),
+            merged_spellings: self.merged_spellings,
+            names: entries.into_iter().map(|(_, category)| category.name).collect(),
+        }
+    }
+}
+
+/// Moves the most frequent categories to the front, integers by value and then text, and returns
+/// their number. Removes the markers that are not among them, or that are in a column of numbers.
+fn choose_names(entries: &mut Vec<(usize, Category)>) -> usize {
+    let is_ambiguous = |category: &Category| AMBIGUOUS_MARKERS.contains(&category.name.as_str());
+    let is_numeral = |category: &Category| format_numeral(&category.name).is_some();
+    let is_numeric = entries.iter().any(|(_, category)| is_numeral(category))
+        && entries.iter().all(|(_, category)| is_numeral(category) || is_ambiguous(category));
+    entries.retain(|(_, category)| !(is_numeric && is_ambiguous(category)));
+
+    // Spellings that occur side by side, such as 7 and 007, are distinct categories.
+    let mut spelling_counts = HashMap::<_, usize>::new();
+    for (_, category) in entries.iter() {
+        *spelling_counts.entry(to_canonical(&category.name)).or_default() += 1;
+    }
+    for (_, category) in entries.iter_mut() {
+        let canonical = to_canonical(&category.name);
+        if spelling_counts[&canonical] == 1 && (is_numeric || !is_numeral(category)) {
+            category.name = canonical;
+        }
+    }
+    entries
+        .sort_by_cached_key(|(_, category)| (Reverse(category.cell_count), category.name.clone()));
+    let named_count = entries.len().min(MAX_CATEGORY_COUNT);
+    entries[..named_count].sort_by_cached_key(|(_, category)| {
+        (category.name.parse::<i128>().map_err(drop), category.name.clone())
+    });
+    entries.extract_if(named_count.., |(_, category)| is_ambiguous(category)).for_each(drop);
+    for (_, category) in &mut entries[named_count..] {
+        category.name = to_canonical(&category.name);
+    }
+    named_count
 }

@@ -69,10 +69,14 @@ pub enum TableErrorKind {
     Cell { location: RowLocation, column: String, value: String, cause: CellError },
     #[error("no row has the label {label:?} that --positive-label names")]
     PositiveLabelNotFound { label: String },
-    #[error("the Parquet file is damaged or incomplete ({}); write or copy it again", cause.escape_debug())]
+    #[error(
+        "the Parquet file cannot be decoded ({}); it is damaged or incomplete, has encrypted columns, \
+         or departs from the format. Copy it again, or rewrite it with PyArrow", cause.escape_debug())]
     InvalidParquet { cause: String },
-    #[error("column {name:?} is compressed with {codec}; write the file with snappy, zstd or gzip")]
-    Compression { name: String, codec: &'static str },
+    #[error("the Parquet file is encrypted; write it without encryption")]
+    EncryptedParquet,
+    #[error("column {name:?} is compressed with LZO; write the file with snappy, zstd or gzip")]
+    LzoCompression { name: String },
     #[error(
         "column {name:?} has the type {type_name}; convert it to a number, or exclude it from the \
          benchmark with --ignore-column"
@@ -123,6 +127,8 @@ pub enum CellError {
     NotANumber,
     #[error("is not UTF-8; save the file in UTF-8")]
     NotUtf8,
+    #[error("is binary data; convert the column to text, or exclude it with --ignore-column")]
+    Binary,
     #[error(
         "exceeds the {max} bytes of a category; exclude a column of free text with --ignore-column"
     )]

@@ -69,6 +69,10 @@ pub struct TableSummary {
     pub other_category_cell_count: usize,
     /// The most frequent such category of each column that has one.
     pub other_categories: BTreeMap<String, String>,
+    /// Two texts that were read as one category, for each column that has such.
+    pub merged_categories: BTreeMap<String, [String; 2]>,
+    /// The schema's categories that other programs read as missing, by column.
+    pub marker_categories: BTreeMap<String, Vec<String>>,
 }
 
 /// Reads every column that is not the label or ignored as a feature.
@@ -120,7 +124,13 @@ fn read_table<T: Clone + Default + Send>(
         let rows = if path.is_dir() || file.fill_buf()?.starts_with(parquet::FILE_PREFIX) {
             parquet::read_rows(path, &selection, options, convert_feature)
         } else {
-            csv::read_rows(file, &selection, options, convert_feature)
+            let is_encrypted = file.fill_buf()?.starts_with(parquet::ENCRYPTED_FILE_PREFIX);
+            csv::read_rows(file, &selection, options, convert_feature).map_err(
+                |error| match error {
+                    TableErrorKind::NotText if is_encrypted => TableErrorKind::EncryptedParquet,
+                    other => other,
+                },
+            )
         };
         rows?.check_labels(options)
     };

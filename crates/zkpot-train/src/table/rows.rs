@@ -3,11 +3,12 @@
 use ndarray::Array2;
 use zkpot_model::FeatureSchema;
 
-use super::categories::CategoryIndex;
+use super::categories::{CategoryIndex, ColumnCategories};
 use super::cell::{is_missing, is_same_label, parse_binary_label};
 use super::columns::{ColumnSelection, Columns};
 use super::error::abbreviate_text;
 use super::{CellError, TableErrorKind, TableOptions, TableSummary};
+use crate::categories::is_marker;
 use crate::{Dataset, QuantizedDataset};
 
 /// With more features than this, the row limit shrinks so that the number of cells does not grow.
@@ -82,14 +83,9 @@ impl<T: Clone + Default> Rows<T> {
     }
 
     /// Returns the value of `cell` in the categorical feature at `index`.
-    pub fn index_category(
-        &mut self,
-        index: usize,
-        cell: &str,
-        missing_markers: &[&str],
-    ) -> Result<f64, CellError> {
+    pub fn index_category(&mut self, index: usize, cell: &str) -> Result<f64, CellError> {
         let categories = self.categories[index].as_mut().expect("the feature is categorical");
-        let value = categories.index_cell(cell, missing_markers)?;
+        let value = categories.index_cell(cell)?;
         self.summary.missing_cell_count += usize::from(value.is_nan());
         Ok(value)
     }
@@ -128,15 +124,32 @@ impl<T: Clone + Default> Rows<T> {
     }
 
     /// Also completes the summary.
-    fn take_features(&mut self) -> Array2<T> {
-        for (name, categories) in self.feature_names.iter().zip(&self.categories) {
-            if let Some((cell_count, category)) =
-                categories.as_ref().and_then(CategoryIndex::summarize_others)
-            {
-                self.summary.other_category_cell_count += cell_count;
-                self.summary.other_categories.insert(name.clone(), abbreviate_text(category, 60));
+    fn take_categories(&mut self) -> Vec<Option<ColumnCategories>> {
+        let indexes = std::mem::take(&mut self.categories).into_iter();
+        let columns =
+            Vec::from_iter(indexes.map(|index| index.map(CategoryIndex::into_categories)));
+        let summary = &mut self.summary;
+        for (name, column) in self.feature_names.iter().zip(&columns) {
+            let Some(column) = column else { continue };
+            summary.missing_cell_count += column.missing_cell_count;
+            if let Some((cell_count, category)) = &column.others {
+                summary.other_category_cell_count += cell_count;
+                summary.other_categories.insert(name.clone(), abbreviate_text(category, 60));
+            }
+            if let Some(texts) = &column.merged_spellings {
+                let texts = texts.each_ref().map(|text| abbreviate_text(text, 60));
+                summary.merged_categories.insert(name.clone(), texts);
+            }
+            let markers =
+                Vec::from_iter(column.names.iter().filter(|name| is_marker(name)).cloned());
+            if !markers.is_empty() {
+                summary.marker_categories.insert(name.clone(), markers);
             }
         }
+        columns
+    }
+
+    fn take_features(&mut self) -> Array2<T> {
         let dimensions = (self.labels.len(), self.feature_names.len());
         Array2::from_shape_vec(dimensions, std::mem::take(&mut self.features))
             .expect("every row is complete")
@@ -146,13 +159,14 @@ impl<T: Clone + Default> Rows<T> {
 impl Rows<f64> {
     pub fn into_dataset(mut self, options: &TableOptions) -> (Dataset, TableSummary) {
         let mut features = self.take_features();
-        let categories =
-            self.categories.iter().zip(features.columns_mut()).map(|(index, mut values)| {
-                let (categories, final_indexes) = index.as_ref()?.list_categories();
+        let categories = self.take_categories().into_iter().zip(features.columns_mut()).map(
+            |(column, mut values)| {
+                let ColumnCategories { names, final_indexes, .. } = column?;
                 let present_values = values.iter_mut().filter(|value| !value.is_nan());
-                present_values.for_each(|value| *value = final_indexes[*value as usize] as f64);
-                Some(categories)
-            });
+                present_values.for_each(|value| *value = final_indexes[*value as usize]);
+                Some(names)
+            },
+        );
         let categories = categories.collect();
         let Self { feature_names, label_name, labels, summary, .. } = self;
         let fills_missing_values = options.fills_missing_values;
@@ -175,6 +189,7 @@ impl Rows<i16> {
         mut self,
         schema: &FeatureSchema,
     ) -> (QuantizedDataset, TableSummary) {
+        self.take_categories();
         let features = self.take_features();
         (QuantizedDataset { schema: schema.clone(), features, labels: self.labels }, self.summary)
     }

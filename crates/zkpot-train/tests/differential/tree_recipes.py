@@ -411,7 +411,7 @@ VARIANT_RECIPES: dict[str, Recipe] = {
 # Each with a part of the error that it must give.
 REFUSED_RECIPES: dict[str, tuple[Recipe, str]] = {
     "linear_leaves": (partial(_lightgbm, linear_tree=True), "linear_tree=False"),
-    "regression": (partial(_xgboost, objective="reg:squarederror"), '"reg:squarederror" is not'),
+    "regression": (partial(_xgboost, objective="reg:squarederror"), "has a regression objective"),
     "three_classes": (partial(_lightgbm, objective="multiclass", num_class=3), "has 3 classes"),
     "target_statistics": (partial(export_catboost, one_hot_max_size=2), "one_hot_max_size=255"),
     "bagging": (

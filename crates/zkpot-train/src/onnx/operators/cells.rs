@@ -1,11 +1,7 @@
 //! Operators on single cells: encoders of categories, tests for missing values, and logarithms.
 
-use std::collections::HashSet;
-
-use zkpot_model::normalize_category;
-
 use super::layout::gather_elements;
-use crate::forest::{MISSING_SPELLINGS, is_missing_spelling};
+use crate::categories::MissingSupport;
 use crate::onnx::data_type::DataType;
 use crate::onnx::element::Element;
 use crate::onnx::error::{NodeError, unsupported};
@@ -25,35 +21,9 @@ pub(super) fn encode_one_hot(node: &mut Node) -> Result<Tensor, NodeError> {
     let mut elements = Vec::new();
     for element in &input.elements {
         let variables = &mut node.interpreter.variables;
-        let flags = match_categories(variables, element, &keys)?;
-        check_shared_category(variables, &flags)?;
-        elements.extend(flags);
+        elements.extend(match_categories(variables, element, &keys)?);
     }
     Tensor::from_elements(shape, elements, DataType::Float32)
-}
-
-/// Refuses an encoder whose `flags` test only categories that the benchmark spells otherwise.
-fn check_shared_category(variables: &Variables, flags: &[Element]) -> Result<(), NodeError> {
-    let mut first_mismatch = None;
-    for (column_index, functions) in
-        flags.iter().filter_map(|flag| variables.list_flags(flag.as_affine_form()?))
-    {
-        let column = variables.get_column(column_index);
-        let categories = column.get_categories().unwrap_or_default();
-        for function in functions {
-            let CellFunction::IsCategory(actual) = function else { continue };
-            let Some(expected) = categories.first().filter(|_| !categories.contains(&actual))
-            else {
-                return Ok(());
-            };
-            first_mismatch.get_or_insert_with(|| NodeError::Categories {
-                name: column.name.clone(),
-                expected: expected.clone(),
-                actual,
-            });
-        }
-    }
-    first_mismatch.map_or(Ok(()), Err)
 }
 
 /// Evaluates `LabelEncoder`, as which ordinal and target encoders and imputers of text are exported.
@@ -158,30 +128,38 @@ fn match_categories(
     if column.get_categories().is_none() {
         return Err(NodeError::NumericColumn { name: column.name.clone() });
     }
-    let to_category = |key: &Element| Ok(normalize_category(&key.to_label()?).into_owned());
-    let keys: Vec<String> = keys.iter().map(to_category).collect::<Result<_, NodeError>>()?;
+    let keys: Vec<String> = keys.iter().map(Element::to_label).collect::<Result<_, _>>()?;
+    let binder = &mut variables.binder;
+    // A single key is what an imputer replaces.
+    let is_encoder = keys.len() > 1;
+    if is_encoder {
+        binder.check_overlap(column_index, &keys)?;
+    }
+    binder.bind_categories(column_index, &keys, MissingSupport::Placeholder)?;
+    let missing_key = binder.get_missing_text(column_index).map(String::from);
+    let aliases = if is_encoder { binder.list_missing_aliases(column_index) } else { Vec::new() };
     let imputed_number = variables.columns[column_index].imputed_value;
     let replacement = (variables.replacements.get(&column_index).cloned())
         .or(imputed_number.map(|value| (CellFunction::IsMissing, (value + 0.0).to_string())))
         .filter(|_| !form.may_be_missing);
-    let missing_key = MISSING_SPELLINGS.iter().find_map(|spelling| {
-        keys.iter()
-            .find(|key| key.eq_ignore_ascii_case(spelling) && is_missing_spelling(column, key))
-    });
 
-    let mut matched_keys = HashSet::new();
     let mut flags = Vec::new();
     for key in &keys {
-        let mut functions = vec![CellFunction::IsCategory(key.clone())];
-        functions.extend((Some(key) == missing_key).then_some(CellFunction::IsMissing));
+        let name = variables.binder.resolve_text(column_index, key);
+        let mut functions = vec![CellFunction::IsCategory(name.clone())];
+        functions.extend((Some(key) == missing_key.as_ref()).then_some(CellFunction::IsMissing));
+        // No cell has the text of a missing one, unless the schema names it.
+        if functions.len() > 1 && !variables.binder.can_occur(column_index, key) {
+            functions.remove(0);
+        }
         if let Some((replaced_cells, category)) = &replacement {
             functions.retain(|function| function != replaced_cells);
-            functions.extend((category == key).then(|| replaced_cells.clone()));
+            let is_replacement = variables.binder.resolve_text(column_index, category) == name;
+            functions.extend(is_replacement.then(|| replaced_cells.clone()));
         }
-        // The empty category is the missing cell, and of keys with one normal form the first matches.
-        let is_first = matched_keys.insert(key);
-        functions
-            .retain(|function| is_first && *function != CellFunction::IsCategory(String::new()));
+        if functions.contains(&CellFunction::IsMissing) {
+            functions.extend(aliases.iter().map(|&name| CellFunction::IsCategory(name.clone())));
+        }
         flags.push(functions.into_iter().try_fold(Element::Number(0.0), |sum, function| {
             sum.add_element(&variables.derive_form(form, function)?.into())
         })?);
@@ -259,7 +237,7 @@ pub(super) fn replace_cells(
         Element::Text(category)
             if flags.len() == 1 || cells == CellFunction::IsMissing && flags.len() == 2 =>
         {
-            let entry = (cells, normalize_category(category).into_owned());
+            let entry = (cells, category.to_string());
             let is_consistent =
                 *variables.replacements.entry(column_index).or_insert(entry.clone()) == entry;
             is_consistent

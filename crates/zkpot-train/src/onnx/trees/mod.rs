@@ -31,7 +31,7 @@ type Ensemble = Vec<Tree<SourceSplit, [f64; TARGET_COUNT]>>;
 
 /// The trees that the interpreter has met.
 pub(super) struct ForestState<'a> {
-    builder: ForestBuilder<'a>,
+    pub builder: ForestBuilder<'a>,
     /// Variable `TARGET_COUNT * index + target` is a sum of the ensemble at `index`.
     ensembles: Vec<Ensemble>,
     ensemble_node_count: usize,
@@ -41,10 +41,14 @@ pub(super) struct ForestState<'a> {
 
 impl<'a> ForestState<'a> {
     /// Returns `None` if `graph` has no tree ensemble.
-    pub fn new(graph: &GraphProto, schema: &'a FeatureSchema) -> Option<Self> {
+    pub fn new(
+        graph: &GraphProto,
+        schema: &'a FeatureSchema,
+        options: &ImportOptions,
+    ) -> Option<Self> {
         let ensemble_node_count = graph.nodes.iter().filter(|node| is_ensemble(node)).count();
         (ensemble_node_count > 0).then(|| Self {
-            builder: ForestBuilder::new(schema),
+            builder: ForestBuilder::new(schema, &options.missing_categories),
             ensembles: Vec::new(),
             ensemble_node_count,
             hidden_layers: Rc::default(),
@@ -64,13 +68,20 @@ fn get_state<'a, 'b>(node: &'b mut Node<'a, '_>) -> &'b mut ForestState<'a> {
     node.interpreter.forest.as_mut().expect("the graph has a tree ensemble")
 }
 
-/// Returns the element that an input of `data_type` makes of a column.
-pub(super) fn read_column(column_index: usize, data_type: DataType) -> Element {
-    let operations = match data_type.to_input_type() {
-        Some(input_type) => vec![Operation::ReadNumber, Operation::Convert(input_type)],
-        None => vec![Operation::ReadCategory],
+/// Returns the element that an input of `data_type` makes of a column. With `categories`, a numeric
+/// input takes their codes.
+pub(super) fn read_column(
+    state: &mut ForestState,
+    column_index: usize,
+    data_type: DataType,
+    categories: Option<&Vec<String>>,
+) -> Result<Element, NodeError> {
+    let operations = match (data_type.to_input_type(), categories) {
+        (Some(_), Some(categories)) => state.builder.encode_categories(column_index, categories)?,
+        (Some(input_type), None) => vec![Operation::ReadNumber, Operation::Convert(input_type)],
+        (None, _) => vec![Operation::ReadCategory],
     };
-    Element::Feature(Rc::new(ForestInput::new(column_index, operations)))
+    Ok(Element::Feature(Rc::new(ForestInput::new(column_index, operations))))
 }
 
 /// Returns the outputs of a tree ensemble or of its preprocessing, and `None` for any other node.

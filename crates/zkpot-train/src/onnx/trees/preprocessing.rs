@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use super::get_state;
+use crate::categories::MissingSupport;
 use crate::forest::input::{ForestInput, Operation};
 use crate::onnx::constant::decode_constant;
 use crate::onnx::data_type::DataType;
@@ -220,20 +221,27 @@ fn encode_one_hot(node: &mut Node, mut input: Tensor) -> Result<Tensor, NodeErro
             data_type,
         )?;
     }
-    check_texts(node, &input, &categories)?;
+    bind_texts(node, &input, &categories)?;
     let categories = Tensor::from_elements(vec![categories.len()], categories, data_type)?;
     let input = input.reshape_to([input.get_shape(), &[1]].concat())?;
     apply_operation(node, Operation::Equal, [&input, &categories], DataType::Float32)
 }
 
-/// Refuses an encoder of texts that never occur. A single text is what an imputer replaces.
-fn check_texts(node: &mut Node, input: &Tensor, keys: &[Element]) -> Result<(), NodeError> {
-    if input.data_type == DataType::String && keys.len() > 1 {
+/// Binds an encoder's texts to the schema's categories. A single text is what an imputer replaces.
+fn bind_texts(node: &mut Node, input: &Tensor, keys: &[Element]) -> Result<(), NodeError> {
+    if input.data_type == DataType::String {
         let texts: Vec<String> = keys.iter().map(Element::to_label).collect::<Result<_, _>>()?;
         let builder = &mut get_state(node).builder;
         for feature in input.elements.iter().filter_map(Element::as_feature) {
             builder.add_size(texts.len())?;
-            builder.check_categories(feature.column_index, &texts)?;
+            if texts.len() > 1 {
+                builder.binder.check_overlap(feature.column_index, &texts)?;
+            }
+            builder.binder.bind_categories(
+                feature.column_index,
+                &texts,
+                MissingSupport::Placeholder,
+            )?;
         }
     }
     Ok(())
@@ -257,7 +265,7 @@ fn encode_labels(node: &mut Node) -> Result<Tensor, NodeError> {
     if keys.len() != values.len() {
         return Err(NodeError::Malformed { item: "list of keys and values" });
     }
-    check_texts(node, &input, &keys)?;
+    bind_texts(node, &input, &keys)?;
     Tensor::zip_tensors([&input], data_type, |[element]| {
         get_state(node).builder.add_size(keys.len())?;
         let Some(feature) = element.as_feature() else {

@@ -17,9 +17,6 @@ use crate::table::{CellError, DecimalMark, TableErrorKind, parse_binary_label};
 const BATCH_LENGTH: usize = 1 << 20;
 /// The fewest cells for which a parallel task pays.
 const MIN_TASK_CELL_COUNT: usize = 1 << 12;
-/// What pandas reads as a missing category. Letter case matters, because `none` is a usual category.
-const MISSING_MARKERS: [&str; 10] =
-    ["NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", "<NA>"];
 
 #[derive(Default)]
 struct Record {
@@ -171,9 +168,10 @@ impl RowParser<'_> {
         for (record, missing_cell_count) in batch.iter().zip(results) {
             rows.count_missing_numbers(missing_cell_count?, options);
             for &(index, column) in &categorical_features {
-                let value =
-                    (rows.index_category(index, &record.get_cell(column), &MISSING_MARKERS))
-                        .map_err(|cause| self.describe_cell(record, column, cause))?;
+                let value = str::from_utf8(record.cells.get(column).unwrap_or_default())
+                    .map_err(|_| CellError::NotUtf8)
+                    .and_then(|cell| rows.index_category(index, trim_cell(cell)))
+                    .map_err(|cause| self.describe_cell(record, column, cause))?;
                 rows.get_new_features()[index] = convert_feature(index, value);
             }
             rows.append_label(&record.get_cell(self.columns.label), options)

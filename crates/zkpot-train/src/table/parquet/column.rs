@@ -2,33 +2,54 @@
 
 use std::borrow::Cow;
 
+use num_bigint::BigInt;
 use parquet::basic::{Compression, ConvertedType, LogicalType};
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 use parquet::file::reader::RowGroupReader;
 use parquet::schema::types::ColumnDescriptor;
+use zkpot_model::{ColumnEncoding, FeatureColumn};
 
+use super::pages::NonEmptyPages;
+use crate::categories::format_numeral;
 use crate::table::cell::{check_feature, parse_feature, trim_cell};
 use crate::table::{CellError, DecimalMark, TableErrorKind};
+
+/// The bytes of a decimal with over 300 digits, which no writer supports.
+const MAX_DECIMAL_LENGTH: usize = 128;
 
 /// A value of any supported type. Null is NaN.
 pub(super) enum Cell {
     Number(f64),
+    Float32(f32),
+    /// A numeral, which is exact as a category.
+    Decimal(String),
     /// An integer is exact as a category.
     Integer(i128),
     Boolean(bool),
     Text(String),
+    /// Bytes that are not UTF-8.
+    Binary,
 }
 
 impl Cell {
-    /// Text is parsed as a CSV cell is.
-    pub fn to_feature(&self, decimal_mark: Option<DecimalMark>) -> Result<f64, CellError> {
+    /// Returns the value that the cell has in a CSV file. `column` is the schema's, if there is one.
+    pub fn to_feature(
+        &self,
+        decimal_mark: Option<DecimalMark>,
+        column: Option<&FeatureColumn>,
+    ) -> Result<f64, CellError> {
         match self {
             Self::Number(value) => check_feature(*value),
+            Self::Float32(value) => {
+                check_feature((*value).into()).map(|_| widen_float(*value, column))
+            }
+            Self::Decimal(numeral) => parse_feature(numeral, Some(DecimalMark::Point)),
             Self::Integer(value) => Ok(*value as f64),
             Self::Boolean(value) => Ok(f64::from(*value)),
             Self::Text(text) => parse_feature(text, decimal_mark),
+            Self::Binary => Err(CellError::Binary),
         }
     }
 
@@ -38,7 +59,10 @@ impl Cell {
             Self::Number(value) => value.to_string().into(),
             Self::Integer(value) => value.to_string().into(),
             Self::Boolean(value) => u8::from(*value).to_string().into(),
+            Self::Float32(value) => value.to_string().into(),
+            Self::Decimal(numeral) => format_numeral(numeral).map_or(numeral.into(), Cow::Owned),
             Self::Text(text) => text.into(),
+            Self::Binary => char::REPLACEMENT_CHARACTER.to_string().into(),
         }
     }
 
@@ -46,10 +70,33 @@ impl Cell {
     pub fn to_category(&self) -> Cow<'_, str> {
         match self {
             Self::Number(value) if value.is_nan() => "".into(),
+            Self::Float32(value) if value.is_nan() => "".into(),
             Self::Boolean(value) => value.to_string().into(),
             _ => self.to_text(),
         }
     }
+}
+
+/// Returns the shortest decimal that rounds to `value`, as CSV has it. A schema may instead have a code
+/// for the exact `value`, which must then keep it.
+fn widen_float(value: f32, column: Option<&FeatureColumn>) -> f64 {
+    let exact = f64::from(value);
+    match column.map(|column| &column.encoding) {
+        Some(ColumnEncoding::Numeric { knots, .. }) if knots.has_value(exact) => exact,
+        _ => {
+            let decimal = fast_float2::parse(zmij::Buffer::new().format_finite(value));
+            decimal.expect("a finite float prints as a number")
+        }
+    }
+}
+
+/// Returns the numeral of `unscaled` divided by 10 to the power of `scale`.
+fn format_decimal(unscaled: &impl ToString, scale: usize) -> Cell {
+    let text = unscaled.to_string();
+    let (sign, digits) = text.split_at(text.starts_with('-').into());
+    let digits = format!("{digits:0>width$}", width = scale + 1);
+    let (integer, fraction) = digits.split_at(digits.len() - scale);
+    Cell::Decimal(format!("{sign}{integer}.{fraction}"))
 }
 
 /// How the physical values of a column are to be read.
@@ -57,7 +104,7 @@ impl Cell {
 enum Annotation {
     None,
     Unsigned,
-    Decimal { divisor: f64 },
+    Decimal { scale: u8 },
     Float16,
 }
 
@@ -71,9 +118,10 @@ impl Annotation {
             _ if descriptor.physical_type() == parquet::basic::Type::INT96 => {
                 Err("TIMESTAMP".into())
             }
-            (_, Converted::DECIMAL) => {
-                Ok(Self::Decimal { divisor: 10f64.powi(descriptor.type_scale()) })
-            }
+            (_, Converted::DECIMAL) => match descriptor.type_scale().try_into() {
+                Ok(scale) => Ok(Self::Decimal { scale }),
+                Err(_) => Err(format!("DECIMAL with scale {}", descriptor.type_scale())),
+            },
             (
                 _,
                 Converted::UINT_8 | Converted::UINT_16 | Converted::UINT_32 | Converted::UINT_64,
@@ -81,6 +129,7 @@ impl Annotation {
             (_, Converted::INT_8 | Converted::INT_16 | Converted::INT_32 | Converted::INT_64)
             | (_, Converted::UTF8 | Converted::ENUM)
             | (None | Some(LogicalType::Unknown), Converted::NONE) => Ok(Self::None),
+            (Some(LogicalType::_Unknown { .. }), _) => Err("of a later Parquet version".into()),
             (Some(logical_type), Converted::NONE) => Err(format!("{logical_type:?}")),
             (_, converted_type) => Err(converted_type.to_string()),
         }
@@ -90,7 +139,7 @@ impl Annotation {
     fn convert_integer(self, signed: i64, unsigned: u64) -> Cell {
         match self {
             Self::Unsigned => Cell::Integer(unsigned.into()),
-            Self::Decimal { divisor } => Cell::Number(signed as f64 / divisor),
+            Self::Decimal { scale } => format_decimal(&signed, scale.into()),
             Self::None | Self::Float16 => Cell::Integer(signed.into()),
         }
     }
@@ -100,12 +149,12 @@ impl Annotation {
             (Self::Float16, &[low, high]) => {
                 Cell::Number(half::f16::from_le_bytes([low, high]).into())
             }
-            // A big-endian integer in two's complement.
-            (Self::Decimal { divisor }, [first, others @ ..]) => {
-                let append_byte = |value: f64, &byte: &u8| 256.0 * value + f64::from(byte);
-                Cell::Number(others.iter().fold(first.cast_signed().into(), append_byte) / divisor)
+            (Self::Decimal { scale }, _) if bytes.len() <= MAX_DECIMAL_LENGTH => {
+                format_decimal(&BigInt::from_signed_bytes_be(bytes), scale.into())
             }
-            _ => Cell::Text(trim_cell(&String::from_utf8_lossy(bytes)).to_owned()),
+            (Self::Decimal { .. }, _) => Cell::Number(f64::INFINITY),
+            _ => str::from_utf8(bytes)
+                .map_or(Cell::Binary, |text| Cell::Text(trim_cell(text).into())),
         }
     }
 }
@@ -128,13 +177,14 @@ impl CellReader {
             .ok_or_else(|| describe_type("LIST, MAP or STRUCT".into()))?;
         let annotation =
             Annotation::from_descriptor(&schema.column(leaf_index)).map_err(describe_type)?;
-        let codec = match group.metadata().column(leaf_index).compression() {
-            Compression::BROTLI(_) => "brotli",
-            Compression::LZ4 | Compression::LZ4_RAW => "lz4",
-            Compression::LZO => "lzo",
-            _ => return Ok(Self { reader: group.get_column_reader(leaf_index)?, annotation }),
-        };
-        Err(TableErrorKind::Compression { name: field.name().into(), codec })
+        if group.metadata().column(leaf_index).compression() == Compression::LZO {
+            return Err(TableErrorKind::LzoCompression { name: field.name().into() });
+        }
+        let pages = NonEmptyPages(group.get_column_page_reader(leaf_index)?);
+        Ok(Self {
+            reader: get_column_reader(schema.column(leaf_index), Box::new(pages)),
+            annotation,
+        })
     }
 
     /// Returns exactly `row_count` cells.
@@ -142,9 +192,7 @@ impl CellReader {
         let annotation = self.annotation;
         match &mut self.reader {
             ColumnReader::BoolColumnReader(reader) => read_cells(reader, row_count, Cell::Boolean),
-            ColumnReader::FloatColumnReader(reader) => {
-                read_cells(reader, row_count, |value| Cell::Number(value.into()))
-            }
+            ColumnReader::FloatColumnReader(reader) => read_cells(reader, row_count, Cell::Float32),
             ColumnReader::DoubleColumnReader(reader) => read_cells(reader, row_count, Cell::Number),
             ColumnReader::Int32ColumnReader(reader) => read_cells(reader, row_count, |value| {
                 annotation.convert_integer(value.into(), value.cast_unsigned().into())

@@ -1,13 +1,18 @@
 //! Reads a Parquet file, or the directory of part files that Spark writes.
 
 mod column;
+mod footer;
+mod pages;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
+use parquet::file::metadata::ParquetStatisticsPolicy;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+use parquet::file::serialized_reader::ReadOptionsBuilder;
+use zkpot_model::FeatureSchema;
 
 use self::column::{Cell, CellReader};
 use super::columns::{ColumnSelection, Columns};
@@ -17,6 +22,7 @@ use super::{CellError, TableErrorKind, TableOptions};
 
 /// The magic number and the first byte of a Thrift struct, which no CSV header has.
 pub(super) const FILE_PREFIX: &[u8] = b"PAR1\x15";
+pub(super) const ENCRYPTED_FILE_PREFIX: &[u8] = b"PARE";
 /// The number of rows that are transposed at a time, few enough to stay in the processor's cache.
 const BATCH_ROW_COUNT: usize = 1024;
 
@@ -40,6 +46,7 @@ pub(super) fn read_rows<T: Clone + Default>(
         let mut converter = RowConverter {
             header,
             columns,
+            schema: selection.schema,
             options,
             admits_missing_values: selection.admits_missing_values(),
             convert_feature: &convert_feature,
@@ -92,13 +99,22 @@ fn open_file(path: &Path) -> Result<SerializedFileReader<File>, TableErrorKind> 
     } else if !BufReader::new(&file).fill_buf()?.starts_with(FILE_PREFIX) {
         return Err(TableErrorKind::NotParquet);
     }
-    Ok(SerializedFileReader::new(file)?)
+    // No statistic is needed, so none that a writer has encoded in its own way may stop the reader.
+    let mut options = ReadOptionsBuilder::new()
+        .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+        .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll)
+        .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
+    if let Some(schema) = footer::read_applicable_schema(&file) {
+        options = options.with_parquet_schema(schema);
+    }
+    Ok(SerializedFileReader::new_with_options(file, options.build())?)
 }
 
 /// Appends the rows of one file to `rows`.
 struct RowConverter<'a, T, F> {
     header: Vec<String>,
     columns: Columns,
+    schema: Option<&'a FeatureSchema>,
     options: &'a TableOptions,
     admits_missing_values: bool,
     convert_feature: F,
@@ -141,10 +157,12 @@ impl<T: Clone + Default, F: Fn(usize, f64) -> T> RowConverter<'_, T, F> {
         self.rows.append_features(batch_row_count, self.options)?;
         for (index, reader) in feature_readers.iter_mut().enumerate() {
             let is_categorical = self.columns.categorical_flags[index];
+            let column = self.schema.map(|schema| &schema.get_columns()[index]);
             for (row_index, cell) in reader.read_cells(batch_row_count)?.iter().enumerate() {
                 let value = match is_categorical {
-                    true => self.rows.index_category(index, &cell.to_category(), &[]),
-                    false => cell.to_feature(self.options.decimal_mark),
+                    true if matches!(cell, Cell::Binary) => Err(CellError::Binary),
+                    true => self.rows.index_category(index, &cell.to_category()),
+                    false => cell.to_feature(self.options.decimal_mark, column),
                 };
                 let value = match value {
                     Err(CellError::Missing) if self.admits_missing_values => {

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use zkpot_bank::creation::{ModelInputs, ModelReport, Origin, ScoringRows, WeightBits};
+use zkpot_bank::creation::{ModelInputs, ModelReport, NewModel, ScoringRows, WeightBits};
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
-use zkpot_train::{SourceModel, Threshold};
+use zkpot_train::Threshold;
 
 use super::metric::MetricArguments;
 use crate::arguments::{EncryptArgument, TableArguments};
@@ -58,13 +58,8 @@ impl CreateArguments {
         self.label_column.as_deref().unwrap_or(schema.get_label_name())
     }
 
-    pub fn save_model(
-        &self,
-        model: impl Into<SourceModel>,
-        origin: Origin,
-        inputs: ModelInputs,
-    ) -> anyhow::Result<ModelReport> {
-        let (model_file, report) = inputs.create_model(model, origin)?;
+    pub fn save_model(&self, model: NewModel, inputs: ModelInputs) -> anyhow::Result<ModelReport> {
+        let (model_file, report) = inputs.create_model(model)?;
         self.encryption.write_file(&model_file, &self.output)?;
         Ok(ModelReport { output: Some(self.output.display().to_string()), ..report })
     }

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand, value_parser};
-use zkpot_bank::creation::{ModelReport, Origin, ScoringRows, TableReport};
+use zkpot_bank::creation::{ModelReport, NewModel, ScoringRows, TableReport};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_model::{Architecture, InputOptions};
@@ -18,7 +18,7 @@ use zkpot_output::Output;
 use zkpot_train::table::read_quantized_dataset;
 use zkpot_train::{
     ClassWeight, ForestSize, ImportOptions, SourceModel, SourceNetwork, TrainingOptions,
-    import_model_file, parse_hidden_widths, train_forest, train_model,
+    import_model_file, parse_category_lists, parse_hidden_widths, train_forest, train_model,
 };
 
 use self::create::CreateArguments;
@@ -113,7 +113,10 @@ impl TrainArguments {
                 .into(),
         };
         let training_data = Some(TableReport::from_training_rows(&rows, summary));
-        Ok(ModelReport { training_data, ..self.create.save_model(model, Origin::Trained, inputs)? })
+        Ok(ModelReport {
+            training_data,
+            ..self.create.save_model(NewModel::Trained(model), inputs)?
+        })
     }
 }
 
@@ -126,6 +129,21 @@ pub struct ImportArguments {
     /// else all, in the benchmark's order].
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     input_columns: Vec<String>,
+    /// A JSON object for a model whose file lacks its categories: for each column, their list in the
+    /// order of their codes, or null if the model takes the column's own integers.
+    #[arg(long, value_name = "FILE")]
+    categories: Option<PathBuf>,
+    /// The category that stood for a missing cell of a column in training. Without `=TEXT`, none
+    /// did. Repeat it for several columns.
+    #[arg(long, value_name = "COLUMN[=TEXT]")]
+    missing_category: Vec<String>,
+    /// The number that trees read as missing: XGBoost's `missing` parameter, 0 after training on a
+    /// sparse matrix, or nan for none.
+    #[arg(long, value_name = "NUMBER", allow_hyphen_values = true)]
+    missing_value: Option<f64>,
+    /// The number of an XGBoost model's boosting iterations that predict.
+    #[arg(long, value_name = "COUNT")]
+    iterations: Option<usize>,
     #[command(flatten)]
     create: CreateArguments,
 }
@@ -133,15 +151,28 @@ pub struct ImportArguments {
 impl ImportArguments {
     fn import_model(self) -> anyhow::Result<ModelReport> {
         let inputs = self.create.read_inputs()?;
+        let categories = self.categories.as_ref().map(|path| {
+            let read_lists = || anyhow::Ok(parse_category_lists(&std::fs::read(path)?)?);
+            read_lists().with_context(|| format!("--categories {}", path.display()))
+        });
+        let missing_categories =
+            self.missing_category.iter().map(|text| match text.split_once('=') {
+                Some((name, category)) => (name.into(), Some(category.into())),
+                None => (text.clone(), None),
+            });
         let options = ImportOptions {
             input_columns: self.input_columns,
             positive_label: self.create.table_arguments.positive_label.clone(),
             classes: None,
             threshold: self.create.threshold,
+            categories: categories.transpose()?.unwrap_or_default(),
+            missing_categories: missing_categories.collect(),
+            missing_value: self.missing_value,
+            iteration_count: self.iterations,
         };
         let model = import_model_file(&self.model, inputs.get_schema(), &options)
             .with_context(|| self.model.display().to_string())?;
-        self.create.save_model(model, Origin::Imported, inputs)
+        self.create.save_model(NewModel::Imported(model), inputs)
     }
 }
 

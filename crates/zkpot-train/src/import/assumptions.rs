@@ -1,0 +1,146 @@
+//! Tests what a model's file has left open against labelled rows.
+
+use rayon::prelude::*;
+use zkpot_model::{Benchmark, ConfusionMatrix};
+
+use super::ImportedModel;
+use crate::forest::{Cell, SourceTest};
+use crate::original_values::OriginalRows;
+use crate::{OriginalValues, SourceForest, SourceModel};
+
+/// The number of rows from which the values of a column are taken.
+const MAX_SAMPLE_ROW_COUNT: usize = 1 << 16;
+/// A model is inverted if its false positive rate exceeds its recall by this much, plus the noise.
+const MIN_INVERSION_MARGIN: f64 = 0.1;
+
+/// A model whose predictions depend on something that its file lacks.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum UnstatedFact {
+    #[error(
+        "the model's file does not say whether the value {value} stood for a missing value in \
+         training, as with XGBoost's `missing` parameter or the zeros of a sparse matrix, and that \
+         changes {changed_row_count} predictions; pass --missing-value={value} if it did. Otherwise pass \
+         the number that did, 0 for a sparse matrix, or nan if none did"
+    )]
+    MissingValue { value: f64, changed_row_count: usize },
+    #[error(
+        "the ONNX file does not say whether its trees test the values of column {name:?} or the \
+         codes of its categories; pass a JSON file with --categories, such as {{{name:?}: [10, 20]}} \
+         for list(column.cat.categories), or {{{name:?}: null}} if the column had plain integers"
+    )]
+    CategoryCodes { name: String },
+    #[error(
+        "every split on column {name:?} has the threshold 0, which skl2onnx writes when it loses a \
+         categorical split of histogram boosting; train with a OneHotEncoder step or, if no feature \
+         is categorical, pass a JSON file with --categories that has {{{name:?}: null}}"
+    )]
+    LostCategories { name: String },
+    #[error(
+        "the model's file does not name its classes, and it predicts its second class for \
+         {false_positive_rate:.2} of the negative rows but {recall:.2} of the positive ones; pass \
+         --positive-label 0 if its first class is positive, and --positive-label 1 otherwise"
+    )]
+    ClassOrder { recall: f64, false_positive_rate: f64 },
+}
+
+impl ImportedModel {
+    /// Refuses a forest if `benchmark` does not support what the importer has assumed.
+    pub fn check_assumptions(
+        &self,
+        benchmark: &Benchmark,
+        values: Option<&OriginalValues>,
+    ) -> Result<(), UnstatedFact> {
+        let SourceModel::Forest(forest) = &self.source else { return Ok(()) };
+        let columns = sample_columns(benchmark, values);
+        for &index in &self.unstated_column_indexes {
+            let name = &benchmark.get_schema().get_columns()[index].name;
+            check_plain_numbers(forest, index, &columns[index], name.clone())?;
+        }
+        let predictions = forest.predict_labels(benchmark, values);
+        if self.is_class_order_assumed {
+            check_class_order(&count_outcomes(benchmark, &predictions))?;
+        }
+        self.missing_value_record.check_forest(forest, benchmark, values, &columns, &predictions)
+    }
+}
+
+pub(super) fn count_outcomes(benchmark: &Benchmark, predictions: &[bool]) -> ConfusionMatrix {
+    let labels = benchmark.get_labels().iter().copied();
+    ConfusionMatrix::count_outcomes(labels.zip(predictions.iter().copied()))
+}
+
+/// The cells of a column in a sample of the rows.
+pub(super) struct ColumnSample {
+    /// In ascending order.
+    pub numbers: Vec<f64>,
+    pub has_missing_cells: bool,
+}
+
+fn sample_columns(benchmark: &Benchmark, values: Option<&OriginalValues>) -> Vec<ColumnSample> {
+    let row_count = benchmark.get_row_count();
+    let row_indexes =
+        Vec::from_iter((0..row_count).step_by(row_count.div_ceil(MAX_SAMPLE_ROW_COUNT)));
+    let rows = OriginalRows::new(benchmark, values, None);
+    let cells = rows.select_rows(&row_indexes);
+    let columns = (0..cells.ncols()).into_par_iter().map(|index| {
+        let to_number = |&value: &f64| Cell::new(value, rows.get_categories(index)).to_number();
+        let mut numbers = Vec::from_iter(cells.column(index).iter().filter_map(to_number));
+        let has_missing_cells = numbers.extract_if(.., |number| number.is_nan()).count() > 0;
+        numbers.sort_unstable_by(f64::total_cmp);
+        ColumnSample { numbers, has_missing_cells }
+    });
+    columns.collect()
+}
+
+/// Refuses splits that a library would not have learned from the column's own numbers.
+fn check_plain_numbers(
+    forest: &SourceForest,
+    column_index: usize,
+    column: &ColumnSample,
+    name: String,
+) -> Result<(), UnstatedFact> {
+    let mut values = column.numbers.clone();
+    values.dedup();
+    let (mut thresholds, mut members) = (Vec::new(), Vec::new());
+    for split in forest.iter_number_splits(column_index) {
+        match &split.test {
+            SourceTest::AtMost(threshold) => thresholds.push(*threshold),
+            SourceTest::InSet(set) => members.extend_from_slice(set),
+        }
+    }
+    // A categorical feature has no thresholds.
+    if !members.is_empty() && !thresholds.is_empty() {
+        return Ok(());
+    }
+    // Codes count from 0, so they equal the values only if those do too.
+    let is_code = |member: &f64| (0.0..values.len() as f64).contains(member);
+    let is_absent =
+        |member: &f64| values.get(values.partition_point(|value| value < member)) != Some(member);
+    if members.iter().any(|member| is_code(member) && is_absent(member))
+        || !members.is_empty() && members.iter().all(is_code) && values[0] != 0.0
+    {
+        return Err(UnstatedFact::CategoryCodes { name });
+    }
+    // A learned threshold is the midpoint of two adjacent values.
+    if !thresholds.is_empty()
+        && thresholds.iter().all(|&threshold| threshold == 0.0)
+        && !values.windows(2).any(|pair| pair[0] == -pair[1])
+    {
+        return Err(UnstatedFact::LostCategories { name });
+    }
+    Ok(())
+}
+
+fn check_class_order(counts: &ConfusionMatrix) -> Result<(), UnstatedFact> {
+    let [positive_count, negative_count] =
+        [counts.get_positive_count(), counts.get_negative_count()].map(|count| count as f64);
+    let recall = f64::from(counts.true_positives) / positive_count;
+    let false_positive_rate = f64::from(counts.false_positives) / negative_count;
+    // At least two standard deviations of the difference.
+    let noise = (positive_count.recip() + negative_count.recip()).sqrt();
+    if false_positive_rate - recall > MIN_INVERSION_MARGIN + noise {
+        return Err(UnstatedFact::ClassOrder { recall, false_positive_rate });
+    }
+    Ok(())
+}

@@ -1,0 +1,55 @@
+# Imports refuse what they do not understand
+
+## Problem
+
+Releases 0.1 and 0.2 both imported other models than the bank's, and reported "changed 0". The check compared our parse of a file with our rounding of
+that parse, so no misreading could fail it. With 0.2, an XGBoost model with `missing=-999` caught 39 frauds instead of 509, the country `NA` gave 519 true
+positives in CSV and 833 in Parquet, and a model with unnamed categories caught 237 instead of 393.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Require the library's own predictions with every import | It would catch everything, but a fetched benchmark has no original rows, and every existing command would stop working. Python does it. |
+| Read the keys that were missed | That was the fix after 0.1. XGBoost 3.4 then moved the weights of dropout. |
+| List the known keys and versions, and refuse all others | Chosen. A new release of a library is refused until CI has compared it. |
+| Always ask for what a file may lack | Every XGBoost file would need `--missing-value`, and users would pass it unread. |
+| Ask if the rows show that it matters | Chosen for missing values, ONNX category codes and the class order. It is evidence and not proof, and the manual says so. |
+
+One matcher now decides when two texts are one category, for every table format and importer. Rows whose comparison cannot fail are counted apart.
+
+`.ci/checks/library-releases.sh` compares 155 models of ten releases with their own predictions. Of the 45 for the newest releases, 0.2 passed 22.
+
+## Wrong guesses
+
+- **A better score does not show that zeros were missing.** The first test refused 3 of 105 ordinary models, because merely flagging more rows raises a
+  weak model's F1. A gain now counts only if precision or accuracy rises too, and scikit-learn's trees are not tested.
+- A split that separates -999 from all other values, and sends missing values with the others, shows that -999 was a number. On 45 generated tables,
+  all 90 XGBoost models with such a number imported. Of 90 with `missing` or a sparse matrix, 83 were refused and 7 changed at most five predictions.
+  Three further models were refused for a value in a column that they did not use, so such columns are now skipped.
+- The `parquet` crate has no option to ignore an inapplicable annotation, so the reader removes it from the footer's schema.
+  Two files of the Parquet project's test data that break the format, and that PyArrow tolerates, stay refused.
+- Repairing skl2onnx's encoders setting by setting would repeat the mistake of a second implementation. The Python package runs the fitted encoder on
+  each category, and exports that table.
+
+## The manuals' warnings
+
+| Warning in 0.2 | Decision |
+| --- | --- |
+| XGBoost saves neither `missing` nor a sparse matrix's zeros | Fault. Refused until stated; Python reads the parameter. |
+| ONNX loses LightGBM's categories | Fault: up to 2,095 of 3,000 predictions changed, and 1,691 for XGBoost. Refused until stated. |
+| ONNX loses the categories of histogram boosting | Fault: 1,284 of 3,000. Refused, by the threshold 0 that the exporter writes for them. |
+| The second class is positive | Fault for labels such as `fraud` and `genuine`. A model that is clearly worse than chance is refused until stated. |
+| Words such as `unknown` stand for a missing category | Fault for LightGBM and XGBoost, where they are now categories. Elsewhere the choice is reported, and several candidates are refused. |
+| `3.0` is `3` | Kept for stored schemas. A model that separates them is refused. |
+| A classifier that accepts no row imports with a warning | Fault. Refused. |
+| An export may differ from its classifier as much as rounding may | Fault. The limit beyond rounding is 1% of the flagged rows instead of 10%. |
+| Pipelines support only default trees | Kept; the comparison with the classifier enforces it. |
+| A wrong order of unnamed columns cannot be detected | Kept. Every PyTorch file has that form, no importer can know the order, and the report shows the proven score. |
+| Preprocessing outside the classifier is not seen | Kept as a requirement, for the same reason. |
+| Rounding may change a tenth of the flagged rows; inputs are clamped; a fetched benchmark gives an estimate | Kept. Each is measured and printed. |
+| A raw score is compared at its best threshold | Kept. It has no known scale, and another ranking still fails. |
+| A share of votes is rounded; ONNX's rounding inside layers is not followed | Kept. Both concern only scores at the threshold. |
+| XGBoost 3.2 garbles categories | Kept. The import follows the trained model, or refuses an ambiguous name. |
+| A network without an imputer reads a missing number as the mean | Kept. Its source has no prediction for that row. |
+| The schema publishes about 300 values of each column, and `.values` has all | Kept. Quantiles belong to no row, and a holdout gets no such file. |

@@ -1,0 +1,195 @@
+"""Categories and missing values that a table's format or a model's file could change."""
+
+import json
+import subprocess
+from decimal import Decimal
+
+import numpy as np
+import onnxmltools
+import pandas as pd
+import pyarrow as pa
+import pytest
+import skl2onnx
+from conftest import COMMAND, run_command, split_labels
+from onnxmltools.convert.common.data_types import FloatTensorType
+from sklearn.base import clone
+from sklearn.compose import make_column_transformer
+from sklearn.ensemble import HistGradientBoostingClassifier
+from sklearn.linear_model import LogisticRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import OneHotEncoder
+from test_estimators import BOOSTERS
+from zkpot import Benchmark, FidelityError, InputError, Model
+
+ENCODER = make_column_transformer(
+    (OneHotEncoder(handle_unknown="ignore"), ["code"]), ("passthrough", ["amount"])
+)
+CLASSIFIERS = {
+    "lightgbm": BOOSTERS["lightgbm"],
+    "xgboost": clone(BOOSTERS["xgboost"]).set_params(enable_categorical=True),
+    "catboost": clone(BOOSTERS["catboost"]).set_params(
+        cat_features=("code",), one_hot_max_size=255
+    ),
+    "logistic": make_pipeline(ENCODER, LogisticRegression()),
+    "encoded lightgbm": make_pipeline(ENCODER, BOOSTERS["lightgbm"]),
+}
+
+
+def generate_coded_rows(codes, row_count=2000):
+    """Returns rows that are fraud if they have the first of `codes`, or the largest amount."""
+    rng = np.random.default_rng(0)
+    indexes, amounts = rng.integers(0, len(codes), row_count), rng.integers(0, 10, row_count)
+    labels = ((indexes == 0) | (amounts == 9)).astype(int)
+    column = pd.Categorical([codes[index] for index in indexes])
+    return pd.DataFrame({"amount": amounts, "code": column, "fraud": labels})
+
+
+def remove_original_values(benchmark, directory):
+    """Returns `benchmark` as a validator serves it."""
+    benchmark.save(directory / "rows.zkb")
+    (directory / "rows.zkb.values").unlink()
+    return Benchmark.load(directory / "rows.zkb")
+
+
+def check_refusal(model_path, benchmark, expected):
+    """Returns the arguments of `model import`, after checking that it fails with `expected`."""
+    benchmark_path, output_path = model_path.with_suffix(".zkb"), model_path.with_suffix(".zkm")
+    benchmark.save(benchmark_path)
+    arguments = ["model", "import", model_path, "--benchmark", benchmark_path]
+    arguments += ["--output", output_path]
+    result = subprocess.run([COMMAND, *arguments], capture_output=True, text=True, check=False)
+    assert expected in result.stderr
+    return arguments
+
+
+@pytest.mark.parametrize(
+    "codes",
+    [
+        pd.Series(["NA", "DE", "None", None, "null", "Zu\u0308rich"]),
+        pd.Series(["0742", "5411", None]),
+        pd.Series([742, 5411, None], dtype="float64"),
+        pd.Series([573.2, 0.1, 1e-7, None], dtype="float32"),
+        pd.Series([True, False, None], dtype="boolean"),
+        pd.Series([2**62 + 1, 2**62 + 2, None], dtype="Int64"),
+        pd.Series([Decimal(2365), Decimal(0), None], dtype=pd.ArrowDtype(pa.decimal128(38, 18))),
+    ],
+)
+def test_every_format_gives_the_same_benchmark(codes, tmp_path):
+    amounts = np.float32(0.1) * np.arange(len(codes), dtype=np.float32)
+    rows = pd.DataFrame({"amount": amounts, "code": codes, "fraud": np.arange(len(codes)) % 2})
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    rows.to_parquet(tmp_path / "rows.parquet")
+    contents = set()
+    for index, source in enumerate([rows, tmp_path / "rows.csv", tmp_path / "rows.parquet"]):
+        path = tmp_path / f"{index}.zkb"
+        Benchmark.from_rows(source, "fraud", categorical_columns=["code"]).save(path)
+        contents.add(path.read_bytes())
+        assert len(contents) == 1, source
+
+
+@pytest.mark.parametrize("name", CLASSIFIERS)
+@pytest.mark.parametrize(
+    "fitted_codes, benchmark_codes",
+    [
+        (["NA", "DE", "FR"], ["NA", "DE", "FR"]),
+        ([742, 5411, 7995], ["0742", "5411", "7995"]),
+        (["0742", "5411", "7995"], [742.0, 5411.0, 7995.0]),
+    ],
+)
+def test_category_is_found_in_a_csv_benchmark(name, fitted_codes, benchmark_codes, tmp_path):
+    generate_coded_rows(benchmark_codes).to_csv(tmp_path / "rows.csv", index=False)
+    benchmark = Benchmark.from_rows(tmp_path / "rows.csv", "fraud", categorical_columns=["code"])
+    features, labels = split_labels(generate_coded_rows(fitted_codes))
+    classifier = clone(CLASSIFIERS[name]).fit(features, labels)
+    model = Model.from_estimator(classifier, benchmark, weight_bits=16)
+    assert (model.predict(benchmark) == classifier.predict(features)).all()
+
+
+@pytest.mark.parametrize("name", CLASSIFIERS)
+def test_categories_that_the_schema_merges_are_refused(name):
+    rows = generate_coded_rows(["7", "7.0", "8"])
+    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+    with pytest.raises(InputError, match="one category in the benchmark"):
+        Model.from_estimator(classifier, Benchmark.from_rows(rows, "fraud"))
+
+
+@pytest.mark.parametrize("name", CLASSIFIERS)
+@pytest.mark.parametrize("codes", [["new", "pos", "web"], [7995, 742, 5411]])
+def test_unnamed_category_is_refused_on_a_fetched_benchmark(name, codes, tmp_path):
+    rows = generate_coded_rows(codes)
+    first_benchmark = Benchmark.from_rows(rows[rows["code"] != codes[0]], "fraud")
+    fetched = remove_original_values(
+        Benchmark.from_rows(rows, schema_from=first_benchmark), tmp_path
+    )
+    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+    with pytest.raises(FidelityError, match=r"code.* that the schema does not name"):
+        Model.from_estimator(classifier, fetched)
+    with pytest.raises(FidelityError, match=r"(?s)on the validation rows: .*code"):
+        Model.from_estimator(classifier, fetched, validation=rows)
+
+
+def test_rows_that_were_not_compared_are_reported(tmp_path):
+    rows = generate_coded_rows(["web", "pos", "atm", "new"])
+    rows["fraud"] = (rows["code"] == "web").astype(int)
+    first_benchmark = Benchmark.from_rows(rows[rows["code"] != "new"], "fraud")
+    fetched = remove_original_values(
+        Benchmark.from_rows(rows, schema_from=first_benchmark), tmp_path
+    )
+    classifier = clone(CLASSIFIERS["logistic"]).fit(*split_labels(rows))
+    report = Model.from_estimator(classifier, fetched, validation=rows).report
+    assert report["unnamed_categories"] == {"code": ["new"]}
+    assert report["uncompared_row_count"] == (rows["code"] == "new").sum()
+    assert report["estimator"]["benchmark"]["row_count"] == (rows["code"] != "new").sum()
+    assert report["estimator"]["validation"]["row_count"] == len(rows)
+
+
+def test_missing_parameter_of_xgboost_is_kept_or_requested(tmp_path):
+    rows = generate_coded_rows([-999, *range(1, 9)]).astype({"code": int})
+    rows["fraud"] |= rows["code"] == 8
+    features, labels = split_labels(rows)
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    classifier = clone(BOOSTERS["xgboost"]).set_params(missing=-999).fit(features, labels)
+    for estimator in [classifier, make_pipeline(classifier)]:
+        assert (Model.from_estimator(estimator, benchmark).predict(benchmark) == labels).all()
+
+    classifier.save_model(tmp_path / "model.json")
+    arguments = check_refusal(tmp_path / "model.json", benchmark, "pass --missing-value=-999")
+    assert run_command(*arguments, "--missing-value", -999)["true_positives"] == labels.sum()
+
+    (tmp_path / "model.zkm").unlink()
+    clone(BOOSTERS["xgboost"]).fit(features, labels).save_model(tmp_path / "model.json")
+    assert run_command(*arguments)["true_positives"] == labels.sum()
+
+
+@pytest.mark.parametrize("codes", [[3, 1, 2, 4], [7995, 742, 5411]])
+@pytest.mark.parametrize("code_type", ["category", "int"])
+def test_onnx_export_of_pandas_categories_needs_their_list(codes, code_type, tmp_path):
+    rows = generate_coded_rows(codes)
+    benchmark = Benchmark.from_rows(rows.astype({"code": code_type}), "fraud")
+    classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
+    graph = onnxmltools.convert_lightgbm(
+        classifier, initial_types=[("rows", FloatTensorType([None, 2]))]
+    )
+    (tmp_path / "model.onnx").write_bytes(graph.SerializeToString())
+    (tmp_path / "categories.json").write_text(json.dumps({"code": sorted(codes)}))
+    arguments = check_refusal(tmp_path / "model.onnx", benchmark, "--categories")
+    report = run_command(*arguments, "--categories", tmp_path / "categories.json")
+    assert (report["true_positives"], report["false_positives"]) == (rows["fraud"].sum(), 0)
+
+
+def test_onnx_export_of_categorical_histogram_boosting_is_refused(tmp_path):
+    rows = generate_coded_rows([1, 0, 2])
+    classifier = HistGradientBoostingClassifier(max_iter=10).fit(*split_labels(rows))
+    graph = skl2onnx.to_onnx(classifier, np.zeros((1, 2), np.float32))
+    (tmp_path / "model.onnx").write_bytes(graph.SerializeToString())
+    check_refusal(tmp_path / "model.onnx", Benchmark.from_rows(rows, "fraud"), "histogram boosting")
+
+
+def test_positive_class_that_sorts_first_is_requested(tmp_path):
+    rows = generate_coded_rows(["web", "pos", "atm"])
+    features, labels = split_labels(rows)
+    classifier = clone(BOOSTERS["lightgbm"]).fit(features, labels.map({1: "fraud", 0: "genuine"}))
+    classifier.booster_.save_model(tmp_path / "model.txt")
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    arguments = check_refusal(tmp_path / "model.txt", benchmark, "pass --positive-label 0")
+    assert run_command(*arguments, "--positive-label", 0)["true_positives"] == labels.sum()
