@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use enumset::EnumSet;
-use zkpot_client::admission::Route;
 use zkpot_ledger::Round;
 
 use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
@@ -11,8 +10,6 @@ use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
 /// A fault, a repair or a client's request. Durations are in milliseconds.
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// A sender that uses one gateway at a time sends a transaction.
-    Submit(Request),
     /// A bank starts the production client.
     StartBank(Submission),
     /// The hosts obtain the rows of the holdout benchmark.
@@ -39,7 +36,7 @@ pub enum Action {
     SlowDisks(HostSet, u64),
     /// The hosts verify one proof at a time, each for this long. A healthy host may be that slow.
     SlowVerifiers(HostSet, u64),
-    /// The hosts answer one handshake or direct request at a time, each after this long. A healthy
+    /// The hosts answer one handshake or request at a time, each after this long. A healthy
     /// host may be that slow.
     SlowIntakes(HostSet, u64),
     /// Whether half of the hosts' verifications end without a verdict.
@@ -104,21 +101,6 @@ pub enum DiskFault {
     RollBack,
 }
 
-/// One transaction and the way that its sender submits it.
-#[derive(Clone, Debug)]
-pub struct Request {
-    /// The sending bank. An operator sends a configuration change instead.
-    pub bank: usize,
-    /// The transaction's round.
-    pub round: Round,
-    /// Its content.
-    pub kind: TransactionKind,
-    /// The first gateway.
-    pub gateway: HostIndex,
-    /// How many more gateways the sender tries after a refusal or a silence.
-    pub retry_count: u32,
-}
-
 /// One transaction, and the bank process that sends it.
 #[derive(Clone, Debug)]
 pub struct Submission {
@@ -128,8 +110,10 @@ pub struct Submission {
     pub round: Round,
     /// Its content.
     pub kind: TransactionKind,
-    /// Who collects the votes.
-    pub route: Route,
+    /// How it connects to the validators.
+    pub transport: Transport,
+    /// How long after its notice a transaction has been transmitted.
+    pub upload_delay_ms: u64,
     /// The validators that the process can connect to.
     pub reachable: HostSet,
     /// How long it retries. `None` means until the deadline.
@@ -138,22 +122,37 @@ pub struct Submission {
     pub knows_only_genesis: bool,
     /// How it fails.
     pub fault: BankFault,
+    /// How long after a crash a correct process sends the same transaction, if one does.
+    pub restart_delay_ms: Option<u64>,
 }
 
 impl Submission {
-    /// Returns a correct bank that reaches every validator and collects the votes itself.
+    /// Returns a correct bank that is connected to every validator.
     pub fn new(bank: usize, round: Round, kind: TransactionKind) -> Self {
         Self {
             bank,
             round,
             kind,
-            route: Route::Direct,
+            transport: Transport::LastingStream,
+            upload_delay_ms: 0,
             reachable: HostSet::ALL,
             retry_timeout: None,
             knows_only_genesis: false,
             fault: BankFault::None,
+            restart_delay_ms: None,
         }
     }
+}
+
+/// The connections of a bank process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// Streams that are open when it starts.
+    LastingStream,
+    /// Streams that begin with a handshake.
+    NewStream,
+    /// Connections that begin with a handshake, and carry one response for each request.
+    Http,
 }
 
 /// How a bank process fails.
@@ -161,12 +160,16 @@ impl Submission {
 pub enum BankFault {
     /// It runs until it has an outcome.
     None,
-    /// It sends its first attempts, and reads no answer to them.
+    /// It sends its first requests, and reads no answer to them.
     CrashAfterSending,
-    /// It sends this many requests, probes included.
+    /// It sends this many requests.
     CrashAfterRequests(u64),
     /// It shows its certificate to some validators or to none, near the deadline.
     WithholdCertificate,
+    /// It shows its certificate only to this host, at this time.
+    ShowCertificateOnlyTo(HostIndex, u64),
+    /// The adversary sends the transaction with the bank's key, instead of the client.
+    Collude,
 }
 
 /// The content of a transaction.
@@ -194,12 +197,26 @@ pub enum TransactionKind {
     InvalidSignature,
 }
 
+/// What is wrong with a transaction in every round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Validity {
+    Valid,
+    /// Only a verifier can tell.
+    InvalidProof,
+    InvalidHeader,
+}
+
 impl TransactionKind {
-    /// Returns whether no round may ever admit a transaction of this kind.
-    pub(crate) fn is_forgery(&self) -> bool {
-        !matches!(
-            self,
-            Self::Submission(_) | Self::UnregisteredModel | Self::Registration | Self::Change(_)
-        )
+    pub(crate) fn get_validity(&self) -> Validity {
+        match self {
+            Self::Submission(_)
+            | Self::UnregisteredModel
+            | Self::Registration
+            | Self::Change(_) => Validity::Valid,
+            Self::InflatedScore | Self::CopiedProof | Self::ReplayedProof => Validity::InvalidProof,
+            Self::UnapprovedChange(_) | Self::UnknownBank | Self::InvalidSignature => {
+                Validity::InvalidHeader
+            }
+        }
     }
 }

@@ -68,8 +68,10 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     let mut settings = KEYS.settings.clone();
     settings.timing =
         Timing { start_time_ms: START_TIME_MS, round_duration_ms: setup.round_duration_ms };
-    if setup.starts_with_rules_1 {
-        (settings.rules_version, settings.model_limit) = (1, ModelLimit::MaxHiddenUnits(128));
+    settings.rules_version = setup.genesis_rules_version;
+    settings.settlement_interval_seconds = setup.settlement_interval_seconds;
+    if settings.rules_version == 1 {
+        settings.model_limit = ModelLimit::MaxHiddenUnits(128);
     }
     settings.validators.truncate(setup.validator_count);
     settings.banks.truncate(setup.bank_count.min(MAX_BANK_COUNT));

@@ -28,11 +28,11 @@ mod violation;
 mod watchdog;
 
 pub use action::{
-    Action, BankFault, Crash, CrashTrigger, DiskFault, Request, Submission, TransactionKind,
+    Action, BankFault, Crash, CrashTrigger, DiskFault, Submission, TransactionKind, Transport,
 };
 pub use adversary::Behavior;
 pub use campaign::{CampaignReport, Failure, run_campaign, run_seed};
-pub use cluster::{BankProcess, Cluster, RequestLog, Setup};
+pub use cluster::{BankProcess, Cluster, Setup};
 pub use consortium::{Membership, get_validator_signer};
 pub use coverage::{Counter, Coverage};
 pub use host_set::{HostIndex, HostSet};

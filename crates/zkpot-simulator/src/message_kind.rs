@@ -8,10 +8,6 @@ use zkpot_consensus::{BallotCertificate, Message, RoundMessage, SignedBallot};
 #[allow(missing_docs, reason = "each variant is named after its messages")]
 pub enum MessageKind {
     Heartbeat,
-    Attempt,
-    Vote,
-    Admission,
-    Ack,
     Closed,
     ClosedCertificate,
     Manifest,
@@ -43,9 +39,7 @@ impl MessageKind {
 
     pub(crate) fn from_message(message: &Message) -> Self {
         match message {
-            Message::Heartbeat(_) | Message::WireVersion(..) | Message::WriteLatency(_) => {
-                Self::Heartbeat
-            }
+            Message::Heartbeat(_) | Message::WriteLatency(_) => Self::Heartbeat,
             Message::Round(_, message) => Self::classify_round_message(message),
             Message::RecordRequest(_) | Message::Records(_) => Self::Records,
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,
@@ -57,17 +51,9 @@ impl MessageKind {
 
     fn classify_round_message(message: &RoundMessage) -> Self {
         match message {
-            RoundMessage::Attempt(..)
-            | RoundMessage::ShortAttempt(..)
-            | RoundMessage::AttemptRequest(..) => Self::Attempt,
-            RoundMessage::Vote(_) | RoundMessage::Decline(..) => Self::Vote,
-            RoundMessage::Admission(_) => Self::Admission,
-            RoundMessage::Ack(_) => Self::Ack,
-            RoundMessage::Pending(_)
-            | RoundMessage::Drained
-            | RoundMessage::Reopened
-            | RoundMessage::Announcement(_)
-            | RoundMessage::Closed(_) => Self::Closed,
+            RoundMessage::Reopened | RoundMessage::Announcement(_) | RoundMessage::Closed(_) => {
+                Self::Closed
+            }
             RoundMessage::ClosedCertificate(_) => Self::ClosedCertificate,
             RoundMessage::Manifest(_) => Self::Manifest,
             RoundMessage::Proposal(..) => Self::Proposal,

@@ -1,5 +1,7 @@
 //! The ways in which a run fails.
 
+use std::fmt::Debug;
+
 use zkpot_consensus::Response;
 use zkpot_ledger::{AttemptId, RecordHash, Round, TransactionId};
 
@@ -19,7 +21,9 @@ pub enum Violation {
     SavedMissing { round: Round, id: TransactionId },
     #[error("the record of round {round} contains {id:.8}, which is {cause}")]
     WronglyRecorded { round: Round, id: TransactionId, cause: &'static str },
-    #[error("attempt {attempt_id:.8} was refused or late, but has an admission certificate")]
+    #[error("{id:.8} has an admission certificate in round {round}, but {cause}")]
+    WronglyAdmitted { round: Round, id: TransactionId, cause: &'static str },
+    #[error("attempt {attempt_id:.8} was refused, but its disclosed votes make a certificate")]
     RefusedAttemptAdmitted { attempt_id: AttemptId },
     #[error("host {host} reported round {round}, but {cause}")]
     InvalidReport { host: HostIndex, round: Round, cause: &'static str },
@@ -27,7 +31,7 @@ pub enum Violation {
     Equivocation { host: HostIndex, round: Round, claims: String },
     #[error("host {host} released its signature on {claim} in round {round}, but {cause}")]
     InvalidSignature { host: HostIndex, round: Round, claim: String, cause: &'static str },
-    #[error("host {host} stored an invalid proof or signature of {id:.8}")]
+    #[error("host {host} stored or kept an invalid proof or signature of {id:.8}")]
     InvalidTransactionStored { host: HostIndex, id: TransactionId },
     #[error("host {host} broke the contract of its effects: {cause}")]
     InvalidEffect { host: HostIndex, cause: &'static str },
@@ -39,6 +43,8 @@ pub enum Violation {
     AcceptedMissing { round: Round, id: TransactionId, condition: Counter },
     #[error("host {host} sealed round {round} after {actual_ms} ms, expected at most {max_ms} ms")]
     SlowSeal { host: HostIndex, round: Round, actual_ms: u64, max_ms: u64 },
+    #[error("round {round} was final after {actual_ms} ms, expected at most {max_ms} ms")]
+    SlowRecord { round: Round, actual_ms: u64, max_ms: u64 },
     #[error("bank process {index} ended {id:.8} with \"{outcome}\", but {cause}")]
     WrongOutcome { index: usize, id: TransactionId, outcome: String, cause: &'static str },
     #[error("round {round} was closed {early_ms} ms before its deadline, but {cause}")]
@@ -49,4 +55,15 @@ pub enum Violation {
     MessageStorm { task_count: usize, duration_ms: u64 },
     #[error("{0}")]
     Panic(String),
+}
+
+impl Violation {
+    pub(crate) fn from_signature(
+        host: HostIndex,
+        round: Round,
+        claim: &impl Debug,
+        cause: &'static str,
+    ) -> Self {
+        Self::InvalidSignature { host, round, claim: format!("{claim:?}"), cause }
+    }
 }

@@ -223,7 +223,7 @@ impl Attack<'_> {
     }
 
     /// Keeps `ids` for the validators that will request them, and returns their manifest.
-    fn register_ids(&mut self, ids: IdSet) -> Manifest {
+    pub(super) fn register_ids(&mut self, ids: IdSet) -> Manifest {
         let content_hash = ids.compute_hash();
         self.agreement.id_sets.insert(content_hash, ids);
         Manifest { content_hash }

@@ -2,14 +2,12 @@
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use zkpot_consensus::{
-    DeclineReason, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot,
-};
-use zkpot_ledger::claims::{Ack, Closed, Manifest, Nullify, View};
-use zkpot_ledger::{Attempt, BootId, Claim, Digest, RecordHash, Round, Signed, TransactionId};
+use zkpot_consensus::{Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot};
+use zkpot_ledger::claims::{Closed, Manifest, Nullify, View};
+use zkpot_ledger::{BootId, Claim, Digest, RecordHash, Round, Signed, TransactionId};
 
 use super::Attack;
-use crate::{Counter, HostIndex, HostSet};
+use crate::{Counter, HostIndex};
 
 impl Attack<'_> {
     pub(super) fn send_garbage(&mut self) {
@@ -29,10 +27,8 @@ impl Attack<'_> {
     fn draw_round_message(&mut self, sender: HostIndex) -> RoundMessage {
         let (ids, view) = (self.draw_ids(), self.draw_number(0) as View);
         let content_hash = ids.compute_hash();
-        let transaction_id = ids.as_slice().first().copied().unwrap_or(TransactionId([0; 32]));
-        match self.attacker.random.random_range(0..15) {
-            0 if self.attacker.random.random() => RoundMessage::Reopened,
-            0 => RoundMessage::Drained,
+        match self.attacker.random.random_range(0..14) {
+            0 => RoundMessage::Reopened,
             1 => RoundMessage::Candidate(content_hash),
             2 => RoundMessage::Candidate(Digest(self.attacker.random.random())),
             3 => RoundMessage::Inventory(ids),
@@ -41,23 +37,13 @@ impl Attack<'_> {
             6 => RoundMessage::AdmissionRequest(ids.as_slice().to_vec()),
             7 => RoundMessage::Proposal(view, Proposal::Notarized(RecordHash(content_hash.0))),
             8 => RoundMessage::Proposal(view, Proposal::Fresh(Vec::new())),
-            9 => RoundMessage::Ack(self.draw_signed(sender, Ack { transaction_id })),
+            9 => RoundMessage::Admissions(Vec::new()),
             10 => RoundMessage::Closed(self.draw_signed(sender, Closed)),
             11 => RoundMessage::Manifest(self.draw_signed(sender, Manifest { content_hash })),
-            12 => RoundMessage::Announcement(ids),
-            13 => RoundMessage::Pending(ids),
+            12 => RoundMessage::Announcement(content_hash),
             _ => RoundMessage::Ballot(SignedBallot::Nullify(
                 self.draw_signed(sender, Nullify { view }),
             )),
-        }
-    }
-
-    /// Declines an attempt at once, whatever its merits.
-    pub(super) fn decline_attempt(&mut self, gateway: HostIndex, attempt: Attempt) {
-        let reason = DeclineReason::Late;
-        let decline = RoundMessage::Decline(attempt.transaction_id, attempt.compute_id(), reason);
-        for member in self.coalition.members.iter() {
-            self.send_now(member, HostSet::of([gateway]), decline.clone());
         }
     }
 

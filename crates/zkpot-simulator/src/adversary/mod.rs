@@ -7,6 +7,7 @@
 mod admission;
 mod agreement;
 mod clients;
+mod collusion;
 mod garbage;
 mod pool;
 mod tampering;
@@ -19,7 +20,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use zkpot_consensus::{Message, RoundMessage};
 use zkpot_ledger::claims::Closed;
-use zkpot_ledger::{ChainId, DirectRequest, Round, SignedAttempt, Transaction};
+use zkpot_ledger::{ChainId, DirectRequest, Round};
 
 use self::admission::AdmissionKnowledge;
 use self::agreement::AgreementKnowledge;
@@ -47,9 +48,15 @@ pub enum Behavior {
     Withhold,
     /// Their manifests and inventories list ids that nobody can serve.
     ListFakeIds,
-    /// They forward, vote for and certify late and invalid transactions.
+    /// They give verified votes for late and invalid transactions, and forge their certificates.
     SkipChecks,
-    /// They resend old messages and attempts, and pose as the gateway of others' attempts.
+    /// They give unverified votes, and no verdict afterwards.
+    WithholdVerdicts,
+    /// They answer `late`, so that banks send them witnesses or withdraw.
+    AnswerLate,
+    /// They announce admissions, and do not serve them.
+    WithholdAnnounced,
+    /// They resend old messages, and pass the banks' requests on to other validators.
     Replay,
     /// They send `Closed` long before the deadline.
     CloseEarly,
@@ -59,11 +66,11 @@ pub enum Behavior {
     LieInCatchUp,
     /// They give false recovery answers, and answer in the name of others.
     LieInRecovery,
-    /// They decline every attempt, and send messages with meaningless or extreme contents.
+    /// They send messages with meaningless or extreme contents.
     SendGarbage,
-    /// They leave most of the banks' direct requests unanswered.
+    /// They leave most of the banks' requests unanswered.
     StallClients,
-    /// They answer direct requests with false refusals, signatures and certificates.
+    /// They answer the banks' requests with false refusals, signatures and certificates.
     LieToClients,
 }
 
@@ -81,10 +88,10 @@ pub(crate) enum Forgery {
         recipients: HostSet,
         message: Message,
     },
-    /// A correct gateway receives this attempt again.
-    Resubmission(SignedAttempt, Transaction),
-    /// The hosts receive a direct request that no bank sent them.
-    Request(HostSet, DirectRequest),
+    /// The hosts receive a request that no bank has signed for them.
+    Replay(HostSet, DirectRequest),
+    /// The host receives a request that a colluding bank has signed.
+    Collusion(HostIndex, DirectRequest),
 }
 
 /// The adversary's means of action, apart from its knowledge.
@@ -137,7 +144,7 @@ struct RoundKnowledge {
     agreement: AgreementKnowledge,
 }
 
-/// One step of the adversary in one round in which it has a member.
+/// One step of the adversary in one round.
 struct Attack<'a> {
     attacker: &'a mut Attacker,
     admission: &'a mut AdmissionKnowledge,
@@ -221,21 +228,6 @@ impl Adversary {
         }
     }
 
-    /// Returns whether the adversary handles a client's attempt itself, instead of its replica.
-    pub fn take_attempt(
-        &mut self,
-        gateway: HostIndex,
-        attempt: SignedAttempt,
-        transaction: &Transaction,
-        monitor: &mut Monitor,
-    ) -> bool {
-        (self.attacker.draw_behavior(Behavior::SkipChecks, 0.8)
-            || self.attacker.draw_behavior(Behavior::Equivocate, 0.8))
-            && self.attack_round(transaction.get_header().round, monitor, |attack| {
-                attack.forward_attempt(gateway, attempt, transaction);
-            })
-    }
-
     /// Acts unprompted.
     pub fn handle_tick(&mut self, monitor: &mut Monitor) {
         let attacker = &mut self.attacker;
@@ -267,22 +259,35 @@ impl Adversary {
         self.rounds.retain(|round, _| *round + 2 >= next_round);
     }
 
-    /// Runs `step` and returns true, if the round is known and has a Byzantine member.
+    /// Runs `step` if `round` is known and has a Byzantine member.
     fn attack_round(
         &mut self,
         round: Round,
         monitor: &mut Monitor,
         step: impl FnOnce(&mut Attack<'_>),
-    ) -> bool {
-        let coalition =
-            monitor.get_round(round).and_then(|l| Coalition::new(l, self.attacker.byzantine));
-        let Some(coalition) = coalition else { return false };
+    ) {
+        if monitor
+            .get_round(round)
+            .is_some_and(|log| !(log.members & self.attacker.byzantine).is_empty())
+        {
+            self.act_in_round(round, monitor, step);
+        }
+    }
+
+    /// Runs `step` if `round` is known. Its coalition may be empty.
+    fn act_in_round(
+        &mut self,
+        round: Round,
+        monitor: &mut Monitor,
+        step: impl FnOnce(&mut Attack<'_>),
+    ) {
+        let Some(log) = monitor.get_round(round) else { return };
+        let coalition = Coalition::new(log, self.attacker.byzantine);
         let RoundKnowledge { admission, agreement } = self.rounds.entry(round).or_default();
         let (attacker, coverage) = (&mut self.attacker, Coverage::default());
         let mut attack = Attack { attacker, admission, agreement, coalition, monitor, coverage };
         step(&mut attack);
         let coverage = attack.coverage;
         monitor.coverage.add_counts(&coverage);
-        true
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
-    Certificate, Claim, Round, Signature, Signed, ValidatorIndex, ValidatorSignature,
+    Certificate, Claim, Round, Signature, Signed, ValidatorIndex, ValidatorSignature, VoteSignature,
 };
 
 use crate::monitor::RoundLog;
@@ -17,10 +18,8 @@ pub(super) struct Coalition<'a> {
 }
 
 impl<'a> Coalition<'a> {
-    /// Returns `None` if no member is Byzantine.
-    pub fn new(log: &'a RoundLog, byzantine: HostSet) -> Option<Self> {
-        let members = log.members & byzantine;
-        (!members.is_empty()).then_some(Self { log, members })
+    pub fn new(log: &'a RoundLog, byzantine: HostSet) -> Self {
+        Self { log, members: log.members & byzantine }
     }
 
     pub fn get_round(self) -> Round {
@@ -36,6 +35,21 @@ impl<'a> Coalition<'a> {
         let committee = self.log.context.get_committee();
         let sign = |host| committee.sign_claim(&get_validator_signer(host), claim.clone());
         self.members.iter().filter_map(|host| Some((host, sign(host)?.into_inner()))).collect()
+    }
+
+    /// Signs `claim` as `host` if that is a member, and otherwise as another member.
+    pub fn sign_as<C: Claim>(self, host: HostIndex, claim: C) -> Signed<C> {
+        let own = self.sign_claim(claim).into_iter().max_by_key(|(member, _)| *member == host);
+        own.expect("the coalition has a member").1
+    }
+
+    /// Returns each member's verified vote, in ascending order of signer.
+    pub fn sign_votes(self, claim: Vote) -> Vec<VoteSignature> {
+        let votes = self.sign_claim(claim).into_iter();
+        let mut votes: Vec<_> =
+            votes.map(|(_, vote)| VoteSignature::new(vote.signer, false, vote.signature)).collect();
+        votes.sort_by_key(|vote| vote.signer);
+        votes
     }
 
     /// Returns a certificate of `signatures`, whether or not they are valid or enough.

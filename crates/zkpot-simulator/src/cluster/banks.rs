@@ -5,19 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_api::{ApiError, ErrorCode};
-use zkpot_client::admission::{Action, Reply, Request, SubmissionMachine, SubmitOptions};
-use zkpot_client::{RequestError, SubmitOutcome};
-use zkpot_consensus::Response;
-use zkpot_ledger::{Attempt, Committee, DirectRequest, DirectResponse, Signer, Transaction};
+use zkpot_ledger::{Committee, DirectRequest, Intent, Signer, Transaction};
+use zkpot_submission::{
+    Action, Event, RequestKind, SubmissionMachine, SubmitOptions, SubmitOutcome,
+};
 
+use super::connections::{BankLink, Connection};
+use super::obligations::Obligation;
 use super::{Cluster, TICK_MS, Task};
-use crate::consortium::{START_TIME_MS, find_validator};
+use crate::consortium::{START_TIME_MS, build_transaction, find_validator};
 use crate::crypto::{PlainScheme, PlainSigner};
 use crate::{BankFault, Counter, HostIndex, Submission, Violation, get_validator_signer};
-
-/// How long a validator waits for the report of a final round before it answers a request.
-const REPORT_TIMEOUT_MS: u64 = 10_000;
 
 /// One run of a bank's client.
 pub struct BankProcess {
@@ -31,58 +29,65 @@ pub struct BankProcess {
     pub outcome: Option<(SubmitOutcome, u64)>,
     /// `None` once it has crashed or exited.
     pub(super) machine: Option<SubmissionMachine>,
-    /// Whether it is valid, on time, and reaches a healthy quorum.
-    pub(super) is_receipt_owed: bool,
+    /// Why it must be saved if it is valid.
+    pub(super) obligation: Option<Obligation>,
+    /// Whether an earlier process with its transaction had crashed when it started.
+    pub(super) is_restart: bool,
+    has_crashed: bool,
     /// Whether, at its start, it knew and reached a healthy quorum.
     pub(super) reaches_ready_quorum: bool,
     /// Whether the machine may have another committee than its round's.
     is_stale: bool,
-    /// The number of the request in flight to each validator.
-    in_flight: BTreeMap<HostIndex, u64>,
-    /// The probes whose connections have carried no request yet.
-    probes: BTreeMap<HostIndex, Caller>,
+    pub(super) links: BTreeMap<HostIndex, BankLink>,
     request_count: u64,
     timer_at_ms: u64,
 }
 
-/// Identifies one request of one bank process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Caller {
-    pub process_index: usize,
-    request_number: u64,
-}
-
-/// Something that happens to a bank process or to one of its requests.
+/// Something that happens to a bank process or on one of its connections.
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(super) enum BankTask {
     Timer(usize),
     ReadRecord(usize),
-    DeliverRequest(HostIndex, Caller, Request),
+    /// The validator receives a handshake, a notice or both.
+    DeliverOpening {
+        connection: Connection,
+        has_notice: bool,
+        has_handshake: bool,
+    },
+    DeliverRequest(Connection, DirectRequest),
+    DeliverClose(Connection),
     /// The validator answers from the record if it has reported it, and waits until this time.
-    AnswerFromRecord(HostIndex, Caller, u64),
-    DeliverReply(HostIndex, Caller, Result<Reply, RequestError>),
+    AnswerFromRecord(Connection, RequestKind, u64),
+    DeliverEvent(Connection, Event),
 }
 
 impl Cluster {
     pub(super) fn start_bank_process(&mut self, submission: Submission) -> Result<(), Violation> {
         let (now_ms, round) = (self.get_time_ms(), submission.round);
-        let transaction = self.sign_transaction(submission.bank, round, &submission.kind);
-        let committee = self.get_committee(round).filter(|_| !submission.knows_only_genesis);
+        let log = self.monitor.get_round(round).unwrap_or(self.monitor.get_newest_round());
+        let transaction = build_transaction(submission.bank, round, &submission.kind, &log.context);
+        self.monitor.observe_submission(&transaction, submission.kind.get_validity());
+        let committee =
+            self.get_committee(round).filter(|_| !submission.knows_only_genesis).cloned();
         let is_stale = committee.is_none();
-        let committee = committee.cloned();
         let committee = committee
             .unwrap_or_else(|| Committee::new(round, Arc::clone(&self.genesis), &PlainScheme));
-        let options = SubmitOptions {
-            route: Some(submission.route),
-            retry_timeout: submission.retry_timeout,
-            ..SubmitOptions::default()
-        };
+        let options = SubmitOptions { retry_timeout: submission.retry_timeout, timeout: None };
         let (wall_ms, seed) = (START_TIME_MS + now_ms, self.random.random());
-        let machine =
-            SubmissionMachine::new(transaction.clone(), committee, &options, wall_ms, seed);
+        let machine = if submission.fault == BankFault::Collude {
+            self.adversary.start_collusion(&transaction, submission.reachable, &mut self.monitor);
+            None
+        } else {
+            Some(SubmissionMachine::new(transaction.clone(), committee, &options, wall_ms, seed))
+        };
         self.banks.push(BankProcess {
-            machine: Some(machine.expect("the options allow every gateway")),
-            is_receipt_owed: self.is_receipt_owed(&submission),
+            machine,
+            obligation: self.find_obligation(&submission, transaction.get_header().compute_id()),
+            is_restart: self
+                .banks
+                .iter()
+                .any(|bank| bank.has_crashed && bank.transaction == transaction),
+            has_crashed: false,
             reaches_ready_quorum: !is_stale
                 && self.monitor.get_round(round).is_some_and(|log| {
                     log.is_quorum(self.list_ready_hosts(round) & submission.reachable)
@@ -92,8 +97,7 @@ impl Cluster {
             started_at_ms: now_ms,
             outcome: None,
             is_stale,
-            in_flight: BTreeMap::new(),
-            probes: BTreeMap::new(),
+            links: BTreeMap::new(),
             request_count: 0,
             timer_at_ms: u64::MAX,
         });
@@ -105,62 +109,28 @@ impl Cluster {
             BankTask::Timer(index) if self.banks[index].timer_at_ms > self.get_time_ms() => Ok(()),
             BankTask::Timer(index) => {
                 self.banks[index].timer_at_ms = u64::MAX;
-                let bank = &self.banks[index];
-                // Such a bank survives until its queued handshakes have let it send.
-                let is_queued = |host: &HostIndex| {
-                    self.hosts[*host].intake_busy_until_ms + self.setup.bank_latency_ms.end()
-                        >= self.get_time_ms()
-                };
-                if bank.submission.fault == BankFault::CrashAfterSending
-                    && !bank.probes.keys().any(is_queued)
-                {
+                if self.banks[index].submission.fault == BankFault::CrashAfterSending {
                     self.stop_bank_process(index, Counter::BankCrash);
                 }
                 self.advance_bank_process(index)
             }
             BankTask::ReadRecord(index) => self.read_final_record(index),
-            BankTask::DeliverRequest(host, caller, request) => {
-                self.deliver_bank_request(host, caller, request)
+            BankTask::DeliverOpening { connection, has_notice, has_handshake } => {
+                self.deliver_opening(connection, has_notice, has_handshake)
             }
-            BankTask::AnswerFromRecord(host, caller, timeout_at_ms) => {
-                self.answer_from_record(host, caller, timeout_at_ms);
+            BankTask::DeliverRequest(connection, request) => {
+                self.deliver_bank_request(connection, request)
+            }
+            BankTask::DeliverClose(connection) => {
+                self.schedule_notice_end(connection, false);
                 Ok(())
             }
-            BankTask::DeliverReply(host, caller, reply) => self.deliver_reply(host, caller, reply),
-        }
-    }
-
-    /// Converts the `response` of a replica as the validator's API does, and sends it.
-    pub(super) fn send_answer(&mut self, host: HostIndex, caller: Caller, response: Response) {
-        let result = match response {
-            Response::Saved(receipt) => Ok(DirectResponse::Saved(receipt)),
-            Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
-            Response::Refused(refusal) => Err(refusal.into()),
-            Response::Unknown => Err(ApiError::new(ErrorCode::OutcomeUnknown, "")),
-            Response::RoundFinal(_) => {
-                return self.answer_from_record(
-                    host,
-                    caller,
-                    self.get_time_ms() + REPORT_TIMEOUT_MS,
-                );
+            BankTask::AnswerFromRecord(connection, kind, timeout_at_ms) => {
+                self.answer_from_record(connection, kind, timeout_at_ms);
+                Ok(())
             }
-        };
-        self.send_reply(host, caller, result.map(Reply::Direct).map_err(RequestError::Api));
-    }
-
-    pub(super) fn send_reply(
-        &mut self,
-        host: HostIndex,
-        caller: Caller,
-        reply: Result<Reply, RequestError>,
-    ) {
-        let delay_ms = self.draw_bank_latency();
-        self.schedule_bank_task(delay_ms, BankTask::DeliverReply(host, caller, reply));
-    }
-
-    pub(super) fn reset_connection(&mut self, host: HostIndex, caller: Caller) {
-        self.monitor.coverage.increment(Counter::BankConnectionReset);
-        self.send_reply(host, caller, Err(RequestError::Unanswered("connection reset".to_owned())));
+            BankTask::DeliverEvent(connection, event) => self.deliver_event(connection, event),
+        }
     }
 
     fn advance_bank_process(&mut self, index: usize) -> Result<(), Violation> {
@@ -178,15 +148,14 @@ impl Cluster {
                 |key| find_validator(&key).expect("a committee has only simulated keys");
             match action {
                 None => self.exit_bank_process(index),
+                Some(Action::Connect { validator, notice }) => {
+                    self.open_connection(index, find_host(validator), notice.is_some());
+                }
                 Some(Action::Send { validator, request }) => {
                     self.send_bank_request(index, find_host(validator), request);
                 }
-                Some(Action::Cancel { validator }) => {
-                    let host = find_host(validator);
-                    bank.in_flight.remove(&host);
-                    if let Some(probe) = bank.probes.remove(&host) {
-                        self.close_probe(host, probe);
-                    }
+                Some(Action::Disconnect { validator }) => {
+                    self.close_connection(index, find_host(validator))
                 }
                 Some(Action::ReadRecord) => self.schedule_bank_task(0, BankTask::ReadRecord(index)),
                 Some(Action::Finish(outcome)) => {
@@ -211,141 +180,111 @@ impl Cluster {
         }
     }
 
-    fn send_bank_request(&mut self, process_index: usize, host: HostIndex, request: Request) {
-        let (now_ms, bank) = (self.queue.get_time_ms(), &mut self.banks[process_index]);
+    fn send_bank_request(&mut self, index: usize, host: HostIndex, request: DirectRequest) {
+        let bank = &mut self.banks[index];
+        let connection = bank.links[&host].connection.expect("a request needs an open connection");
+        let Submission { round, fault, upload_delay_ms, .. } = bank.submission;
         bank.request_count += 1;
-        bank.in_flight.insert(host, bank.request_count);
-        let caller = Caller { process_index, request_number: bank.request_count };
-        match (&request, bank.submission.fault) {
+        match (&request, fault) {
             (_, BankFault::CrashAfterRequests(count)) if bank.request_count > count => {
-                return self.stop_bank_process(process_index, Counter::BankCrash);
+                return self.stop_bank_process(index, Counter::BankCrash);
             }
-            (Request::Direct(DirectRequest::Admission(_)), BankFault::WithholdCertificate) => {
-                return self.withhold_certificate(caller, &request);
+            (
+                DirectRequest::Admission(_),
+                BankFault::WithholdCertificate | BankFault::ShowCertificateOnlyTo(..),
+            ) => return self.withhold_certificate(index, &request),
+            (DirectRequest::Admission(admission), _) => {
+                let certificate = &admission.certificate;
+                self.monitor.observe_disclosure(
+                    round,
+                    certificate.claim.attempt_id,
+                    &certificate.signatures,
+                );
             }
-            (Request::Probe(_), _) => {
-                bank.probes.insert(host, caller);
-                self.monitor.observe_notice(bank.transaction.get_header().compute_id());
+            (DirectRequest::Vote(request), _) if !request.witnesses.is_empty() => {
+                let attempt_id = request.compute_attempt().compute_claim().attempt_id;
+                self.monitor.observe_disclosure(round, attempt_id, &request.witnesses);
+                self.monitor.coverage.increment(Counter::BankSentWitnesses);
             }
-            (Request::Direct(DirectRequest::Attempt { attempt, transaction, .. }), _) => {
-                bank.probes.remove(&host);
-                let Attempt { transaction_id, nonce, .. } = attempt.attempt;
-                let direct =
-                    Attempt::new_direct(transaction_id, transaction.get_header().sender, nonce);
-                for attempt in [direct, attempt.attempt] {
-                    let is_forgery = bank.submission.kind.is_forgery();
-                    self.monitor.observe_attempt(attempt, transaction, is_forgery, now_ms);
-                }
+            (DirectRequest::Intent(signed), _) => {
+                self.monitor.coverage.increment(match signed.intent {
+                    Intent::Renew => Counter::BankRenewed,
+                    Intent::Withdraw => Counter::BankWithdrew,
+                })
             }
             _ => {}
         }
-        let delay_ms = self.draw_bank_latency();
-        self.schedule_bank_task(delay_ms, BankTask::DeliverRequest(host, caller, request));
+        let delay_ms = if matches!(request, DirectRequest::Vote(_)) { upload_delay_ms } else { 0 };
+        self.transmit_to_host(connection, delay_ms, BankTask::DeliverRequest(connection, request));
     }
 
     /// Shows the admission in `request` to some validators only, each at a time near the deadline.
-    fn withhold_certificate(&mut self, caller: Caller, request: &Request) {
-        self.stop_bank_process(caller.process_index, Counter::CertificateWithheld);
-        let round = self.banks[caller.process_index].submission.round;
-        for host in self.setup.list_validators().draw_subset(&mut self.random).iter() {
-            let width_ms = [700, 4_000][self.random.random_range(0..2)];
-            let time_ms =
-                round * self.setup.round_duration_ms - 500 + self.random.random_range(0..width_ms);
-            let task = BankTask::DeliverRequest(host, caller, request.clone());
+    fn withhold_certificate(&mut self, process_index: usize, request: &DirectRequest) {
+        self.stop_bank_process(process_index, Counter::CertificateWithheld);
+        let Submission { round, fault, .. } = self.banks[process_index].submission;
+        let deliveries = if let BankFault::ShowCertificateOnlyTo(host, time_ms) = fault {
+            vec![(host, time_ms)]
+        } else {
+            let hosts = self.setup.list_validators().draw_subset(&mut self.random);
+            let draw_delivery = |host| {
+                let width_ms = [700, 4_000, 8_000][self.random.random_range(0..3)];
+                let start_ms = round * self.setup.round_duration_ms - 500;
+                (host, start_ms + self.random.random_range(0..width_ms))
+            };
+            hosts.iter().map(draw_delivery).collect()
+        };
+        for (host, time_ms) in deliveries {
+            let connection =
+                Connection { process_index, host, stream_id: self.allocate_stream_id() };
+            let task = BankTask::DeliverRequest(connection, request.clone());
             self.schedule_bank_task(time_ms.saturating_sub(self.get_time_ms()), task);
         }
     }
 
     fn stop_bank_process(&mut self, index: usize, cause: Counter) {
-        if self.banks[index].machine.is_some() {
-            self.exit_bank_process(index);
-            self.write_trace(format_args!("bank process {index} stops: {cause}"));
-            self.monitor.coverage.increment(cause);
+        if self.banks[index].machine.is_none() {
+            return;
+        }
+        self.exit_bank_process(index);
+        self.write_trace(format_args!("bank process {index} stops: {cause}"));
+        self.monitor.coverage.increment(cause);
+        self.banks[index].has_crashed = true;
+        let submission =
+            Submission { fault: BankFault::None, ..self.banks[index].submission.clone() };
+        if let Some(delay_ms) = submission.restart_delay_ms {
+            self.schedule_action(
+                self.get_time_ms() + delay_ms,
+                crate::Action::StartBank(submission),
+            );
         }
     }
 
     fn exit_bank_process(&mut self, index: usize) {
         self.banks[index].machine = None;
-        for (host, probe) in std::mem::take(&mut self.banks[index].probes) {
-            self.close_probe(host, probe);
+        for host in self.setup.list_validators().iter() {
+            self.close_connection(index, host);
         }
     }
 
-    fn deliver_bank_request(
-        &mut self,
-        host: HostIndex,
-        caller: Caller,
-        request: Request,
-    ) -> Result<(), Violation> {
-        let is_reachable = self.banks[caller.process_index].submission.reachable.contains(host);
-        if !is_reachable || self.hosts[host].process.is_none() {
-            // A machine that is off or behind a partition does not even refuse the connection.
-            match request {
-                _ if self.random.random() => {}
-                Request::Direct(_) => self.reset_connection(host, caller),
-                Request::Probe(_) => {
-                    let error = RequestError::NotSent("connection refused".to_owned());
-                    self.send_reply(host, caller, Err(error));
-                }
-            }
-            return Ok(());
-        }
-        match request {
-            Request::Probe(_) => self.receive_probe(host, caller),
-            // The request is in the validator's socket, and a retry can overtake it.
-            Request::Direct(_)
-                if self.hosts[host].has_unstable_bank_links && self.random.random() =>
-            {
-                self.reset_connection(host, caller);
-                let delay_ms = self.random.random_range(0..3_000);
-                self.schedule_bank_task(delay_ms, BankTask::DeliverRequest(host, caller, request));
-                Ok(())
-            }
-            Request::Direct(request) => self.deliver_direct_request(host, request, Some(caller)),
-        }
-    }
-
-    fn answer_from_record(&mut self, host: HostIndex, caller: Caller, timeout_at_ms: u64) {
-        let header = self.banks[caller.process_index].transaction.get_header();
-        let is_reported = self.monitor.get_host(host).reported_round >= header.round;
-        if let Some(record) = self.read_record(host, header.round).filter(|_| is_reported) {
-            let reply = match record.prove_inclusion(header.compute_id()) {
-                Some(proof) => Ok(Reply::Direct(DirectResponse::Included(Box::new(proof)))),
-                None => Err(ApiError::new(ErrorCode::Late, "the record lacks it").into()),
-            };
-            self.send_reply(host, caller, reply);
-        } else if self.get_time_ms() >= timeout_at_ms {
-            self.send_answer(host, caller, Response::Unknown);
-        } else {
-            self.schedule_bank_task(
-                TICK_MS,
-                BankTask::AnswerFromRecord(host, caller, timeout_at_ms),
-            );
-        }
-    }
-
-    fn deliver_reply(
-        &mut self,
-        host: HostIndex,
-        Caller { process_index: index, request_number }: Caller,
-        reply: Result<Reply, RequestError>,
-    ) -> Result<(), Violation> {
-        self.write_trace(format_args!("bank process {index} receives from {host}: {reply:?}"));
+    fn deliver_event(&mut self, connection: Connection, event: Event) -> Result<(), Violation> {
+        let Connection { process_index: index, host, .. } = connection;
+        self.write_trace(format_args!("bank process {index} receives from {host}: {event:?}"));
         let bank = &mut self.banks[index];
-        let is_probe = reply == Ok(Reply::Reachable);
-        if bank.in_flight.get(&host) != Some(&request_number)
-            || bank.submission.fault == BankFault::CrashAfterSending && !is_probe
+        let link = bank.links.entry(host).or_default();
+        let is_response = matches!(event, Event::Response(..));
+        if link.connection != Some(connection)
+            || bank.submission.fault == BankFault::CrashAfterSending && is_response
         {
             return Ok(());
         }
-        bank.in_flight.remove(&host);
-        if matches!(reply, Ok(Reply::Direct(_)) | Err(RequestError::Api(_))) {
+        link.connection.take_if(|_| matches!(event, Event::Closed(_)));
+        if is_response {
             self.update_committee(index, host);
         }
         let (now_ms, bank) = (self.queue.get_time_ms(), &mut self.banks[index]);
         if let Some(machine) = &mut bank.machine {
             let now = Duration::from_millis(now_ms - bank.started_at_ms);
-            machine.handle_reply(get_validator_signer(host).get_public_key(), reply, now);
+            machine.handle_event(get_validator_signer(host).get_public_key(), event, now);
         }
         self.advance_bank_process(index)
     }
@@ -388,11 +327,7 @@ impl Cluster {
         self.advance_bank_process(index)
     }
 
-    fn draw_bank_latency(&mut self) -> u64 {
-        self.random.random_range(self.setup.bank_latency_ms.clone())
-    }
-
-    fn schedule_bank_task(&mut self, delay_ms: u64, task: BankTask) {
+    pub(super) fn schedule_bank_task(&mut self, delay_ms: u64, task: BankTask) {
         self.queue.push_after(delay_ms, Task::Bank(Box::new(task)));
     }
 }

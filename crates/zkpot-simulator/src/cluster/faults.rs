@@ -16,7 +16,6 @@ impl Cluster {
         let all_hosts = HostSet::of(0..self.hosts.len());
         let list_hosts = |hosts: HostSet| (hosts & all_hosts).iter();
         match action {
-            Action::Submit(request) => self.submit_request(&request)?,
             Action::StartBank(submission) => self.start_bank_process(submission)?,
             Action::DisturbBankLinks(hosts) => {
                 list_hosts(hosts)

@@ -1,34 +1,31 @@
-//! What a healthy quorum owes a round: every transaction that it accepted, and a prompt seal.
+//! What a healthy quorum owes a round: every transaction of a live bank that it accepted, and a
+//! prompt seal and record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use zkpot_ledger::{DirectRequest, Intent, Record, Round, Threshold};
 
-use zkpot_ledger::{DirectRequest, Header, Record, Round};
-
-use super::direct::DirectLog;
+use super::obligations::VOTE_TIMEOUT_MS;
+use super::requests::RequestLog;
 use super::{Cluster, TICK_MS};
-use crate::{Counter, HostIndex, HostSet, Violation};
+use crate::{BankFault, Counter, HostIndex, HostSet, Violation};
 
-/// The one-way trips from the deadline to the seal, each of which may also wait for two writes:
-/// `Closed` of a faster clock, two groups of attempts with their votes, the admission, `Drained`,
-/// `Closed`, and the request and reply for an announced admission.
-const MAX_SEALING_STEP_COUNT: u64 = 10;
+/// The one-way trips from the last admission to the seal, each of which may also wait for two writes:
+/// `Closed`, and the requests and replies for an announced id set and its admissions.
+const MAX_SEALING_STEP_COUNT: u64 = 5;
+/// The same from the seal to the record: the manifest, the proposal and two ballots, and the requests
+/// and replies for the id sets and admissions of the first two.
+const MAX_AGREEMENT_STEP_COUNT: u64 = 12;
 
 impl Cluster {
-    /// Checks the guarantee of direct admission, which holds whatever the bank does after sending.
+    /// Checks that no quorum of manifests lacks a transaction that the guarantee of admission covers.
     pub(super) fn check_guarantee(&mut self, record: &Record) -> Result<(), Violation> {
         let round = record.header.round;
-        let mut transactions = BTreeMap::<_, (&Header, Vec<_>)>::new();
-        for log in self.direct_requests.iter().filter(|log| log.is_host_ready) {
-            if let DirectRequest::Attempt { transaction, .. } = &log.request
-                && transaction.get_header().round == round
-                && self.monitor.is_admissible(log.transaction_id)
-            {
-                let entry = transactions.entry(log.transaction_id);
-                entry.or_insert((transaction.get_header(), Vec::new())).1.push(log);
+        for index in 0..self.banks.len() {
+            if self.banks[index].submission.round != round {
+                continue;
             }
-        }
-        for (id, (header, logs)) in transactions {
-            let Some(condition) = self.find_guarantee(header, &logs) else { continue };
+            let id = self.banks[index].transaction.get_header().compute_id();
+            let condition = self.find_guarantee(index).filter(|_| self.monitor.is_admissible(id));
+            let Some(condition) = condition else { continue };
             self.monitor.coverage.increment(condition);
             if record.find_entry_index(id).is_none() || self.monitor.can_exclude(round, id) {
                 return Err(Violation::AcceptedMissing { round, id, condition });
@@ -37,72 +34,130 @@ impl Cluster {
         Ok(())
     }
 
-    /// Checks that no bank has made `host` wait for a timeout, if every validator is healthy.
+    /// Checks that `host` has sealed `round` by T + S, and without a timeout unless a bank failed.
     pub(super) fn check_sealing_time(
         &mut self,
         host: HostIndex,
         round: Round,
     ) -> Result<(), Violation> {
-        let (setup, deadline_ms) = (&self.setup, round * self.setup.round_duration_ms);
-        let is_healthy = |(hosts, since_ms)| hosts == setup.list_validators() && since_ms < TICK_MS;
-        if !self.healthy.is_some_and(is_healthy)
-            || self.get_backlog_end_ms() > 0
-            || setup.holdout_round == Some(round)
-            || setup.spare_count > 0
-        {
+        let deadline_ms = round * self.setup.round_duration_ms;
+        if !self.list_hosts_ready_at_deadline(round).contains(host) {
             return Ok(());
         }
-        // More standbys than a validator forwards at once wait while certificates arrive (rule A3).
-        let logs = self.direct_requests.iter().filter(|log| log.request.get_round() == round);
-        let ids: BTreeSet<_> = logs.map(|log| log.transaction_id).collect();
-        let wait_count = ids.len().saturating_sub(1) / setup.parameters.max_forwarded_standbys;
-        let round_trip_ms = 2 * (setup.latency_ms.end() + setup.max_disk_delay_ms);
-        let wait_ms = setup.parameters.retry_interval.as_millis() as u64 + round_trip_ms;
-        // Rule S2: the only wait for a bank ends with a notice that preceded the deadline.
-        let last_deadline_ms = deadline_ms + self.get_clock_error_ms();
-        let periods = self.notice_periods_ms.iter().filter(|p| p.start < last_deadline_ms);
-        let start_ms =
-            periods.map(|period| period.end).fold(last_deadline_ms, u64::max) - deadline_ms;
-        let max_ms = start_ms + self.compute_max_sealing_ms() + wait_count as u64 * wait_ms;
+        let (max_ms, counter) = self.compute_max_sealing_ms(round);
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
-        self.monitor.coverage.increment(Counter::SealingTimeChecked);
+        self.monitor.coverage.increment(counter);
         if actual_ms > max_ms {
             return Err(Violation::SlowSeal { host, round, actual_ms, max_ms });
         }
         Ok(())
     }
 
-    /// Returns the condition of the guarantee that the attempts in `logs` meet, if there is one.
-    fn find_guarantee(&self, header: &Header, logs: &[&DirectLog]) -> Option<Counter> {
-        let round_log = self.monitor.get_round(header.round)?;
-        let deadline_ms = round_log.context.get_deadline_ms();
-        let list_hosts = |is_selected: &dyn Fn(&DirectLog) -> bool| {
-            HostSet::of(logs.iter().filter(|log| is_selected(log)).map(|log| log.host))
+    /// Checks that the record of `round` has waited only for the seals, the previous record, and one view
+    /// for each faulty validator.
+    pub(super) fn check_record_time(&mut self, round: Round) -> Result<(), Violation> {
+        let ready = self.list_hosts_ready_at_deadline(round);
+        let Some(log) = self.monitor.get_round(round).filter(|_| !ready.is_empty()) else {
+            return Ok(());
         };
-        let parameters = &self.setup.parameters;
-        let skew_ms = parameters.max_clock_skew.as_millis() as u64;
-        let accepted =
-            list_hosts(&|log| log.arrival.stamp.wall_ms < deadline_ms && log.is_accepted);
-        let seen = list_hosts(&|log| log.arrival.stamp.wall_ms < deadline_ms + skew_ms);
-        let sent_at_ms = logs.iter().map(|log| log.arrival.time_ms).min()?;
-        if accepted.is_empty() || self.is_over_limit(header) {
-            None
-        } else if round_log.is_quorum(accepted) {
-            (!self.is_overloaded(header, sent_at_ms)).then_some(Counter::AcceptedByQuorum)
-        } else {
-            // A link of the old wire version carries no announcement (rule S2).
-            let is_prompt = !self.is_overloaded(header, sent_at_ms)
-                && (seen & self.setup.old_wire_hosts).is_empty();
-            (round_log.is_quorum(seen) && is_prompt).then_some(Counter::AcceptedByMinority)
+        let (deadline_ms, step_ms) = (log.get_deadline_ms(), self.get_max_step_ms());
+        let stored_times_ms =
+            ready.iter().map(|host| self.hosts[host].record_times_ms.get(&(round - 1)));
+        let previous_ms =
+            stored_times_ms.map(|time_ms| time_ms.map_or(self.get_time_ms(), |t| *t)).max();
+        let start_ms = (self.compute_max_sealing_ms(round).0)
+            .max(previous_ms.unwrap_or(0).saturating_sub(deadline_ms));
+        // Rule C6. A validator that has sealed before the others can time out in one more view.
+        let view_ms = self.setup.parameters.view_timeout.as_millis() as u64 + (2 * 8 + 2) * step_ms;
+        let view_count = (log.members - ready).len() as u64 + 1;
+        let max_ms = start_ms + view_count * view_ms + MAX_AGREEMENT_STEP_COUNT * step_ms;
+        let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
+        self.monitor.coverage.increment(Counter::RecordTimeChecked);
+        if actual_ms > max_ms {
+            return Err(Violation::SlowRecord { round, actual_ms, max_ms });
         }
+        Ok(())
     }
 
-    /// Bounds the time from the deadline on the slowest clock to the last seal, without a backlog.
-    fn compute_max_sealing_ms(&self) -> u64 {
-        let setup = &self.setup;
-        let step_ms = setup.latency_ms.end() + 2 * setup.max_disk_delay_ms;
-        setup.max_request_delay_ms
-            + 2 * setup.max_verification_delay_ms
-            + MAX_SEALING_STEP_COUNT * step_ms
+    /// Returns the condition of the guarantee that bank process `index` meets, if there is one.
+    fn find_guarantee(&self, index: usize) -> Option<Counter> {
+        let bank = &self.banks[index];
+        let (header, round_log) =
+            (bank.transaction.get_header(), self.monitor.get_round(bank.submission.round)?);
+        let deadline_ms = round_log.context.get_deadline_ms();
+        let logs = self.requests.iter().filter(|log| log.is_vote_request_to_ready_host(index));
+        let list_hosts = |is_selected: &dyn Fn(&RequestLog) -> bool| {
+            HostSet::of(logs.clone().filter(|log| is_selected(log)).map(|log| log.host))
+        };
+        let skew_ms = self.setup.parameters.max_clock_skew.as_millis() as u64;
+        let accepted =
+            list_hosts(&|log| log.arrival.stamp.wall_ms < deadline_ms && log.is_accepted);
+        let late = list_hosts(&|log| {
+            (deadline_ms..deadline_ms + skew_ms).contains(&log.arrival.stamp.wall_ms)
+        });
+        let needs_witnesses = !round_log.is_quorum(accepted);
+        let is_covered = bank.submission.fault == BankFault::None
+            && round_log.has_reached(Threshold::OneCorrect, accepted)
+            && (!needs_witnesses || self.can_use_witnesses(header.round, accepted | late))
+            && !self.is_over_limit(header)
+            && !self.is_out_of_time(bank, needs_witnesses);
+        is_covered.then_some(if needs_witnesses {
+            Counter::AcceptedByWitnesses
+        } else {
+            Counter::AcceptedByQuorum
+        })
+    }
+
+    /// Bounds the time from the deadline of `round` to the last seal, and names the bound.
+    fn compute_max_sealing_ms(&self, round: Round) -> (u64, Counter) {
+        let (setup, deadline_ms) = (&self.setup, round * self.setup.round_duration_ms);
+        let sealing_ms =
+            setup.max_request_delay_ms + MAX_SEALING_STEP_COUNT * self.get_max_step_ms();
+        let interval_ms =
+            self.monitor.get_round(round).map_or(0, |log| log.get_settlement_interval_ms());
+        let settlement_ms = self.get_clock_error_ms() + interval_ms;
+        let is_healthy = |(hosts, since_ms)| hosts == setup.list_validators() && since_ms < TICK_MS;
+        if !self.healthy.is_some_and(is_healthy)
+            || self.get_backlog_end_ms() > 0
+            || setup.holdout_round == Some(round)
+            || setup.spare_count > 0
+        {
+            return (settlement_ms + sealing_ms, Counter::SettlementTimeChecked);
+        }
+        let admission_ms = self.compute_admission_end_ms(round) - deadline_ms;
+        (admission_ms.min(settlement_ms) + sealing_ms, Counter::EarlySealChecked)
+    }
+
+    /// Bounds the time until which rule S2 makes healthy validators without a backlog wait for banks.
+    fn compute_admission_end_ms(&self, round: Round) -> u64 {
+        let last_deadline_ms = round * self.setup.round_duration_ms + self.get_clock_error_ms();
+        // A notice that precedes a time limit may belong to a request that the limit still allows.
+        let add_notice_wait = |time_ms: u64| {
+            let periods = self.notice_periods_ms.iter().filter(|period| period.start < time_ms);
+            periods.map(|period| period.end).fold(time_ms, u64::max)
+        };
+        let banks = self.banks.iter().filter(|bank| bank.submission.round == round);
+        let receipt_ms =
+            banks.map(|bank| self.compute_max_receipt_ms(&bank.submission, true)).max();
+        // Only the vote of a bank that fails, or misses a validator, may last until its timeout.
+        let is_from_faulty_bank = |log: &&RequestLog| {
+            log.origin.get_connection().is_none_or(|connection| {
+                let submission = &self.banks[connection.process_index].submission;
+                submission.fault != BankFault::None
+                    || !(self.setup.list_validators() - submission.reachable).is_empty()
+            })
+        };
+        let logs = self.requests.iter().filter(|log| log.request.get_round() == round);
+        let vote_times_ms = logs.filter(is_from_faulty_bank).filter_map(|log| match log.request {
+            DirectRequest::Intent(signed) if signed.intent == Intent::Renew => log.passed_at_ms,
+            _ => log.voted_at_ms,
+        });
+        vote_times_ms
+            .map(|time_ms| add_notice_wait(time_ms + VOTE_TIMEOUT_MS))
+            .fold(add_notice_wait(last_deadline_ms) + receipt_ms.unwrap_or(0), u64::max)
+    }
+
+    fn get_max_step_ms(&self) -> u64 {
+        self.setup.latency_ms.end() + 2 * self.setup.max_disk_delay_ms
     }
 }

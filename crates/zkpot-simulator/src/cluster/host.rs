@@ -1,18 +1,17 @@
 //! One machine: it feeds its replica and carries out the effects, as the validator process does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use zkpot_consensus::{
-    CheckedEvent, Effect, Event, Identity, JournalEntry, MemoryStorage, Message, Refusal, Replica,
-    RequestId, Response, Timestamp, Write,
+    CheckedEvent, Effect, Event, History, Identity, JournalEntry, MemoryStorage, Message, Replica,
+    RequestId, Timestamp, Write,
 };
-use zkpot_ledger::{BootId, Configuration, Signer};
+use zkpot_ledger::{BootId, Configuration, Round, Signer};
 
-use super::direct::find_direct_index;
 use super::intake::Intake;
 use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
@@ -46,11 +45,11 @@ pub(super) struct Host {
     /// When the last job that occupied the verifier ends.
     pub verifier_busy_until_ms: u64,
     pub is_verifier_failing: bool,
-    /// How long one handshake or direct request occupies the API.
+    /// How long one handshake or request occupies the API.
     pub intake_cost_ms: u64,
     pub intake_busy_until_ms: u64,
-    /// When it last stored the admission of a sender's only transaction.
-    pub admitted_at_ms: u64,
+    /// When it last stored each record.
+    pub record_times_ms: BTreeMap<Round, u64>,
     pub clock_offset_ms: i64,
     /// The lowest and the highest `clock_offset_ms` so far.
     pub clock_offset_range_ms: (i64, i64),
@@ -108,7 +107,7 @@ impl Host {
             is_verifier_failing: false,
             intake_cost_ms: 0,
             intake_busy_until_ms: 0,
-            admitted_at_ms: 0,
+            record_times_ms: BTreeMap::from([(0, 0)]),
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
             jump_adopted_at_ms: 0,
@@ -223,13 +222,15 @@ impl Cluster {
                 self.queue_request(index, request_id, *event);
                 return Ok(());
             }
-            Input::Probe(caller) => {
-                self.answer_probe(index, caller);
+            Input::Handshake(connection) => {
+                self.answer_handshake(connection);
                 return Ok(());
             }
-            Input::NoticeEnded { caller, is_timeout } => {
+            Input::NoticeEnded { connection, is_timeout } => {
                 let Some(process) = &mut self.hosts[index].process else { return Ok(()) };
-                let Some(arrival) = process.intake.remove_notice(caller) else { return Ok(()) };
+                let Some(arrival) = process.intake.notices.remove(&connection) else {
+                    return Ok(());
+                };
                 process.timer_at_ms = now_ms;
                 self.notice_periods_ms.push(arrival.time_ms..now_ms);
                 self.monitor.coverage.increment_if(Counter::NoticeTimedOut, is_timeout);
@@ -286,9 +287,7 @@ impl Cluster {
         let Some((arrival, request_id, event)) = process.requests.pop_front() else { return };
         process.report_request_backlog();
         process.replica.handle_checked_event(arrival, event);
-        if let Some(request_index) = find_direct_index(request_id) {
-            self.record_passed_request(request_index);
-        }
+        self.record_passed_request(request_id);
         self.monitor.coverage.increment(Counter::Input);
     }
 
@@ -321,10 +320,20 @@ impl Cluster {
                 }
                 write => self.write_trace(format_args!("{index} stores {write:?}")),
             }
-            if !self.hosts[index].is_byzantine {
+            let is_correct = !self.hosts[index].is_byzantine;
+            if is_correct {
                 self.check_write(index, &write)?;
             }
+            let round = if let Write::Record { state, .. } = &write {
+                Some(state.get_round())
+            } else {
+                None
+            };
             self.hosts[index].disk.apply_write(write);
+            if let Some(round) = round.filter(|_| is_correct) {
+                self.hosts[index].record_times_ms.insert(round, self.queue.get_time_ms());
+                self.check_stored_proofs(index, round)?;
+            }
         }
         Ok(())
     }
@@ -334,20 +343,21 @@ impl Cluster {
         self.monitor.observe_write(index, write)?;
         match write {
             Write::Record { record, state, .. } if state.get_round() > final_round => {
-                self.check_guarantee(&record.record)
+                self.check_guarantee(&record.record)?;
+                self.check_record_time(state.get_round())
             }
             Write::Journal(round, JournalEntry::Manifest(_)) => {
-                self.record_pause(index, *round);
                 self.check_sealing_time(index, *round)
-            }
-            Write::Journal(_, JournalEntry::Admission(admission))
-                if self.monitor.count_transactions(&admission.header) == 1 =>
-            {
-                self.hosts[index].admitted_at_ms = self.get_time_ms();
-                Ok(())
             }
             _ => Ok(()),
         }
+    }
+
+    /// Checks that the record of `round` has removed the invalid proofs that got unverified votes.
+    fn check_stored_proofs(&self, host: HostIndex, round: Round) -> Result<(), Violation> {
+        let mut ids = self.monitor.list_invalid_proofs(round);
+        let id = ids.find(|id| self.hosts[host].disk.read_transaction(round, *id).is_some());
+        id.map_or(Ok(()), |id| Err(Violation::InvalidTransactionStored { host, id }))
     }
 
     pub(super) fn execute_effects(&mut self, index: HostIndex) -> Result<(), Violation> {
@@ -372,16 +382,7 @@ impl Cluster {
                 Effect::DeferVerification(id) => process.verifier.defer_job(id),
                 Effect::Respond(id, response) => {
                     self.write_trace(format_args!("{index} answers request {id}: {response:?}"));
-                    // This refusal precedes the write of the manifest.
-                    if let Response::Refused(Refusal::Sealed { round }) = response {
-                        self.record_pause(index, round);
-                    }
-                    match find_direct_index(id) {
-                        Some(request_index) => {
-                            self.handle_direct_response(request_index, response)?
-                        }
-                        None => self.handle_response(index, id, response)?,
-                    }
+                    self.handle_response(id, response)?;
                 }
                 Effect::Report(round) => self.handle_report(index, round)?,
                 Effect::SetPeers(validators) => {
@@ -445,6 +446,7 @@ impl Cluster {
         if self.hosts[index].is_byzantine {
             return Ok(());
         }
-        self.monitor.observe_report(index, round)
+        let recovered_at_ms = self.hosts[index].process.as_ref().and_then(|p| p.recovered_at_ms);
+        self.monitor.observe_report(index, round, recovered_at_ms)
     }
 }

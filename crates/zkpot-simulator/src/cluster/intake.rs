@@ -3,21 +3,25 @@
 
 use std::collections::BTreeMap;
 
-use zkpot_client::admission::Reply;
 use zkpot_consensus::{RequestId, Timestamp};
-use zkpot_ledger::Round;
+use zkpot_ledger::{DirectRequest, Round};
+use zkpot_submission::Event;
 
-use super::banks::Caller;
-use super::{Cluster, Input};
+use super::connections::Connection;
+use super::{Cluster, Input, Task};
 use crate::{Counter, HostIndex, Violation};
+
+/// How long a validator keeps a notice after the handshake, if no request follows.
+const NOTICE_TIMEOUT_MS: u64 = 2_000;
 
 /// The stamp of a notice or request, and the state of the cluster when the kernel received that.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Arrival {
     pub stamp: Timestamp,
     pub time_ms: u64,
-    /// Whether it was before the deadline, by any clock that the host can believe in.
-    pub is_before_deadline: bool,
+    /// How long after the deadline it was, by the slowest clock that the host can believe in. `None`
+    /// means before the deadline.
+    pub lateness_ms: Option<u64>,
     /// Whether the host was in a healthy quorum that could admit transactions of the round.
     pub is_host_ready: bool,
     /// Whether it was also well inside the round.
@@ -29,74 +33,69 @@ pub(super) struct Arrival {
 /// What one process has received, and not yet queued for its replica.
 #[derive(Default)]
 pub(super) struct Intake {
-    /// The latest probe of each bank process, until its next request or the end of its connection.
-    notices: BTreeMap<usize, (Caller, Arrival)>,
+    /// The notice of each connection, until its next request, its timeout or its end.
+    pub notices: BTreeMap<Connection, Arrival>,
     pub unread_requests: BTreeMap<RequestId, Timestamp>,
 }
 
 impl Intake {
     pub fn list_stamps(&self) -> impl Iterator<Item = Timestamp> {
-        let notices = self.notices.values().map(|(_, arrival)| arrival.stamp);
+        let notices = self.notices.values().map(|arrival| arrival.stamp);
         notices.chain(self.unread_requests.values().copied())
-    }
-
-    /// Removes the notice of the probe `caller`, and returns its arrival if it was still unused.
-    pub fn remove_notice(&mut self, caller: Caller) -> Option<Arrival> {
-        let index = caller.process_index;
-        self.notices.get(&index).filter(|(probe, _)| *probe == caller)?;
-        self.notices.remove(&index).map(|(_, arrival)| arrival)
     }
 }
 
 impl Cluster {
-    pub(super) fn receive_probe(
+    pub(super) fn receive_opening(
         &mut self,
-        host: HostIndex,
-        caller: Caller,
+        connection: Connection,
+        has_notice: bool,
+        has_handshake: bool,
     ) -> Result<(), Violation> {
-        let arrival = self.observe_arrival(host, self.banks[caller.process_index].submission.round);
-        if let Some(process) = &mut self.hosts[host].process {
-            let replaced = process.intake.notices.insert(caller.process_index, (caller, arrival));
-            self.notice_periods_ms
-                .extend(replaced.map(|(_, start)| start.time_ms..arrival.time_ms));
+        let Connection { process_index, host, .. } = connection;
+        let arrival = self.observe_arrival(host, self.banks[process_index].submission.round);
+        if let Some(process) = self.hosts[host].process.as_mut().filter(|_| has_notice) {
+            process.intake.notices.insert(connection, arrival);
         }
-        self.queue_in_intake(host, Input::Probe(caller))
+        if has_handshake {
+            return self.queue_in_intake(host, Input::Handshake(connection));
+        }
+        self.schedule_notice_end(connection, true);
+        Ok(())
     }
 
-    /// Completes the handshake of `caller`, from which on its bank has limited time for the attempt.
-    pub(super) fn answer_probe(&mut self, host: HostIndex, caller: Caller) {
-        self.send_reply(host, caller, Ok(Reply::Reachable));
-        let timeout_ms = self.setup.parameters.seal_delay.as_millis() as u64;
-        let input = Input::NoticeEnded { caller, is_timeout: true };
-        let task = super::Task::Input(host, self.hosts[host].boot_count, input);
-        self.queue.push_after(timeout_ms, task);
+    /// Completes the handshake of `connection`, from which on its bank has limited time for the request.
+    pub(super) fn answer_handshake(&mut self, connection: Connection) {
+        self.transmit_to_bank(connection, Event::Connected);
+        self.schedule_notice_end(connection, true);
     }
 
-    /// Closes the connection to `host` that has the notice of the probe `caller`.
-    pub(super) fn close_probe(&mut self, host: HostIndex, caller: Caller) {
-        // The close follows whatever the bank has sent.
-        let delay_ms = *self.setup.bank_latency_ms.end();
-        let input = Input::NoticeEnded { caller, is_timeout: false };
-        let task = super::Task::Input(host, self.hosts[host].boot_count, input);
-        self.queue.push_after(delay_ms, task);
+    /// Ends the notice of `connection` at its timeout, or else now.
+    pub(super) fn schedule_notice_end(&mut self, connection: Connection, is_timeout: bool) {
+        let (host, input) = (connection.host, Input::NoticeEnded { connection, is_timeout });
+        let delay_ms = if is_timeout { NOTICE_TIMEOUT_MS } else { 0 };
+        self.queue.push_after(delay_ms, Task::Input(host, self.hosts[host].boot_count, input));
     }
 
-    /// Returns the arrival of the request `request_id`, which uses up the notice of `caller`.
+    /// Returns the arrival of `request`, which uses up the notice of its `connection`.
     pub(super) fn stamp_request(
         &mut self,
-        (host, round): (HostIndex, Round),
+        host: HostIndex,
         request_id: RequestId,
-        caller: Option<Caller>,
-        is_attempt: bool,
+        request: &DirectRequest,
+        connection: Option<Connection>,
     ) -> Arrival {
-        let own_arrival = self.observe_arrival(host, round);
+        let own_arrival = self.observe_arrival(host, request.get_round());
         let Some(process) = &mut self.hosts[host].process else { return own_arrival };
-        let notice = caller.and_then(|caller| process.intake.notices.remove(&caller.process_index));
-        let arrival = notice.filter(|_| is_attempt).map_or(own_arrival, |(_, arrival)| arrival);
+        let connection = connection.filter(|_| !matches!(request, DirectRequest::Intent(_)));
+        let notice = connection.and_then(|connection| process.intake.notices.remove(&connection));
+        let arrival =
+            notice.filter(|_| matches!(request, DirectRequest::Vote(_))).unwrap_or(own_arrival);
         process.intake.unread_requests.insert(request_id, arrival.stamp);
-        let is_decided_by_notice = arrival.is_before_deadline && !own_arrival.is_before_deadline;
+        let is_decided_by_notice =
+            arrival.lateness_ms.is_none() && own_arrival.lateness_ms.is_some();
         self.monitor.coverage.increment_if(Counter::OnTimeByNotice, is_decided_by_notice);
-        self.notice_periods_ms.extend(notice.map(|(_, start)| start.time_ms..own_arrival.time_ms));
+        self.notice_periods_ms.extend(notice.map(|start| start.time_ms..own_arrival.time_ms));
         arrival
     }
 
@@ -124,12 +123,14 @@ impl Cluster {
         let time_ms = self.get_time_ms();
         // A stamp that waits during a jump is dated by whatever the clock is set to next.
         let is_undetermined = time_ms < self.hosts[host].jump_adopted_at_ms;
+        let deadline_ms = self.genesis.timing.get_deadline_ms(round);
+        let lateness_ms = self.hosts[host].read_slowest_clock(time_ms).checked_sub(deadline_ms);
         Arrival {
             stamp: self.hosts[host].read_clocks(time_ms),
             time_ms,
-            is_before_deadline: is_undetermined || self.is_before_deadline(host, round),
+            lateness_ms: lateness_ms.filter(|_| !is_undetermined),
             is_host_ready: self.list_ready_hosts(round).contains(host),
-            is_host_obliged: self.list_obliged_gateways(round).contains(host),
+            is_host_obliged: self.list_obliged_hosts(round).contains(host),
             was_round_open: self.monitor.get_round(round).is_some_and(|log| {
                 !log.is_quorum(self.monitor.list_closed_hosts(round) | self.setup.byzantine)
             }),

@@ -7,6 +7,7 @@ use zkpot_consensus::{Event, Message, RoundMessage, WIRE_VERSION};
 use zkpot_ledger::{PublicKey, Signer};
 
 use super::host::Host;
+use super::requests::Origin;
 use super::{Cluster, Input, Task};
 use crate::adversary::Forgery;
 use crate::consortium::find_validator;
@@ -106,7 +107,11 @@ impl Cluster {
                 self.monitor.coverage.increment(Counter::CrashDuringBroadcast);
                 true
             }
-            Some(CrashTrigger::AfterSend(kinds)) => kinds.contains(kind),
+            // An announcement is only the first half of its `Closed`.
+            Some(CrashTrigger::AfterSend(kinds)) => {
+                kinds.contains(kind)
+                    && !matches!(message, Message::Round(_, RoundMessage::Announcement(_)))
+            }
             _ => false,
         };
 
@@ -123,18 +128,7 @@ impl Cluster {
                 }
             }
         } else {
-            if let Message::Round(_, RoundMessage::Vote(vote)) = &*message
-                && keys != self.monitor.get_gateway(vote.claim.attempt_id).as_slice()
-            {
-                let cause = "it sent a vote to a peer that is not the attempt's gateway";
-                return Err(Violation::InvalidEffect { host: sender, cause });
-            }
             self.monitor.observe_message(sender, &message)?;
-            if let Message::Round(round, RoundMessage::Closed(_)) = *message
-                && self.is_past_drain_timeout(sender, round)
-            {
-                self.record_pause(sender, round);
-            }
             if recipients.iter().any(|recipient| self.hosts[recipient].is_byzantine) {
                 self.adversary.observe_message(validator, &message, &mut self.monitor);
             }
@@ -166,13 +160,13 @@ impl Cluster {
             Forgery::Message { sender, recipients, message } => {
                 self.inject_message(sender, recipients, message);
             }
-            Forgery::Resubmission(attempt, transaction) => {
-                self.replay_attempt(attempt, transaction)
+            Forgery::Collusion(host, request) => {
+                self.deliver_request(host, request, Origin::Collusion)?
             }
-            Forgery::Request(hosts, request) => {
+            Forgery::Replay(hosts, request) => {
                 for host in hosts.iter() {
                     self.monitor.coverage.increment(Counter::RequestReplayed);
-                    self.deliver_direct_request(host, request.clone(), None)?;
+                    self.deliver_request(host, request.clone(), Origin::Replay)?;
                 }
             }
         }

@@ -1,9 +1,8 @@
 //! The event loop of a simulation.
 
 mod banks;
-mod direct;
+mod connections;
 mod faults;
-mod gateways;
 mod guarantee;
 mod host;
 mod intake;
@@ -11,6 +10,7 @@ mod links;
 mod obligations;
 mod outcomes;
 mod progress;
+mod requests;
 mod verifier;
 
 use std::fmt::{self, Write as _};
@@ -23,14 +23,14 @@ use rand::SeedableRng;
 use zkpot_consensus::{
     Event, History, Message, Parameters, Read, Replica, RequestId, Status, VerificationJob,
 };
-use zkpot_ledger::{Committee, Configuration, FinalRecord, Round};
+use zkpot_ledger::{Committee, Configuration, FinalRecord, NEWEST_RULES_VERSION, Round};
 
 pub use self::banks::BankProcess;
-use self::banks::{BankTask, Caller};
-use self::direct::DirectLog;
-pub use self::gateways::RequestLog;
+use self::banks::BankTask;
+use self::connections::Connection;
 use self::host::Host;
 use self::links::Links;
+use self::requests::RequestLog;
 use crate::adversary::{Adversary, Forgery};
 use crate::consortium::{BANK_COUNT, build_genesis};
 use crate::monitor::Monitor;
@@ -61,8 +61,10 @@ pub struct Setup {
     /// The most validators that may count as faulty at once because they lost a disk. A crash that
     /// would exceed it leaves the disk intact.
     pub max_disk_loss_count: usize,
-    /// Whether the genesis has rules version 1 instead of the newest.
-    pub starts_with_rules_1: bool,
+    /// The rules version of the genesis.
+    pub genesis_rules_version: u32,
+    /// The ledger's setting of that name, which needs rules version 3.
+    pub settlement_interval_seconds: Option<u32>,
     /// The time between two deadlines.
     pub round_duration_ms: u64,
     /// The one round with a holdout benchmark, at least 3. Its cut-off is two rounds earlier.
@@ -96,7 +98,8 @@ impl Setup {
             byzantine: HostSet::EMPTY,
             behaviors: EnumSet::empty(),
             max_disk_loss_count: usize::MAX,
-            starts_with_rules_1: false,
+            genesis_rules_version: NEWEST_RULES_VERSION,
+            settlement_interval_seconds: None,
             round_duration_ms: 10_000,
             holdout_round: None,
             latency_ms: 1..=10,
@@ -126,10 +129,10 @@ enum Input {
     Message(HostIndex, Rc<Message>),
     Event(Box<Event>),
     /// The API answers a bank's handshake.
-    Probe(Caller),
-    /// The connection of that probe closes, or its bank has not sent the attempt in time.
+    Handshake(Connection),
+    /// The connection closes, or its bank has not followed its notice with the request in time.
     NoticeEnded {
-        caller: Caller,
+        connection: Connection,
         is_timeout: bool,
     },
     /// A client's request arrives.
@@ -147,8 +150,6 @@ enum Task {
     Input(HostIndex, u32, Input),
     Action(Box<Action>),
     Reconnect(HostIndex, HostIndex),
-    /// The sender of this request tries another gateway, unless it has a receipt.
-    Retry(usize),
     Bank(Box<BankTask>),
     Forgery(Box<Forgery>),
     AdversaryTick,
@@ -166,7 +167,7 @@ pub struct Cluster {
     monitor: Monitor,
     adversary: Adversary,
     requests: Vec<RequestLog>,
-    direct_requests: Vec<DirectLog>,
+    stream_count: u64,
     banks: Vec<BankProcess>,
     /// One side of the latest partition, and its period.
     partition: Option<(HostSet, Range<u64>)>,
@@ -196,7 +197,7 @@ impl Cluster {
             monitor: Monitor::new(Arc::clone(&genesis), hosts.len(), setup.byzantine, skew_ms),
             adversary: Adversary::new(&setup, genesis.chain_id, Random::from_rng(&mut random)),
             requests: Vec::new(),
-            direct_requests: Vec::new(),
+            stream_count: 0,
             banks: Vec::new(),
             partition: None,
             healthy: None,
@@ -250,7 +251,6 @@ impl Cluster {
                 Task::Input(host, boot_count, input) => self.deliver(host, boot_count, input)?,
                 Task::Action(action) => self.execute_action(*action)?,
                 Task::Reconnect(sender, recipient) => self.reconnect_link(sender, recipient),
-                Task::Retry(request_index) => self.retry_request(request_index)?,
                 Task::Forgery(forgery) => self.execute_forgery(*forgery)?,
                 Task::Bank(task) => self.execute_bank_task(*task)?,
                 Task::AdversaryTick => {
@@ -278,11 +278,6 @@ impl Cluster {
     /// Returns the trace, which is empty unless [`Setup::is_traced`] is set.
     pub fn get_trace(&self) -> &str {
         &self.trace
-    }
-
-    /// Returns every delivery of an attempt to a gateway, oldest first.
-    pub fn get_requests(&self) -> &[RequestLog] {
-        &self.requests
     }
 
     /// Returns every run of a bank's client, oldest first.

@@ -1,43 +1,182 @@
 //! When a healthy quorum owes a transaction its receipt, and which backlog excuses it.
 
-use std::time::Duration;
-
 use zkpot_consensus::{Refusal, Response};
-use zkpot_ledger::{Header, Round};
+use zkpot_ledger::{DirectRequest, Header, Intent, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
-use super::{BankProcess, Cluster, Setup};
+use super::requests::RequestLog;
+use super::{BankProcess, Cluster};
 use crate::consortium::HOLDOUT_DIGEST;
-use crate::{BankFault, HostIndex, HostSet, Violation};
+use crate::{HostIndex, HostSet, Submission, Transport, Violation};
 
 /// How long after a fault or a recovery a validator may still be suspected or slow.
 const SETTLING_TIME_MS: u64 = 2_000;
-/// A gateway owes a receipt until this long before the deadline.
+/// A validator owes a vote until this long before the deadline.
 const ROUND_MARGIN_MS: u64 = 200;
 /// Bounds the writes and round trips between the last verdict and the admission.
 const ADMISSION_MARGIN_MS: u64 = 1_000;
+/// A submission is on time if it starts this long before the deadline, and also
+/// [`ON_TIME_ROUND_TRIP_COUNT`] of the bank's round trips.
+const ON_TIME_MARGIN_MS: u64 = 400;
+const ON_TIME_ROUND_TRIP_COUNT: u64 = 4;
+pub(super) const VOTE_TIMEOUT_MS: u64 = VOTE_TIMEOUT.as_millis() as u64;
+
+/// Why a bank that reaches a ready quorum must get its receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Obligation {
+    OnTimeAtQuorum,
+    /// It is on time at f + 1 validators.
+    OnTimeWithWitnesses,
+    /// The votes of a quorum for an earlier process still keep the round open.
+    OpenVotes,
+}
 
 impl Cluster {
+    /// Returns why `submission` of the transaction `id`, if it is valid and starts now, must be saved.
+    pub(super) fn find_obligation(
+        &self,
+        submission: &Submission,
+        id: TransactionId,
+    ) -> Option<Obligation> {
+        let Submission { round, reachable, retry_timeout, .. } = *submission;
+        let (log, now_ms) = (self.monitor.get_round(round)?, self.get_time_ms());
+        let ready = self.list_ready_hosts(round) & reachable;
+        let margin_ms = self.get_on_time_margin_ms() + self.compute_update_delay_ms(submission);
+        let open = self.list_open_hosts(round, margin_ms) & reachable;
+        if submission.knows_only_genesis
+            && (open & HostSet::of(0..self.setup.validator_count)).is_empty()
+        {
+            return None;
+        }
+        // A bank that does not retry misses the validators whose clocks have not opened the round.
+        let is_contacted = |&host: &HostIndex| {
+            let time_ms = now_ms.saturating_add_signed(self.hosts[host].clock_offset_ms);
+            retry_timeout.is_none() || self.get_round_at(time_ms) >= round
+        };
+        let contacted = HostSet::of(ready.iter().filter(is_contacted));
+        if log.is_quorum(open) {
+            Some(Obligation::OnTimeAtQuorum)
+        } else if log.has_reached(Threshold::OneCorrect, open)
+            && self.can_use_witnesses(round, contacted)
+        {
+            Some(Obligation::OnTimeWithWitnesses)
+        } else {
+            let voters = self.list_open_voters(round, id, margin_ms + submission.upload_delay_ms);
+            log.is_quorum(voters & ready).then_some(Obligation::OpenVotes)
+        }
+    }
+
+    /// Returns whether `hosts` are a quorum in which those that have closed wait for the others'
+    /// admissions. A link of the old wire version carries no announcement (rule S2).
+    pub(super) fn can_use_witnesses(&self, round: Round, hosts: HostSet) -> bool {
+        self.monitor.get_round(round).is_some_and(|log| log.is_quorum(hosts))
+            && (hosts & self.setup.old_wire_hosts).is_empty()
+    }
+
+    /// Returns the hosts whose vote for `id` keeps `round` open for `duration_ms` more.
+    fn list_open_voters(&self, round: Round, id: TransactionId, duration_ms: u64) -> HostSet {
+        let logs = self.requests.iter().filter(|log| log.transaction_id == id);
+        let is_withdrawal = |log: &RequestLog| {
+            matches!(log.request, DirectRequest::Intent(signed) if signed.intent == Intent::Withdraw)
+                && log.origin.get_connection().is_some()
+        };
+        let is_open = |log: &&RequestLog| {
+            log.arrival.is_host_obliged
+                && log.voted_at_ms.is_some_and(|time_ms| {
+                    time_ms + VOTE_TIMEOUT_MS > self.get_time_ms() + duration_ms
+                })
+        };
+        if logs.clone().any(is_withdrawal) {
+            return HostSet::EMPTY;
+        }
+        HostSet::of(logs.filter(is_open).map(|log| log.host))
+            - self.monitor.list_early_closed_hosts(round)
+    }
+
+    pub(super) fn get_on_time_margin_ms(&self) -> u64 {
+        ON_TIME_MARGIN_MS.max(ON_TIME_ROUND_TRIP_COUNT * 2 * self.setup.bank_latency_ms.end())
+    }
+
+    /// Bounds the time of a receipt without a backlog: the handshake, the votes and the acks.
+    pub(super) fn compute_max_receipt_ms(
+        &self,
+        submission: &Submission,
+        needs_witnesses: bool,
+    ) -> u64 {
+        let has_handshake = submission.transport != Transport::LastingStream;
+        u64::from(has_handshake) * 2 * self.setup.bank_latency_ms.end()
+            + self.compute_update_delay_ms(submission)
+            + (1 + u64::from(needs_witnesses)) * self.compute_max_vote_ms(submission)
+            + self.compute_max_request_ms()
+    }
+
+    /// Bounds the time until a response tells an outdated bank of its round's configuration.
+    fn compute_update_delay_ms(&self, submission: &Submission) -> u64 {
+        let committee =
+            self.get_committee(submission.round).filter(|_| submission.knows_only_genesis);
+        let is_outdated =
+            committee.is_some_and(|c| c.get_configuration_hash() != self.genesis.get_hash());
+        u64::from(is_outdated) * self.compute_max_vote_ms(submission)
+    }
+
+    fn compute_max_vote_ms(&self, submission: &Submission) -> u64 {
+        submission.upload_delay_ms
+            + self.compute_max_request_ms()
+            + self.setup.max_verification_delay_ms
+    }
+
+    fn compute_max_request_ms(&self) -> u64 {
+        let setup = &self.setup;
+        2 * setup.bank_latency_ms.end() + setup.max_request_delay_ms + 2 * setup.max_disk_delay_ms
+    }
+
+    /// Returns the hosts that have been in a ready quorum since the deadline of `round` or earlier.
+    pub(super) fn list_hosts_ready_at_deadline(&self, round: Round) -> HostSet {
+        let deadline_ms = round * self.setup.round_duration_ms;
+        self.list_settled_hosts(round, deadline_ms, |index| {
+            let stored_at_ms = self.hosts[index].record_times_ms.get(&round.saturating_sub(2));
+            // Rule W2 lets the clock of a new process close only some rounds.
+            let start_delay_ms = self.setup.parameters.clock_jump_delay.as_millis() as u64;
+            stored_at_ms.is_some_and(|time_ms| *time_ms < deadline_ms)
+                && self.hosts[index]
+                    .is_undisturbed_since(deadline_ms.saturating_sub(start_delay_ms))
+        })
+    }
+
     /// Returns the healthy members of `round` that can admit its transactions, if they are a quorum.
     pub(super) fn list_ready_hosts(&self, round: Round) -> HostSet {
-        let now_ms = self.get_time_ms();
+        let benchmark = self.monitor.get_round(round).and_then(|log| log.context.get_benchmark());
+        let is_holdout = benchmark.is_some_and(|benchmark| benchmark.digest == HOLDOUT_DIGEST);
+        self.list_settled_hosts(round, self.get_time_ms(), |index| {
+            self.monitor.get_host(index).stored_round + 2 >= round
+                && (self.hosts[index].has_holdout_rows || !is_holdout)
+        })
+    }
+
+    /// Returns the members of `round` that were healthy and settled at `time_ms` and that `is_selected`
+    /// accepts, if they are a quorum.
+    fn list_settled_hosts(
+        &self,
+        round: Round,
+        time_ms: u64,
+        is_selected: impl Fn(HostIndex) -> bool,
+    ) -> HostSet {
         let (Some((healthy, since_ms)), Some(log)) = (self.healthy, self.monitor.get_round(round))
         else {
             return HostSet::EMPTY;
         };
-        let is_holdout = log.context.get_benchmark().is_some_and(|b| b.digest == HOLDOUT_DIGEST);
-        let is_ready = |&index: &HostIndex| {
-            let host = &self.hosts[index];
-            let recovered_at_ms = host.process.as_ref().and_then(|process| process.recovered_at_ms);
-            recovered_at_ms.is_some_and(|time_ms| time_ms.max(since_ms) + SETTLING_TIME_MS < now_ms)
-                && self.monitor.get_host(index).stored_round + 2 >= round
-                && (host.has_holdout_rows || !is_holdout)
+        let is_settled = |&index: &HostIndex| {
+            let recovered_at_ms =
+                self.hosts[index].process.as_ref().and_then(|process| process.recovered_at_ms);
+            recovered_at_ms
+                .is_some_and(|start_ms| start_ms.max(since_ms) + SETTLING_TIME_MS < time_ms)
+                && is_selected(index)
         };
-        let ready = HostSet::of((healthy & log.members).iter().filter(is_ready));
-        if log.is_quorum(ready) { ready } else { HostSet::EMPTY }
+        let hosts = HostSet::of((healthy & log.members).iter().filter(is_settled));
+        if log.is_quorum(hosts) { hosts } else { HostSet::EMPTY }
     }
 
-    /// Returns the gateways that owe a receipt for any valid transaction of `round` sent now.
-    pub(super) fn list_obliged_gateways(&self, round: Round) -> HostSet {
+    /// Returns the hosts that owe a vote for any valid transaction of `round` that arrives now.
+    pub(super) fn list_obliged_hosts(&self, round: Round) -> HostSet {
         self.list_open_hosts(round, ROUND_MARGIN_MS)
     }
 
@@ -62,15 +201,22 @@ impl Cluster {
         if can_close { HostSet::EMPTY } else { hosts }
     }
 
-    /// Checks the `response` of `host` to an on-time transaction that has not got its receipt.
+    /// Checks the `response` of `host` to an on-time transaction that has not got its vote.
     pub(super) fn check_denial(
         &self,
         host: HostIndex,
-        header: &Header,
+        bank: &BankProcess,
         sent_at_ms: u64,
         response: &Response,
     ) -> Result<(), Violation> {
-        let is_excused = self.is_overloaded(header, sent_at_ms) || self.is_over_limit(header);
+        let (submission, header) = (&bank.submission, bank.transaction.get_header());
+        let verdict_at_ms = sent_at_ms
+            + self.compute_max_vote_ms(submission)
+            + 2 * self.setup.bank_latency_ms.end();
+        let is_excused = verdict_at_ms >= self.compute_earliest_settlement_ms(header.round)
+            && matches!(response, Response::Refused(Refusal::Sealed { .. }))
+            || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS)
+            || self.is_over_limit(header);
         if !is_excused || matches!(response, Response::Refused(Refusal::Late { .. })) {
             let (id, response) = (header.compute_id(), Box::new(response.clone()));
             return Err(Violation::ReceiptDenied { host, id, response });
@@ -83,102 +229,36 @@ impl Cluster {
         self.monitor.count_transactions(header) > self.setup.parameters.max_transactions_per_sender
     }
 
-    /// Returns whether `round` is open by any clock that `host` can believe in.
-    pub(super) fn is_before_deadline(&self, host: HostIndex, round: Round) -> bool {
-        let (host, now_ms) = (&self.hosts[host], self.get_time_ms());
-        // A request that waits during a jump is dated by whatever the clock is set to next.
-        let is_undetermined =
-            now_ms < host.jump_adopted_at_ms && self.setup.max_request_delay_ms > 0;
-        is_undetermined
-            || host.read_slowest_clock(now_ms) < self.genesis.timing.get_deadline_ms(round)
-    }
-
     /// Returns the largest offset of a healthy clock.
     pub(super) fn get_clock_error_ms(&self) -> u64 {
         let hosts = self.list_healthy_hosts().iter();
         hosts.map(|index| self.hosts[index].clock_offset_ms.unsigned_abs()).max().unwrap_or(0)
     }
 
-    /// Returns whether a healthy verifier was still busy when the transaction with `header`, sent at
-    /// `sent_at_ms`, ran out of time.
-    pub(super) fn is_overloaded(&self, header: &Header, sent_at_ms: u64) -> bool {
-        let margin_ms = self.setup.max_verification_delay_ms + ADMISSION_MARGIN_MS;
+    /// Returns whether the requests of `bank`, or a backlog in front of them, can last until T + S.
+    pub(super) fn is_out_of_time(&self, bank: &BankProcess, needs_witnesses: bool) -> bool {
+        let BankProcess { ref submission, started_at_ms, .. } = *bank;
+        let witness_ms = u64::from(needs_witnesses) * self.compute_max_vote_ms(submission);
+        started_at_ms + self.compute_max_receipt_ms(submission, needs_witnesses)
+            >= self.compute_earliest_settlement_ms(submission.round)
+            || self.is_overloaded(submission.round, started_at_ms, ADMISSION_MARGIN_MS + witness_ms)
+    }
+
+    /// Returns whether a backlog lasted beyond `sent_at_ms`, and its last verdict left less than
+    /// `margin_ms` until T + S.
+    fn is_overloaded(&self, round: Round, sent_at_ms: u64, margin_ms: u64) -> bool {
         let end_ms = self.get_backlog_end_ms();
-        end_ms > sent_at_ms && end_ms + margin_ms >= self.compute_backlog_limit_ms(header)
-            || self.is_named_too_late(header)
+        end_ms > sent_at_ms
+            && end_ms + self.setup.max_verification_delay_ms + margin_ms
+                >= self.compute_earliest_settlement_ms(round)
     }
 
-    /// Returns whether only a minority was sent the transaction with `header`, and a queue in an API
-    /// can have kept it from naming that to the others in time for rule A4.
-    fn is_named_too_late(&self, header: &Header) -> bool {
-        let Some(log) = self.monitor.get_round(header.round) else { return false };
-        let (healthy, id) = (self.list_healthy_hosts(), header.compute_id());
-        let skew_ms = self.setup.parameters.max_clock_skew.as_millis() as u64;
-        let delay_ms = self.get_clock_error_ms()
-            + self.setup.max_request_delay_ms
-            + self.setup.latency_ms.end();
-        let limit_ms = header.round * self.setup.round_duration_ms + skew_ms - delay_ms;
-        let logs = self.direct_requests.iter().filter(|request| {
-            request.transaction_id == id
-                && request.is_host_ready
-                && request.arrival.stamp.wall_ms < log.context.get_deadline_ms() + skew_ms
-        });
-        let will_reach_all = |bank: &BankProcess| {
-            bank.transaction.get_header() == header
-                && bank.is_receipt_owed
-                && bank.submission.fault == BankFault::None
-                && (healthy - bank.submission.reachable).is_empty()
-        };
-        healthy.iter().any(|index| self.hosts[index].intake_busy_until_ms >= limit_ms)
-            && !log.is_quorum(HostSet::of(logs.map(|request| request.host)))
-            && !self.banks.iter().any(will_reach_all)
-    }
-
-    /// Returns until when a backlog must not lose the transaction with `header` (rule S6).
-    fn compute_backlog_limit_ms(&self, header: &Header) -> u64 {
-        let Setup { ref parameters, round_duration_ms, old_wire_hosts, .. } = self.setup;
-        let (id, deadline_ms) = (header.compute_id(), header.round * round_duration_ms);
-        let logs = self.direct_requests.iter().filter(|log| log.transaction_id == id);
-        let logs = logs
-            .filter(|log| log.is_host_ready && log.is_accepted && log.arrival.is_before_deadline);
-        let holders = HostSet::of(logs.map(|log| log.host));
-        let Some(log) = self.monitor.get_round(header.round) else { return 0 };
-        let has_old_link = !(self.list_healthy_hosts() & old_wire_hosts).is_empty();
-        // Validators learn that a peer's backlog shrinks only from its admissions. They know of a
-        // gateway's attempt from the start, and of a minority's standby only by rule A12.
-        let pause = Duration::from_millis(log.pause_before_seal_ms);
-        let extension = if log.is_quorum(holders) {
-            (pause >= parameters.min_drain_timeout).then_some(parameters.min_drain_timeout)
-        } else if has_old_link && !holders.is_empty() {
-            Some(parameters.max_clock_skew)
-        } else {
-            (pause >= parameters.seal_delay).then_some(parameters.min_drain_timeout)
-        };
-        let extension_ms = extension.map_or(u64::MAX, |duration| duration.as_millis() as u64);
-        let limit_ms = deadline_ms + extension_ms.min(round_duration_ms / 2);
-        let may_be_demoted = self.monitor.count_transactions(header) > 1;
-        let drain_end_ms = deadline_ms + parameters.min_drain_timeout.as_millis() as u64;
-        if may_be_demoted { limit_ms.min(drain_end_ms) } else { limit_ms }
-    }
-
-    pub(super) fn is_past_drain_timeout(&self, host: HostIndex, round: Round) -> bool {
-        let timeout_ms = self.setup.parameters.min_drain_timeout.as_millis() as u64;
-        let wall_ms = self.hosts[host].read_wall_clock(self.get_time_ms());
-        self.monitor
-            .get_round(round)
-            .is_some_and(|log| wall_ms >= log.context.get_deadline_ms() + timeout_ms)
-    }
-
-    /// Notes for how long the admissions had paused when `host` stopped waiting in `round`.
-    pub(super) fn record_pause(&mut self, host: HostIndex, round: Round) {
-        // An admission is durable up to two writes after it arrived.
-        let pause_ms =
-            self.get_time_ms() - self.hosts[host].admitted_at_ms + 2 * self.setup.max_disk_delay_ms;
-        // The monitor opens a round only once a host has stored the record before the previous one.
-        if self.list_healthy_hosts().contains(host) && self.monitor.get_round(round).is_some() {
-            let log = self.monitor.get_round_mut(round);
-            log.pause_before_seal_ms = log.pause_before_seal_ms.max(pause_ms);
-        }
+    /// Returns T + S on the fastest healthy clock.
+    fn compute_earliest_settlement_ms(&self, round: Round) -> u64 {
+        self.monitor.get_round(round).map_or(0, |log| {
+            (log.get_deadline_ms() + log.get_settlement_interval_ms())
+                .saturating_sub(self.get_clock_error_ms())
+        })
     }
 
     /// Returns until when any healthy verifier or API has been busy.

@@ -1,36 +1,15 @@
 //! Checks what a bank's client reports against what happened.
 
 use zkpot_api::{AdmissionProof, ErrorCode};
-use zkpot_client::SubmitOutcome;
-use zkpot_client::admission::Route;
 use zkpot_ledger::Header;
+use zkpot_submission::{Answer, SubmitOutcome};
 
+use super::obligations::Obligation;
 use super::{BankProcess, Cluster};
-use crate::consortium::find_validator;
 use crate::scenario::MAX_CLOCK_ERROR_MS;
-use crate::{BankFault, Counter, HostSet, Submission, Violation};
-
-/// A submission is on time if it starts this long before the deadline, and also
-/// [`ON_TIME_ROUND_TRIP_COUNT`] of the bank's round trips.
-const ON_TIME_MARGIN_MS: u64 = 400;
-const ON_TIME_ROUND_TRIP_COUNT: u64 = 4;
-
-/// The least time before the client polls a validator.
-const POLL_INTERVAL_MS: u64 = 500;
+use crate::{Counter, HostSet, Submission, Violation};
 
 impl Cluster {
-    /// Returns whether `submission`, if it is valid and starts now, must be saved.
-    pub(super) fn is_receipt_owed(&self, submission: &Submission) -> bool {
-        let Submission { round, reachable, .. } = *submission;
-        let hosts = self.list_open_hosts(round, self.get_on_time_margin_ms());
-        submission.fault != BankFault::CrashAfterSending
-            && if submission.knows_only_genesis {
-                !(hosts & reachable & HostSet::of(0..self.setup.validator_count)).is_empty()
-            } else {
-                !(hosts & reachable).is_empty()
-            }
-    }
-
     pub(super) fn check_outcome(
         &mut self,
         index: usize,
@@ -40,10 +19,14 @@ impl Cluster {
         let is_valid = self.monitor.is_admissible(id);
         let bank = &self.banks[index];
         let header = bank.transaction.get_header();
-        let is_owed = bank.is_receipt_owed
+        let needs_witnesses = bank.obligation == Some(Obligation::OnTimeWithWitnesses);
+        let is_owed = bank.obligation.is_some()
             && is_valid
             && !self.is_over_limit(header)
-            && !self.is_overloaded(header, bank.started_at_ms);
+            && !self.is_out_of_time(bank, needs_witnesses);
+        self.monitor
+            .coverage
+            .increment_if(Counter::RestartedBankOwedReceipt, is_owed && bank.is_restart);
         let (counter, proof, refusal) = match outcome {
             SubmitOutcome::Saved(proof) => (Counter::BankSaved, Some(proof), None),
             SubmitOutcome::Refused(error) => (Counter::BankRefused, None, Some(error)),
@@ -60,11 +43,9 @@ impl Cluster {
             ),
             ((is_owed, Counter::BankOwedReceipt), proof.is_none(), "it reached a healthy quorum"),
             (
-                (
-                    is_owed && is_receipt && self.is_direct_path_clear(bank),
-                    Counter::BankLatencyChecked,
-                ),
-                self.get_time_ms() - bank.started_at_ms > self.compute_max_receipt_ms(),
+                (is_owed && is_receipt && self.is_path_clear(bank), Counter::BankLatencyChecked),
+                self.get_time_ms() - bank.started_at_ms
+                    > self.compute_max_receipt_ms(&bank.submission, false),
                 "it waited for a timeout",
             ),
             (
@@ -97,11 +78,8 @@ impl Cluster {
         if !matches!(counter, Counter::BankRefused | Counter::BankUnreachable) {
             return Ok(());
         }
-        // Rule B3. A Byzantine recipient can refuse an attempt and still admit it.
-        let attempts = bank.machine.iter().flat_map(|machine| machine.get_attempts());
-        let is_correct = |key| find_validator(key).is_some_and(|h| !self.hosts[h].is_byzantine);
-        let attempt_ids = attempts.filter(|a| is_correct(&a.gateway)).map(|a| a.attempt_id);
-        self.monitor.observe_reported_refusal(header.round, id, attempt_ids)
+        let machine = bank.machine.as_ref().expect("only a running process has an outcome");
+        self.monitor.observe_refusal(header.round, machine.get_attempt().compute_claim())
     }
 
     fn is_proof_valid(&self, header: &Header, proof: &AdmissionProof) -> bool {
@@ -117,10 +95,6 @@ impl Cluster {
             }
             AdmissionProof::Inclusion(_) => log.is_recorded(header.compute_id()),
         }
-    }
-
-    fn get_on_time_margin_ms(&self) -> u64 {
-        ON_TIME_MARGIN_MS.max(ON_TIME_ROUND_TRIP_COUNT * 2 * self.setup.bank_latency_ms.end())
     }
 
     /// Returns how long before the deadline `bank` started.
@@ -147,24 +121,13 @@ impl Cluster {
     }
 
     /// Returns whether `bank` collects the votes of a healthy quorum that has no backlog.
-    fn is_direct_path_clear(&self, bank: &BankProcess) -> bool {
-        let Submission { route, reachable, knows_only_genesis, .. } = bank.submission;
-        route == Route::Direct
-            && !knows_only_genesis
+    fn is_path_clear(&self, bank: &BankProcess) -> bool {
+        let Submission { reachable, knows_only_genesis, .. } = bank.submission;
+        !knows_only_genesis
             && self.get_lead_ms(bank) + self.get_clock_error_ms() <= self.setup.round_duration_ms
             && self.get_lead_ms(bank) >= self.get_on_time_margin_ms() + self.get_clock_error_ms()
             && (self.list_healthy_hosts() - reachable).is_empty()
             && self.get_backlog_end_ms() < bank.started_at_ms
-    }
-
-    /// Allows for the probe, the attempt with its verdict, the admission, and a poll that the
-    /// admission waits for if the votes can take longer than [`POLL_INTERVAL_MS`].
-    fn compute_max_receipt_ms(&self) -> u64 {
-        let setup = &self.setup;
-        let round_trip_ms = 2 * setup.bank_latency_ms.end();
-        let request_ms = round_trip_ms + setup.max_request_delay_ms + 2 * setup.max_disk_delay_ms;
-        let certificate_ms = round_trip_ms + request_ms + setup.max_verification_delay_ms;
-        certificate_ms + request_ms * if certificate_ms > POLL_INTERVAL_MS { 2 } else { 1 }
     }
 
     /// Returns whether, for its whole run, `bank` reached only undisturbed, correct members that a
@@ -175,6 +138,8 @@ impl Cluster {
         else {
             return false;
         };
+        // Under earlier rules, a validator of release 0.2 may forward a request that it has not refused.
+        let mut requests = bank.machine.iter().flat_map(|machine| machine.get_requests());
         let is_undisturbed =
             |index: usize| self.hosts[index].is_undisturbed_since(bank.started_at_ms);
         !(knows_only_genesis || log.is_quorum(*side) || (reachable & log.members).is_empty())
@@ -182,12 +147,12 @@ impl Cluster {
             && period_ms.contains(&bank.started_at_ms)
             && period_ms.contains(&self.get_time_ms())
             && reachable.iter().all(is_undisturbed)
+            && (self.monitor.has_version_3_rules(round)
+                || requests.all(|r| matches!(r.answer, Answer::Refused(_))))
             && self.is_only_sender(bank)
     }
 
     fn is_only_sender(&self, bank: &BankProcess) -> bool {
-        let transactions = self.banks.iter().map(|other| &other.transaction);
-        let transactions = transactions.chain(self.requests.iter().map(|log| &log.transaction));
-        transactions.filter(|other| **other == bank.transaction).count() == 1
+        self.banks.iter().filter(|other| other.transaction == bank.transaction).count() == 1
     }
 }

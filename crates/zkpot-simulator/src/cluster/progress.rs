@@ -5,7 +5,7 @@ use zkpot_ledger::Round;
 
 use super::{Cluster, TICK_MS};
 use crate::{
-    Action, Counter, Crash, FOREVER_MS, HostIndex, HostSet, Request, TransactionKind, Violation,
+    Action, Counter, Crash, FOREVER_MS, HostIndex, HostSet, Submission, TransactionKind, Violation,
 };
 
 impl Cluster {
@@ -51,26 +51,26 @@ impl Cluster {
         if self.hosts.iter().any(|host| host.has_holdout_rows) {
             self.apply_action(Action::ReleaseHoldout(HostSet::ALL))?;
         }
-        let list_gateways = |cluster: &Self| {
-            cluster.list_obliged_gateways(cluster.get_round_at(cluster.get_time_ms()))
-        };
-        self.wait_until("an open round", |cluster| !list_gateways(cluster).is_empty())?;
+        self.wait_until("an open round", |cluster| {
+            let round = cluster.get_round_at(cluster.get_time_ms());
+            let hosts = cluster.list_open_hosts(round, cluster.get_on_time_margin_ms());
+            cluster.monitor.get_round(round).is_some_and(|log| log.is_quorum(hosts))
+        })?;
         let round = self.get_round_at(self.get_time_ms());
-        let gateway = list_gateways(self).draw_host(&mut self.random).unwrap_or_default();
-        let kind = TransactionKind::Registration;
-        self.submit_request(&Request { bank: 0, round, kind, gateway, retry_count: 0 })?;
+        self.apply_action(Action::StartBank(Submission::new(
+            0,
+            round,
+            TransactionKind::Registration,
+        )))?;
         self.wait_until_reported(round)?;
         self.wait_until("complete histories", |cluster| {
             cluster.list_live_members().iter().all(|host| cluster.has_history(host, round))
         })?;
 
-        let (request_count, direct_count) = (self.requests.len(), self.direct_requests.len());
+        let request_count = self.requests.len();
         self.wait_until("a response to every request", |cluster| {
             let mut logs = cluster.requests[..request_count].iter();
-            let mut direct_logs = cluster.direct_requests[..direct_count].iter();
-            logs.all(|l| l.response.is_some() || !cluster.owes_responses(l.gateway, l.boot_count))
-                && direct_logs
-                    .all(|l| l.is_answered || !cluster.owes_responses(l.host, Some(l.boot_count)))
+            logs.all(|log| log.is_answered || !cluster.owes_responses(log.host, log.boot_count))
         })?;
         self.wait_until("the end of every bank process", |cluster| {
             cluster.banks.iter().all(|bank| bank.machine.is_none())
@@ -92,8 +92,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Runs until `condition` holds. It fails after the time in which two rounds can pass, a
-    /// Byzantine gateway can delay each, and f + 2 views can reach the longest timeout.
+    /// Runs until `condition` holds. It fails after the time in which two rounds can pass,
+    /// each can wait for its settlement interval, and f + 2 views can reach the longest timeout.
     pub fn wait_until(
         &mut self,
         goal: &'static str,
@@ -102,9 +102,9 @@ impl Cluster {
         let parameters = &self.setup.parameters;
         let view_count =
             self.monitor.get_newest_round().context.get_committee().get_fault_limit() + 2;
-        let limit =
-            2 * parameters.min_drain_timeout + view_count as u32 * parameters.max_view_timeout;
-        let stalled_ms = 2 * self.setup.round_duration_ms + limit.as_millis() as u64;
+        let views_ms = view_count as u64 * parameters.max_view_timeout.as_millis() as u64;
+        let interval_ms = self.monitor.get_newest_round().get_settlement_interval_ms();
+        let stalled_ms = 2 * (self.setup.round_duration_ms + interval_ms) + views_ms;
         // Faulty clocks can have closed rounds that lie in the future.
         let closed_until_ms = self.monitor.get_newest_round().get_deadline_ms();
         let limit_ms = self.get_time_ms().max(closed_until_ms) + stalled_ms;
@@ -140,17 +140,18 @@ impl Cluster {
         (1..=last_round).all(|round| {
             disk.read_record(round).is_some_and(|final_record| {
                 let mut entries = final_record.record.entries.iter();
-                entries.all(|entry| disk.has_transaction(round, entry.header.compute_id()))
+                entries
+                    .all(|entry| disk.read_transaction(round, entry.header.compute_id()).is_some())
             })
         })
     }
 
     /// Returns whether boot `boot_count` of `index` is running and healthy, and so owes responses.
-    fn owes_responses(&self, index: HostIndex, boot_count: Option<u32>) -> bool {
+    fn owes_responses(&self, index: HostIndex, boot_count: u32) -> bool {
         let host = &self.hosts[index];
         self.list_healthy_hosts().contains(index)
             && host.process.is_some()
-            && boot_count == Some(host.boot_count)
+            && boot_count == host.boot_count
     }
 
     fn describe_hosts(&self) -> String {

@@ -1,6 +1,7 @@
 //! A machine's proof verifier: one worker of finite speed, behind a priority queue.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::RngExt;
 use zkpot_consensus::{Event, Priority, Verdict, VerificationJob};
@@ -14,8 +15,8 @@ use crate::{Behavior, Counter, HostIndex};
 /// The jobs of one process that await a verdict.
 #[derive(Default)]
 pub(super) struct VerifierQueue {
-    /// By priority, and then by order of arrival.
-    jobs: BTreeMap<(Priority, u64), VerificationJob>,
+    /// By priority, by due time if a receipt waits, and then by order of arrival.
+    jobs: BTreeMap<(Priority, Duration, u64), VerificationJob>,
     arrival_count: u64,
     is_busy: bool,
 }
@@ -24,8 +25,8 @@ impl VerifierQueue {
     /// Moves the job of `id`, if it is queued, behind those for which a client waits.
     pub fn defer_job(&mut self, id: TransactionId) {
         let deferred = self.jobs.extract_if(.., |_, job| job.transaction_id == id).next();
-        if let Some(((_, arrival_index), job)) = deferred {
-            self.jobs.insert((Priority::Backfill, arrival_index), job);
+        if let Some(((.., arrival_index), job)) = deferred {
+            self.jobs.insert((Priority::Backfill, Duration::ZERO, arrival_index), job);
         }
     }
 }
@@ -37,7 +38,8 @@ impl Cluster {
         coverage.increment_if(Counter::ProofQueued, queue.is_busy);
         coverage.increment_if(Counter::ProofDemoted, job.priority == Priority::Demoted);
         queue.arrival_count += 1;
-        queue.jobs.insert((job.priority, queue.arrival_count), job);
+        let due_at = if job.priority == Priority::Receipt { job.due_at } else { Duration::ZERO };
+        queue.jobs.insert((job.priority, due_at, queue.arrival_count), job);
         if !queue.is_busy {
             self.start_verifications(index);
         }
@@ -74,6 +76,7 @@ impl Cluster {
             self.monitor.coverage.increment(Counter::VerifierFailed);
             Verdict::Failed
         } else if job.proof == compute_proof(&job.statement) {
+            self.monitor.observe_verification(host.validator, job.transaction_id);
             Verdict::Valid
         } else {
             Verdict::Invalid

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use zkpot_consensus::{IdSet, JournalEntry, Write};
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{
-    Configuration, Digest, FinalRecord, LedgerState, Round, RoundContext, TransactionId,
+    Configuration, Digest, FinalRecord, LedgerState, Round, RoundContext, Threshold, TransactionId,
     ValidatorIndex,
 };
 
@@ -32,8 +32,8 @@ pub(crate) struct RoundLog {
     /// The host of each [`ValidatorIndex`].
     pub hosts: Vec<HostIndex>,
     pub members: HostSet,
-    /// The longest time from a healthy host's last admission to its seal.
-    pub pause_before_seal_ms: u64,
+    /// When a correct host first stored the record.
+    pub finalized_at_ms: Option<u64>,
     /// Empty until the previous round is final.
     proposer_order: Vec<ValidatorIndex>,
     record: Option<Arc<FinalRecord>>,
@@ -46,20 +46,29 @@ impl RoundLog {
         let hosts: Vec<_> = validators.filter_map(|v| find_validator(&v.public_key)).collect();
         let (proposer_order, record, signatures) = Default::default();
         let members = HostSet::of(hosts.iter().copied());
-        Self {
-            context,
-            hosts,
-            members,
-            pause_before_seal_ms: 0,
-            proposer_order,
-            record,
-            signatures,
-        }
+        Self { context, hosts, members, finalized_at_ms: None, proposer_order, record, signatures }
     }
 
     /// Returns whether `hosts` include a quorum of the committee.
     pub fn is_quorum(&self, hosts: HostSet) -> bool {
-        (hosts & self.members).len() >= self.context.get_committee().get_quorum_size()
+        self.has_reached(Threshold::Quorum, hosts)
+    }
+
+    pub fn has_reached(&self, threshold: Threshold, hosts: HostSet) -> bool {
+        (hosts & self.members).len() >= self.get_required_count(threshold)
+    }
+
+    /// Does not ask the committee, so that a wrong threshold in the ledger's code is detected.
+    pub fn get_required_count(&self, threshold: Threshold) -> usize {
+        let fault_limit = (self.hosts.len() - 1) / 3;
+        match threshold {
+            Threshold::OneCorrect => fault_limit + 1,
+            Threshold::Quorum => self.hosts.len() - fault_limit,
+        }
+    }
+
+    pub fn get_settlement_interval_ms(&self) -> u64 {
+        self.context.get_configuration().get_settlement_interval_ms()
     }
 
     /// Returns the proposer of `view`, once the previous round is final.
@@ -157,6 +166,11 @@ impl Monitor {
         self.rounds.last().expect("two rounds are always open")
     }
 
+    pub fn has_version_3_rules(&self, round: Round) -> bool {
+        self.get_round(round)
+            .is_some_and(|log| log.context.get_configuration().has_version_3_rules())
+    }
+
     pub fn get_host(&self, host: HostIndex) -> HostLog {
         self.hosts[host]
     }
@@ -201,7 +215,7 @@ impl Monitor {
         }
     }
 
-    pub fn get_round_mut(&mut self, round: Round) -> &mut RoundLog {
+    fn get_round_mut(&mut self, round: Round) -> &mut RoundLog {
         &mut self.rounds[round as usize - 1]
     }
 

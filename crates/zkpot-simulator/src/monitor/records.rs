@@ -20,7 +20,7 @@ impl Monitor {
             return Err(Violation::Gap { host, expected, actual: round });
         }
         let reject = |cause: String| Violation::InvalidRecord { host, round, cause };
-        let log = self.get_round_mut(round);
+        let log = &mut self.rounds[round as usize - 1];
         let record_hash = final_record.record.header.compute_hash();
         match log.signatures.decision {
             None => return Err(reject("no quorum signed Finalize in one view".to_owned())),
@@ -35,7 +35,7 @@ impl Monitor {
             return Err(reject("the stored state follows another record".to_owned()));
         }
         if log.record.is_none() {
-            log.record = Some(Arc::clone(final_record));
+            (log.record, log.finalized_at_ms) = (Some(Arc::clone(final_record)), Some(self.now_ms));
             let next_state = self.ledger.apply_record(&final_record.record);
             self.ledger = next_state.map_err(|error| reject(error.to_string()))?;
             self.open_rounds();
@@ -52,14 +52,33 @@ impl Monitor {
         Ok(())
     }
 
-    /// Checks that `host` may show the rounds up to `round` to readers.
-    pub fn observe_report(&mut self, host: HostIndex, round: Round) -> Result<(), Violation> {
+    /// Checks that `host`, whose recovery had ended by `recovered_at_ms`, may show the rounds up to
+    /// `round` to readers.
+    pub fn observe_report(
+        &mut self,
+        host: HostIndex,
+        round: Round,
+        recovered_at_ms: Option<u64>,
+    ) -> Result<(), Violation> {
         let reject = |cause| Err(Violation::InvalidReport { host, round, cause });
         if round > self.hosts[host].stored_round {
             return reject("its disk lacks the record");
         }
         if round < self.hosts[host].reported_round {
             return reject("it has reported a later round before");
+        }
+        // Rule P2 excuses a round that was final at the end of recovery, or that a final one follows.
+        if let Some(log) = self.get_round(round).filter(|_| round == self.ledger.get_round())
+            && recovered_at_ms.is_some_and(|time_ms| Some(time_ms) < log.finalized_at_ms)
+            && log.members.contains(host)
+            && let Some(final_record) = &log.record
+            && !final_record
+                .record
+                .entries
+                .iter()
+                .all(|entry| self.has_verified(host, &entry.header))
+        {
+            return reject("it has not verified every proof");
         }
         if round > self.highest_reported_round {
             let indexes = 0..self.hosts.len();

@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use zkpot_consensus::{
     Ballot, BallotCertificate, JournalEntry, Message, Proposal, RoundMessage, SignedBallot,
 };
-use zkpot_ledger::claims::{Ack, Finalize, Manifest, Notarize, Nullify, Vote};
+use zkpot_ledger::claims::{Ack, Finalize, Manifest, Notarize, Nullify};
 use zkpot_ledger::{Certificate, RecordHash, Round, Signed, TransactionId, ValidatorIndex};
 
 use super::Monitor;
@@ -80,12 +80,6 @@ impl Monitor {
             Ok(())
         };
         match message {
-            M::Vote(signed) => self.observe_signed(host, signed, Self::observe_vote),
-            M::Admission(admission) => {
-                self.observe_admission(admission.certificate.claim.attempt_id)?;
-                self.observe_certificate(host, &admission.certificate, Self::observe_vote)
-            }
-            M::Ack(signed) => self.observe_signed(host, signed, Self::observe_ack),
             M::Closed(signed) => self.observe_closed(host, signed.round),
             M::Manifest(signed) => self.observe_signed(host, signed, Self::observe_manifest),
             M::Proposal(_, Proposal::Fresh(manifests)) => manifests
@@ -94,10 +88,7 @@ impl Monitor {
             M::Proposal(_, Proposal::Notarized(_)) => {
                 count_message(Counter::NotarizedRecordProposed)
             }
-            M::ShortAttempt(..) => count_message(Counter::ShortAttemptSent),
-            M::AttemptRequest(..) => count_message(Counter::WholeAttemptRequested),
-            M::Pending(_) => count_message(Counter::PendingIdsSent),
-            M::Announcement(_) => count_message(Counter::AnnouncementSent),
+            M::Admissions(_) => count_message(Counter::AdmissionsServed),
             M::Ballot(Single::Notarize(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Nullify(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Finalize(s)) => self.observe_signed(host, s, Self::observe_ballot),
@@ -119,10 +110,10 @@ impl Monitor {
         self.check_round_is_open(host, round, entry)?;
         match entry {
             JournalEntry::Admission(admission) => {
-                let Vote { transaction_id, attempt_id } = admission.certificate.claim;
+                let transaction_id = admission.certificate.claim.transaction_id;
                 let admissions = &mut self.get_round_mut(round).signatures.admissions;
                 admissions.entry(transaction_id).or_default().insert(host);
-                self.observe_admission(attempt_id)
+                self.observe_admission(&admission.certificate)
             }
             JournalEntry::Manifest(signed) => self.add_manifest(host, round, signed.claim),
             JournalEntry::Ballot(signed) => self.add_ballot(host, round, signed.get_ballot()),
@@ -139,7 +130,7 @@ impl Monitor {
         self.observe_signers(host, signed.round, signed.claim, [signed.signer], check)
     }
 
-    pub(super) fn observe_certificate<C: Copy + Debug>(
+    fn observe_certificate<C: Copy + Debug>(
         &mut self,
         host: HostIndex,
         certificate: &Certificate<C>,
@@ -176,16 +167,6 @@ impl Monitor {
         log.highest_active_round = log.highest_active_round.max(round);
         let is_open = round <= log.stored_round + 2 || round <= log.lost_round;
         check_rule(is_open, host, round, claim, "it lacks the record of two rounds earlier")
-    }
-
-    pub(super) fn observe_vote(
-        &mut self,
-        host: HostIndex,
-        round: Round,
-        vote: Vote,
-    ) -> Result<(), Violation> {
-        let error = self.find_vote_error(host, round, vote);
-        error.map_or(Ok(()), |cause| check_rule(false, host, round, &vote, cause))
     }
 
     pub(super) fn observe_ack(
@@ -385,13 +366,5 @@ fn check_rule(
     claim: &impl Debug,
     cause: &'static str,
 ) -> Result<(), Violation> {
-    if !condition {
-        return Err(Violation::InvalidSignature {
-            host,
-            round,
-            claim: format!("{claim:?}"),
-            cause,
-        });
-    }
-    Ok(())
+    if condition { Ok(()) } else { Err(Violation::from_signature(host, round, claim, cause)) }
 }

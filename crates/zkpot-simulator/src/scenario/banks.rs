@@ -3,19 +3,17 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_client::admission::Route;
 use zkpot_ledger::Round;
 
 use super::{Generator, draw_one};
 use crate::consortium::BANK_COUNT;
-use crate::{Action, BankFault, Behavior, HostSet, Request, Submission, TransactionKind};
+use crate::{Action, BankFault, HostSet, Submission, TransactionKind, Transport};
 
 /// The probabilities with which a scenario draws each kind of sender.
 #[derive(Clone, Copy)]
 pub(super) struct BankMix {
-    /// A sender that uses one gateway at a time.
-    pub gateway_share: f64,
-    pub standby_route_share: f64,
+    /// A sender whose key the adversary holds.
+    pub colluding_share: f64,
     pub faulty_share: f64,
     /// A sender that reaches only some validators.
     pub restricted_share: f64,
@@ -29,17 +27,6 @@ impl Generator {
         round: Round,
         kind: TransactionKind,
     ) {
-        if self.random.random_bool(self.bank_mix.gateway_share) {
-            let setup = &self.scenario.setup;
-            let is_collusion = (self.has_behavior(Behavior::SkipChecks)
-                || self.has_behavior(Behavior::Equivocate))
-                && self.random.random_bool(0.4);
-            let gateways = if is_collusion { setup.byzantine } else { setup.list_validators() };
-            let gateway = gateways.draw_host(&mut self.random).unwrap_or_default();
-            let retry_count = draw_one(&mut self.random, &[0, 0, 1, 3]);
-            let request = Request { bank, round, kind, gateway, retry_count };
-            return self.add_action(time_ms, Action::Submit(request));
-        }
         let submission = self.draw_submission(bank, round, kind.clone());
         self.add_action(time_ms, Action::StartBank(submission));
         // A second process of the bank sends the same transaction.
@@ -50,7 +37,7 @@ impl Generator {
     }
 
     /// Lets some banks exceed their limit, with other transactions for one part of the validators
-    /// than for the rest. Their standbys lack a few votes, and Byzantine validators may not decline.
+    /// than for the rest. Each of those lacks a few votes.
     pub(super) fn add_equivocation(&mut self, round: Round) {
         let setup = &self.scenario.setup;
         let limit = setup.parameters.max_transactions_per_sender as u32;
@@ -85,9 +72,14 @@ impl Generator {
     fn draw_submission(&mut self, bank: usize, round: Round, kind: TransactionKind) -> Submission {
         let (mix, validators) = (self.bank_mix, self.scenario.setup.list_validators());
         let (random, mut submission) = (&mut self.random, Submission::new(bank, round, kind));
-        if random.random_bool(mix.standby_route_share) {
-            submission.route = Route::Standby;
-        }
+        let transports = [
+            Transport::LastingStream,
+            Transport::LastingStream,
+            Transport::NewStream,
+            Transport::Http,
+        ];
+        submission.transport = draw_one(random, &transports);
+        submission.upload_delay_ms = draw_one(random, &[0, 0, 0, 0, 0, 0, 100, 1_200]);
         if random.random_bool(mix.restricted_share) {
             submission.reachable = validators.draw_subset(random);
         }
@@ -98,6 +90,12 @@ impl Generator {
                 BankFault::WithholdCertificate,
             ];
             submission.fault = draw_one(random, &faults);
+            let max_delay_ms = draw_one(random, &[300, 3_000, 8_000]);
+            submission.restart_delay_ms =
+                random.random::<bool>().then(|| random.random_range(0..max_delay_ms));
+        }
+        if random.random_bool(mix.colluding_share) {
+            submission.fault = BankFault::Collude;
         }
         submission.retry_timeout = random.random_bool(0.2).then_some(Duration::ZERO);
         submission.knows_only_genesis = round > 2 && random.random_bool(0.3);

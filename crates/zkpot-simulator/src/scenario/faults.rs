@@ -8,8 +8,8 @@ use zkpot_ledger::Round;
 use super::{Generator, draw_one};
 use crate::monitor::MAX_TRANSIENT_JUMP_MS;
 use crate::{
-    Action, Behavior, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet, LinkFault, LinkRule,
-    MessageKind, Request, TransactionKind,
+    Action, BankFault, Behavior, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet, LinkFault,
+    LinkRule, MessageKind, Submission, TransactionKind,
 };
 
 /// The largest offset of a clock without a fault.
@@ -104,8 +104,9 @@ impl Generator {
     /// Splits the manifests, and then loses and delays ballots for many views.
     fn add_contested_agreement(&mut self) {
         let validators = self.scenario.setup.list_validators();
+        self.scenario.end_time_ms += self.get_settlement_interval_ms();
         for round in 1..=self.round_count {
-            let deadline_ms = self.get_deadline_ms(round);
+            let sealing_ms = self.get_deadline_ms(round) + self.get_settlement_interval_ms();
             for bank in 0..2 {
                 self.add_private_admission(bank, round);
             }
@@ -120,7 +121,7 @@ impl Generator {
                 - validators.draw_hosts(&mut self.random, 1).draw_subset(&mut self.random);
             let rule = LinkRule::cut_links(HostSet::ALL, recipients).with_kinds(silenced);
             let duration_ms = self.draw_duration();
-            self.add_action(deadline_ms - 200, Action::DisturbLinks(rule, duration_ms));
+            self.add_action(sealing_ms - 200, Action::DisturbLinks(rule, duration_ms));
             for _ in 0..self.random.random_range(1..=8) {
                 let kinds = self.draw_kinds(MessageKind::AGREEMENT | MessageKind::Manifest);
                 let rule = self.draw_link_rule(validators).with_kinds(kinds);
@@ -129,27 +130,27 @@ impl Generator {
                     &[rule, rule, rule.with_fault(LinkFault::UnreportedCut)],
                 );
                 let time_ms =
-                    deadline_ms - 200 + self.random.random_range(0..2) * self.draw_duration();
+                    sealing_ms - 200 + self.random.random_range(0..2) * self.draw_duration();
                 let duration_ms = self.random.random_range(500..8_000);
                 self.add_action(time_ms, Action::DisturbLinks(rule, duration_ms));
             }
             for _ in 0..self.random.random_range(0..=3) {
                 let (time_ms, disk_fault) =
-                    (deadline_ms + self.draw_duration(), self.draw_disk_fault());
+                    (sealing_ms + self.draw_duration(), self.draw_disk_fault());
                 let action = self.draw_crash(validators, disk_fault);
                 self.add_action(time_ms, action);
             }
         }
     }
 
-    /// Lets one gateway admit a transaction that no other manifest lists, and delays its manifest,
+    /// Lets one validator admit a transaction that no other manifest lists, and delays its manifest,
     /// so that proposals differ.
     fn add_private_admission(&mut self, bank: usize, round: Round) {
-        let gateways = self.scenario.setup.list_validators().draw_hosts(&mut self.random, 1);
+        let holders = self.scenario.setup.list_validators().draw_hosts(&mut self.random, 1);
         let time_ms = self.get_deadline_ms(round) - 700;
-        let rule = LinkRule::cut_links(gateways, HostSet::ALL);
-        let hidden_kinds = MessageKind::Admission | MessageKind::RoundData;
-        let duration_ms = self.random.random_range(1_000..3_500);
+        let rule = LinkRule::cut_links(holders, HostSet::ALL);
+        let hidden_kinds = MessageKind::RoundData;
+        let duration_ms = self.get_settlement_interval_ms() + self.random.random_range(500..3_000);
         self.add_action(time_ms, Action::DisturbLinks(rule.with_kinds(hidden_kinds), duration_ms));
         let rule = LinkRule {
             recipients: self.draw_targets(self.scenario.setup.list_validators()),
@@ -160,12 +161,11 @@ impl Generator {
             time_ms,
             Action::DisturbLinks(rule.with_kinds(MessageKind::Manifest), duration_ms),
         );
-        for gateway in gateways.iter() {
-            let kind = TransactionKind::Submission(10);
-            self.add_action(
-                time_ms,
-                Action::Submit(Request { bank, round, kind, gateway, retry_count: 0 }),
-            );
+        for holder in holders.iter() {
+            let fault = BankFault::ShowCertificateOnlyTo(holder, time_ms);
+            let submission = Submission::new(bank, round, TransactionKind::Submission(10));
+            // The votes of the other validators expire before the deadline.
+            self.add_action(time_ms - 5_500, Action::StartBank(Submission { fault, ..submission }));
         }
     }
 

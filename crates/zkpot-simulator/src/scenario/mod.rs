@@ -11,7 +11,7 @@ mod workload;
 use enumset::EnumSet;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use zkpot_ledger::{Round, get_fault_limit};
+use zkpot_ledger::{NEWEST_RULES_VERSION, Round, get_fault_limit};
 
 use self::banks::BankMix;
 pub(crate) use self::faults::MAX_CLOCK_ERROR_MS;
@@ -49,10 +49,9 @@ impl Scenario {
         let scenario = Self { setup, actions: Vec::new(), end_time_ms, stopped: HostSet::EMPTY };
         let fault_limit = get_fault_limit(validator_count);
         let bank_mix = BankMix {
-            gateway_share: draw_one(&mut random, &[0.0, 0.3, 0.3, 1.0]),
-            standby_route_share: draw_one(&mut random, &[0.0, 0.3, 0.3, 1.0]),
-            faulty_share: draw_one(&mut random, &[0.0, 0.3, 0.9]),
-            restricted_share: draw_one(&mut random, &[0.0, 0.2, 0.7]),
+            colluding_share: draw_one(&mut random, &[0.0, 0.0, 0.2, 0.6]),
+            faulty_share: draw_one(&mut random, &[0.0, 0.0, 0.3, 0.9]),
+            restricted_share: draw_one(&mut random, &[0.0, 0.0, 0.2, 0.7]),
         };
         let mut generator = Generator { random, scenario, round_count, bank_mix, fault_limit };
         if generator.random.random_ratio(1, 16) {
@@ -81,7 +80,7 @@ impl Scenario {
 fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     let mut setup = Setup::new(validator_count);
     setup.seed = random.random();
-    // A round outlasts the delay that f Byzantine proposers and gateways can add to each one.
+    // A round outlasts the delay that f Byzantine proposers can add to each one.
     let base_duration_ms = 6_000 + 1_000 * get_fault_limit(validator_count) as u64;
     setup.round_duration_ms = base_duration_ms * draw_one(random, &[1, 1, 2]);
     setup.latency_ms = draw_one(random, &[0..=1, 1..=10, 1..=10, 5..=60, 100..=125]);
@@ -89,8 +88,12 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     setup.max_verification_delay_ms = draw_one(random, &[5, 50, 50, 1_500]);
     setup.bank_latency_ms = draw_one(random, &[0..=1, 1..=10, 5..=60, 20..=150]);
     setup.max_request_delay_ms = draw_one(random, &[0, 0, 10, 300]);
-    setup.starts_with_rules_1 = random.random_bool(0.3);
-    if setup.starts_with_rules_1 && random.random() {
+    // The low limits make a few proofs a burst, in which validators vote before they verify.
+    setup.parameters.max_verify_first_count = draw_one(random, &[0, 1, 4, 64]);
+    setup.genesis_rules_version = draw_one(random, &[1, 2, 2, 3, 3, 3, 3, 3, 3, 3]);
+    if setup.genesis_rules_version == NEWEST_RULES_VERSION {
+        setup.settlement_interval_seconds = draw_one(random, &[None, None, None, Some(1), Some(3)]);
+    } else if random.random() {
         setup.old_wire_hosts = setup.list_validators().draw_subset(random);
     }
     setup
@@ -133,7 +136,7 @@ impl Generator {
             let index = self.random.random_range(0..changes.len());
             changes[index].push(edit);
         }
-        if setup.starts_with_rules_1 {
+        if setup.genesis_rules_version < NEWEST_RULES_VERSION {
             changes[0].push(Membership::RaiseRulesVersion);
         }
         self.fault_limit = get_fault_limit(min_count);
@@ -164,6 +167,13 @@ impl Generator {
 
     fn get_deadline_ms(&self, round: Round) -> u64 {
         round * self.scenario.setup.round_duration_ms
+    }
+
+    fn get_settlement_interval_ms(&self) -> u64 {
+        let setup = &self.scenario.setup;
+        setup
+            .settlement_interval_seconds
+            .map_or(setup.round_duration_ms / 2, |seconds| 1_000 * u64::from(seconds))
     }
 
     /// Draws a duration of any order of magnitude up to two rounds.

@@ -8,11 +8,11 @@ use super::{Generator, draw_one};
 use crate::consortium::BANK_COUNT;
 use crate::{Action, TransactionKind};
 
-/// Half of such a round is longer than the drain timeout.
+/// Its settlement interval is longer than the timeouts of a vote and of a request.
 const ROUND_DURATION_MS: u64 = 36_000;
 
 impl Generator {
-    /// Makes the run one long round with more banks than a validator forwards standbys at once.
+    /// Makes the run one long round with many banks.
     pub(super) fn prepare_spike(&mut self) {
         let setup = &mut self.scenario.setup;
         setup.round_duration_ms = ROUND_DURATION_MS;
@@ -25,7 +25,7 @@ impl Generator {
         self.scenario.setup.bank_count > BANK_COUNT
     }
 
-    /// The slowest verifiers take less than the drain timeout, less than half a round, or more.
+    /// The slowest verifiers take less than the timeout of a vote, less than the settlement interval, or more.
     pub(super) fn add_spike(&mut self, round: Round) {
         let (setup, deadline_ms) = (&self.scenario.setup, self.get_deadline_ms(round));
         let (validators, banks) = (setup.list_validators(), BANK_COUNT..setup.bank_count);
@@ -36,7 +36,7 @@ impl Generator {
         let slow_hosts = validators.draw_hosts(&mut self.random, slow_count);
         let is_intake_slow = self.random.random();
         for (hosts, cost_ms) in [(validators, fast_cost_ms), (slow_hosts, cost_ms)] {
-            // A submission passes the API as a handshake, an attempt and an admission.
+            // A submission passes the API as a handshake, a vote request and an admission.
             let action = match is_intake_slow {
                 true => Action::SlowIntakes(hosts, cost_ms / 3),
                 false => Action::SlowVerifiers(hosts, cost_ms),

@@ -23,7 +23,7 @@ fn get_decided_view(cluster: &Cluster, host: HostIndex) -> View {
 /// while the others time out. Without 3, nothing but that one notarization can end the view.
 fn notarize_at_one_validator() -> Result<Cluster, Violation> {
     let mut cluster = start_cluster(Setup::new(4))?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.cut_links(ALL, select_host(2), MessageKind::Proposal)?;
     cluster.cut_links(ALL, HostSet::of(1..4), Notarization)?;
     cluster.cut_links(select_host(3), HostSet::of(1..3), Notarize | MessageKind::Nullify)?;
@@ -126,7 +126,7 @@ fn a_proposer_cannot_leave_out_a_saved_submission() -> TestResult {
     let (byzantine, behaviors) = (select_host(0), Behavior::Censor.into());
     (0..16).try_for_each(|seed| {
         let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..Setup::new(4) })?;
-        cluster.save_submission(0, 1)?;
+        cluster.save_submission(0)?;
         cluster.wait_until_reported(1)
     })
 }
@@ -158,7 +158,8 @@ fn timeouts_and_message_rates_stay_bounded_through_70_views() -> TestResult {
 #[test]
 fn validators_that_take_each_other_for_stragglers_nullify_views_only_on_timeouts() -> TestResult {
     // Only validator 0 receives `Closed`, so the others learn of it from its certificate.
-    let mut cluster = start_cluster(Setup::new(7))?;
+    let mut cluster =
+        start_cluster(Setup { settlement_interval_seconds: Some(2), ..Setup::new(7) })?;
     cluster.cut_links(ALL, ALL - select_host(0), MessageKind::Closed)?;
     cluster.cut_links(ALL, ALL, MessageKind::Proposal)?;
     cluster.run_until(ROUND_MS + 4_500)?;
@@ -189,7 +190,7 @@ fn exactly_21_validators_in_different_views_converge() -> TestResult {
 #[test]
 fn a_restart_of_all_validators_just_after_a_view_change_finalizes_the_round() -> TestResult {
     let mut cluster = start_cluster(Setup::new(7))?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.cut_links(ALL, ALL, MessageKind::Proposal)?;
     let crash = Crash::from_downtime(FOREVER_MS)
         .with_trigger(CrashTrigger::AfterSend(Nullification.into()));
@@ -234,7 +235,7 @@ fn a_certificate_with_a_repeated_or_unknown_signer_changes_nothing() -> TestResu
     }
     cluster.run_for(500)?;
     assert_eq!(cluster.get_replica(0).map(|replica| replica.count_buffered_items()), before);
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.wait_until_reported(1)?;
     assert_eq!(get_decided_view(&cluster, 0), 0);
     Ok(())
@@ -247,7 +248,7 @@ fn every_message_delivered_twice_changes_nothing() -> TestResult {
     cluster.apply_action(Action::DisturbLinks(rule, FOREVER_MS))?;
     for round in 1..=3 {
         cluster.run_until(round * ROUND_MS - 1_000)?;
-        cluster.save_submission(0, 0)?;
+        cluster.save_submission(0)?;
         cluster.wait_until_reported(round)?;
     }
     assert_eq!(cluster.get_coverage()[Counter::RoundFinalizedAfterViewZero], 0);
@@ -259,7 +260,7 @@ fn tied_scores_give_the_same_record_in_any_order_of_arrival() -> TestResult {
     let compute_record = |seed: u64| {
         let mut cluster = start_cluster(Setup { seed, ..Setup::new(7) })?;
         for index in 0..8 {
-            cluster.send_submission((index + seed as usize) % 8, index * 3 % 7)?;
+            cluster.send_submission((index + seed as usize) % 8)?;
         }
         cluster.wait_until_reported(1)?;
         Ok(cluster.read_record(seed as usize, 1).expect("round 1 is final").record.clone())
@@ -283,7 +284,7 @@ fn ten_validators_that_crash_in_a_broadcast_delay_the_round_by_under_3_seconds()
         let mut max_crash_count = 0;
         for seed in first_seed..first_seed + 3 {
             let mut cluster = start_cluster(Setup { seed, ..Setup::new(31) })?;
-            cluster.save_submission(0, 0)?;
+            cluster.save_submission(0)?;
             let trigger = CrashTrigger::DuringSend(kind.into());
             let crash = Crash::from_downtime(FOREVER_MS).with_trigger(trigger);
             cluster.apply_action(Action::Crash(HostSet::of(0..10), crash))?;

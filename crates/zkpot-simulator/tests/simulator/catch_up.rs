@@ -15,7 +15,7 @@ const ALL: HostSet = HostSet::ALL;
 fn a_validator_that_never_restarted_catches_up() -> TestResult {
     let mut cluster = start_cluster(Setup::new(4))?;
     cluster.apply_action(Action::Isolate(select_host(0), FOREVER_MS))?;
-    cluster.save_submission(0, 1)?;
+    cluster.save_submission(0)?;
     cluster.run_for(3 * ROUND_MS)?;
     cluster.finish_without(select_host(3))
 }
@@ -45,7 +45,7 @@ fn a_fetched_record_with_any_field_altered_is_rejected() -> TestResult {
     ];
     let mut cluster = start_cluster(Setup { byzantine: select_host(3), ..Setup::new(4) })?;
     cluster.cut_links(ALL, select_host(0), EnumSet::all() - MessageKind::Records)?;
-    cluster.save_submission(0, 1)?;
+    cluster.save_submission(0)?;
     cluster.wait_until("a record", |cluster| cluster.read_record(1, 1).is_some())?;
     let record = FinalRecord::clone(&cluster.read_record(1, 1).expect("round 1 is final"));
     for (index, alter_record) in alterations.into_iter().enumerate() {
@@ -65,7 +65,7 @@ fn a_fetched_record_with_any_field_altered_is_rejected() -> TestResult {
 fn ten_peers_that_announce_distant_rounds_and_send_nothing_do_not_block_catch_up() -> TestResult {
     let (byzantine, behaviors) = (HostSet::of(21..31), Behavior::LieInCatchUp | Behavior::Idle);
     let mut cluster = start_cluster(Setup { byzantine, behaviors, ..Setup::new(31) })?;
-    cluster.save_submission(0, 1)?;
+    cluster.save_submission(0)?;
     cluster.wait_until_reported(2)?;
     let (start_ms, wipe) =
         (cluster.get_time_ms(), Crash::from_downtime(0).with_disk_fault(DiskFault::Wipe));
@@ -78,7 +78,7 @@ fn ten_peers_that_announce_distant_rounds_and_send_nothing_do_not_block_catch_up
 #[test]
 fn a_record_from_both_catch_up_and_agreement_is_applied_once() -> TestResult {
     let mut cluster = start_cluster(Setup { byzantine: select_host(3), ..Setup::new(4) })?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.run_until(ROUND_MS - 1)?;
     cluster.apply_action(Action::Pause(select_host(0), FOREVER_MS))?;
     cluster.wait_until_reported(1)?;
@@ -98,7 +98,7 @@ fn ten_validators_paused_for_20_rounds_cost_the_others_no_memory() -> TestResult
     cluster.apply_action(Action::Pause(HostSet::of(21..31), FOREVER_MS))?;
     let mut item_counts = Vec::new();
     for round in 1..=20 {
-        cluster.save_submission(0, 0)?;
+        cluster.save_submission(0)?;
         item_counts.extend(cluster.get_replica(0).map(|replica| replica.count_buffered_items()));
         cluster.wait_until_reported(round)?;
     }
@@ -117,7 +117,7 @@ fn running_restarted_and_rebuilt_validators_hold_the_same_growing_ledger() -> Te
                 select_host(step % 3),
                 Crash::from_downtime(500).with_disk_fault(disk_fault),
             ))?,
-            10 => drop(cluster.send_submission(step % 8, 6)?),
+            10 => drop(cluster.send_submission(step % 8)?),
             _ => {}
         }
         cluster.run_for(250)?;

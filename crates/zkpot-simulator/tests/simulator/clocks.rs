@@ -19,7 +19,7 @@ fn a_jump_of_every_clock_for_under_5_seconds_costs_at_most_one_round() -> TestRe
         cluster.run_for(4_999)?;
         cluster.apply_action(Action::SetClocks(HostSet::ALL, 0))?;
         cluster.run_until(3 * ROUND_MS - 1_000)?;
-        cluster.save_submission(0, 0)?;
+        cluster.save_submission(0)?;
     }
     Ok(())
 }
@@ -31,7 +31,7 @@ fn twenty_clocks_that_stay_an_hour_ahead_cost_no_round_after_their_repair() -> T
     cluster.run_until(2 * ROUND_MS - 1_000)?;
     cluster.apply_action(Action::SetClocks(HostSet::ALL, 0))?;
     cluster.run_until(3 * ROUND_MS - 1_000)?;
-    cluster.save_submission(0, 0).map(drop)
+    cluster.save_submission(0).map(drop)
 }
 
 /// Returns a cluster in which `byzantine` close round 1 early and never vote.
@@ -46,9 +46,9 @@ fn start_with_early_closers(
 }
 
 #[test]
-fn one_punctual_clock_keeps_the_round_open_against_20_fast_ones_and_10_liars() -> TestResult {
+fn eleven_punctual_clocks_keep_the_round_open_against_10_fast_ones_and_10_liars() -> TestResult {
     let mut cluster = start_with_early_closers(31, HostSet::of(21..31))?;
-    cluster.apply_action(Action::SetClocks(HostSet::of(1..21), 1_900))?;
+    cluster.apply_action(Action::SetClocks(HostSet::of(11..21), 1_900))?;
     cluster.run_until(60_000 - 400)?;
     cluster.start_bank(build_submission(0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
@@ -62,7 +62,7 @@ fn the_closed_of_a_clock_that_was_corrected_counts_no_longer() -> TestResult {
     cluster.apply_action(Action::SetClocks(select_host(0), 60_000))?;
     cluster.run_until(20_000)?;
     cluster.apply_action(Action::SetClocks(select_host(0), 0))?;
-    cluster.apply_action(Action::SetClocks(HostSet::of(1..3), 1_000))?;
+    cluster.apply_action(Action::SetClocks(select_host(2), 1_000))?;
     cluster.run_until(60_000 - 400)?;
     cluster.start_bank(build_submission(0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
@@ -70,9 +70,9 @@ fn the_closed_of_a_clock_that_was_corrected_counts_no_longer() -> TestResult {
 }
 
 #[test]
-fn fast_validators_wait_for_the_handshake_queue_of_the_punctual_one() -> TestResult {
+fn a_fast_validator_waits_for_the_request_queue_of_a_punctual_one() -> TestResult {
     let mut cluster = start_with_early_closers(4, select_host(3))?;
-    cluster.apply_action(Action::SetClocks(HostSet::of(1..3), 1_000))?;
+    cluster.apply_action(Action::SetClocks(select_host(2), 1_000))?;
     cluster.apply_action(Action::SlowIntakes(select_host(0), 2_000))?;
     cluster.run_until(60_000 - 400)?;
     cluster.start_bank(build_submission(0))?;
@@ -81,9 +81,9 @@ fn fast_validators_wait_for_the_handshake_queue_of_the_punctual_one() -> TestRes
 }
 
 #[test]
-fn a_bank_waits_for_the_punctual_validator_although_a_quorum_has_answered_late() -> TestResult {
+fn a_bank_waits_for_its_last_witness_although_a_quorum_has_answered() -> TestResult {
     let mut cluster = start_healthy_cluster(Setup::new(4))?;
-    cluster.apply_action(Action::SetClocks(HostSet::of(1..4), 1_000))?;
+    cluster.apply_action(Action::SetClocks(HostSet::of(2..4), 1_000))?;
     cluster.apply_action(Action::SlowIntakes(select_host(0), 100))?;
     cluster.run_until(ROUND_MS - 400)?;
     cluster.start_bank(build_submission(0))?;

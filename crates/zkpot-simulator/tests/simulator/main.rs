@@ -1,14 +1,15 @@
 //! Random campaigns, directed scenarios and the model check. `docs/testing.md` describes them.
 
 mod admission;
+mod admission_model;
 mod agreement;
 mod campaign;
 mod catch_up;
 mod clocks;
-mod direct_admission;
 mod membership;
 mod model;
 mod outages;
 mod overload;
 mod recovery;
+mod sealing;
 mod support;

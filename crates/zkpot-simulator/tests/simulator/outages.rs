@@ -19,7 +19,7 @@ fn measure_catch_up(
     let setup =
         Setup { round_duration_ms: ROUND_MS, latency_ms: 45..=55, ..Setup::new(validator_count) };
     let mut cluster = start_cluster(setup)?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.stop_hosts(HostSet::of(0..=zkpot_ledger::get_fault_limit(validator_count)))?;
     cluster.run_for(observed_ms)?;
     cluster.apply_action(Action::Pause(HostSet::ALL, FOREVER_MS))?;
@@ -34,7 +34,7 @@ fn measure_catch_up(
         "{validator_count} validators reported {} rounds in {duration_ms} ms",
         outage_ms / ROUND_MS
     );
-    cluster.save_submission(1, 0)?;
+    cluster.save_submission(1)?;
     Ok(duration_ms)
 }
 

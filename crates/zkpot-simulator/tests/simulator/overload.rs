@@ -1,19 +1,17 @@
 //! Backlogs of proofs and of handshakes at the deadline.
 
 use zkpot_api::ErrorCode;
-use zkpot_client::SubmitOutcome;
-use zkpot_client::admission::Route;
-use zkpot_consensus::Response;
 use zkpot_simulator::{
-    Action, BankFault, Behavior, Cluster, HostSet, Setup, Submission, TransactionKind, Violation,
+    Action, Behavior, Cluster, HostSet, Setup, Submission, TransactionKind, Transport, Violation,
 };
+use zkpot_submission::SubmitOutcome;
 
 use crate::support::{
-    Steps, TestResult, build_submission, get_refusal_code, select_host, start_healthy_cluster,
+    Steps, TRANSPORTS, TestResult, build_submission, get_refusal_code, select_host, start_cluster,
+    start_healthy_cluster,
 };
 
 const ROUND_MS: u64 = 60_000;
-const DRAIN_TIMEOUT_MS: u64 = 10_000;
 const BANK_COUNT: usize = 100;
 
 /// Returns a cluster half a second before the deadline. Its Byzantine validators close the round
@@ -32,38 +30,31 @@ fn start_slow_cluster(slow_hosts: HostSet, backlog_ms: u64) -> Result<Cluster, V
 }
 
 #[test]
-fn a_backlog_of_under_half_a_round_loses_nothing_on_any_route() -> TestResult {
+fn a_backlog_of_under_half_a_round_loses_nothing_on_any_transport() -> TestResult {
     for slow_hosts in [select_host(0), HostSet::ALL] {
-        for route in [Route::Direct, Route::Standby] {
-            for fault in [BankFault::None, BankFault::CrashAfterSending] {
-                let mut cluster = start_slow_cluster(slow_hosts, 28_000)?;
-                for bank in 0..BANK_COUNT {
-                    cluster.start_bank(Submission { route, fault, ..build_submission(bank) })?;
-                }
-                let entry_count = cluster.count_entries(1)?;
-                assert_eq!(entry_count, BANK_COUNT, "{slow_hosts:?}, {route:?}, {fault:?}");
+        for transport in TRANSPORTS {
+            let mut cluster = start_slow_cluster(slow_hosts, 28_000)?;
+            for bank in 0..BANK_COUNT {
+                cluster.start_bank(Submission { transport, ..build_submission(bank) })?;
             }
+            assert_eq!(cluster.count_entries(1)?, BANK_COUNT, "{slow_hosts:?}, {transport:?}");
+            (0..BANK_COUNT).try_for_each(|process| cluster.expect_receipt(process).map(drop))?;
         }
-        let mut cluster = start_slow_cluster(slow_hosts, 28_000)?;
-        (0..BANK_COUNT).try_for_each(|bank| cluster.send_submission(bank, 1).map(drop))?;
-        assert_eq!(cluster.count_entries(1)?, BANK_COUNT, "{slow_hosts:?}, one gateway");
-        let mut responses = cluster.get_requests().iter().map(|log| &log.response);
-        assert!(responses.all(|response| matches!(response, Some((Response::Saved(_), _)))));
     }
     Ok(())
 }
 
 #[test]
-fn a_queue_of_handshakes_across_the_deadline_loses_nothing_on_any_route() -> TestResult {
+fn a_queue_of_handshakes_across_the_deadline_loses_nothing_on_any_transport() -> TestResult {
     for slow_hosts in [select_host(0), HostSet::of(0..3), HostSet::ALL] {
-        for route in [Route::Direct, Route::Standby] {
+        for transport in TRANSPORTS {
             let mut cluster = start_slow_cluster(HostSet::EMPTY, 0)?;
             // The last handshake is answered after 7 s.
             cluster.apply_action(Action::SlowIntakes(slow_hosts, 70))?;
             for bank in 0..BANK_COUNT {
-                cluster.start_bank(Submission { route, ..build_submission(bank) })?;
+                cluster.start_bank(Submission { transport, ..build_submission(bank) })?;
             }
-            assert_eq!(cluster.count_entries(1)?, BANK_COUNT, "{slow_hosts:?}, {route:?}");
+            assert_eq!(cluster.count_entries(1)?, BANK_COUNT, "{slow_hosts:?}, {transport:?}");
         }
     }
     Ok(())
@@ -74,7 +65,7 @@ fn a_bank_keeps_a_handshake_that_outlasts_its_request_timeout() -> TestResult {
     let mut cluster = start_healthy_cluster(Setup { round_duration_ms: 300_000, ..Setup::new(4) })?;
     cluster.run_until(300_000 - 1_000)?;
     cluster.apply_action(Action::SlowIntakes(HostSet::ALL, 12_000))?;
-    cluster.start_bank(build_submission(0))?;
+    cluster.start_bank(Submission { transport: Transport::NewStream, ..build_submission(0) })?;
     cluster.run_for(100)?;
     cluster.apply_action(Action::SlowIntakes(HostSet::ALL, 0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
@@ -99,9 +90,10 @@ fn a_longer_backlog_ends_after_half_a_round_with_overloaded() -> TestResult {
 }
 
 #[test]
-fn demoted_proofs_neither_extend_the_round_nor_delay_a_first_submission() -> TestResult {
+fn demoted_proofs_neither_extend_the_settlement_interval_nor_delay_a_first_submission() -> TestResult
+{
     let mut cluster = start_slow_cluster(HostSet::ALL, 50_000)?;
-    for bank in 1..9 {
+    for bank in 1..17 {
         for kind in (0..8).map(TransactionKind::Submission) {
             cluster.start_bank(Submission { kind, ..build_submission(bank) })?;
         }
@@ -109,9 +101,9 @@ fn demoted_proofs_neither_extend_the_round_nor_delay_a_first_submission() -> Tes
     cluster.run_for(100)?;
     let process = cluster.start_bank(build_submission(0))?;
     let (outcome, latency_ms) = cluster.wait_for_outcome(process)?;
-    assert!(get_refusal_code(&outcome).is_none() && latency_ms < 9 * 500 + 100, "{latency_ms} ms");
-    // The other 56 proofs would take 28 s.
-    cluster.run_until(ROUND_MS + 9 * 500 + DRAIN_TIMEOUT_MS + 3_000)?;
+    assert!(get_refusal_code(&outcome).is_none() && latency_ms < 17 * 500 + 100, "{latency_ms} ms");
+    // The other 112 proofs would take 56 s.
+    cluster.run_until(ROUND_MS + ROUND_MS / 2 + 3_000)?;
     assert!(cluster.read_record(0, 1).is_some());
     Ok(())
 }
@@ -121,33 +113,49 @@ fn the_refused_proofs_of_a_final_round_do_not_delay_the_next_rounds_receipts() -
     let mut cluster = start_slow_cluster(HostSet::ALL, 60_000)?;
     (0..BANK_COUNT).try_for_each(|bank| cluster.start_bank(build_submission(bank)).map(drop))?;
     cluster.run_until(ROUND_MS * 3 / 2 + 5_000)?;
-    let latency_ms = cluster.save_submission(0, 0)?;
+    let latency_ms = cluster.save_submission(0)?;
     assert!(latency_ms < 3 * 600, "the receipt took {latency_ms} ms");
     Ok(())
 }
 
 #[test]
-fn peers_wait_for_the_demoted_attempt_of_a_gateway_whose_clock_is_behind() -> TestResult {
+fn peers_wait_for_the_demoted_proof_at_a_validator_whose_clock_is_behind() -> TestResult {
     let mut cluster =
         start_healthy_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(4) })?;
     for score in 0..2 {
-        cluster.send_transaction(0, 1, TransactionKind::Submission(score), 0)?;
+        cluster.send_transaction(0, 1, TransactionKind::Submission(score))?;
     }
     cluster.apply_action(Action::SetClocks(select_host(0), -100))?;
     cluster.run_until(ROUND_MS - 500)?;
     cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 3_000))?;
-    cluster.save_submission(0, 0).map(drop)
+    cluster.save_submission(0).map(drop)
 }
 
 #[test]
-fn peers_that_have_closed_wait_for_the_slow_verdict_of_the_only_holder() -> TestResult {
-    let mut cluster =
-        start_healthy_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(4) })?;
-    cluster.apply_action(Action::SetClocks(select_host(0), -100))?;
-    cluster.apply_action(Action::SlowVerifiers(select_host(0), 5_000))?;
+fn validators_that_have_voted_wait_for_a_verdict_that_outlasts_their_votes() -> TestResult {
+    let mut cluster = start_slow_cluster(HostSet::EMPTY, 0)?;
+    cluster.apply_action(Action::SlowVerifiers(select_host(0), 9_000))?;
+    let process =
+        cluster.start_bank(Submission { reachable: HostSet::of(0..5), ..build_submission(0) })?;
+    cluster.expect_receipt(process).map(drop)
+}
+
+#[test]
+fn the_slowest_validator_of_an_exact_quorum_does_not_delay_the_receipts_of_a_burst() -> TestResult {
+    let mut setup = Setup { round_duration_ms: ROUND_MS, bank_count: BANK_COUNT, ..Setup::new(7) };
+    setup.parameters.max_verify_first_count = 4;
+    let mut cluster = start_cluster(setup)?;
+    cluster.stop_hosts(HostSet::of(5..7))?;
+    cluster.save_submission(0)?;
+    cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 20))?;
+    cluster.apply_action(Action::SlowVerifiers(select_host(0), 200))?;
     cluster.run_until(ROUND_MS - 500)?;
-    let (reachable, fault) = (select_host(0), BankFault::CrashAfterSending);
-    cluster.start_bank(Submission { reachable, fault, ..build_submission(0) })?;
-    assert_eq!(cluster.count_entries(1)?, 1);
+    (1..BANK_COUNT).try_for_each(|bank| cluster.send_submission(bank).map(drop))?;
+    for process in 1..BANK_COUNT {
+        // A fast validator needs 2 s for all proofs, and the slow one 20 s.
+        let latency_ms = cluster.expect_receipt(process)?;
+        assert!(latency_ms < 2_100, "the receipt took {latency_ms} ms");
+    }
+    assert_eq!(cluster.count_entries(1)?, BANK_COUNT);
     Ok(())
 }

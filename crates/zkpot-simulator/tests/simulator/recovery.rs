@@ -25,7 +25,7 @@ fn wait_for_recovery(cluster: &mut Cluster, hosts: HostSet) -> TestResult {
 /// for longer than the timeout at which it would nullify the view.
 fn lose_disk_after_voting(mut cluster: Cluster, round: u64, fault: DiskFault) -> TestResult {
     cluster.run_until(round * ROUND_MS - 1_000)?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.cut_links(ALL - select_host(0), ALL, MessageKind::Finalize)?;
     cluster.run_until(round * ROUND_MS + 150)?;
     cluster.apply_action(Action::Crash(
@@ -59,9 +59,9 @@ fn snapshots_that_are_0_1_and_5_rounds_old_cause_no_conflict() -> TestResult {
 #[test]
 fn ten_wiped_validators_replace_ten_others_in_the_quorum() -> TestResult {
     let mut cluster = start_cluster(Setup::new(31))?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     cluster.wait_until_reported(1)?;
-    cluster.save_submission(1, 0)?;
+    cluster.save_submission(1)?;
     wipe_disks(&mut cluster, HostSet::of(0..10))?;
     wait_for_recovery(&mut cluster, HostSet::of(0..10))?;
     cluster.finish_without(HostSet::of(10..20))
@@ -70,7 +70,7 @@ fn ten_wiped_validators_replace_ten_others_in_the_quorum() -> TestResult {
 #[test]
 fn wiping_all_31_validators_in_turn_within_one_round_loses_nothing() -> TestResult {
     let mut cluster = start_cluster(Setup { round_duration_ms: 40_000, ..Setup::new(31) })?;
-    cluster.save_submission(0, 0)?;
+    cluster.save_submission(0)?;
     for host in 0..31 {
         wipe_disks(&mut cluster, select_host(host))?;
         wait_for_recovery(&mut cluster, select_host(host))?;
@@ -88,7 +88,7 @@ fn a_failure_of_any_write_on_all_validators_loses_nothing() -> TestResult {
             let crash =
                 Crash::from_downtime(100).with_trigger(CrashTrigger::DuringWrite(write_count));
             cluster.apply_action(Action::Crash(ALL, crash))?;
-            cluster.send_submission(0, 0)?;
+            cluster.send_submission(0)?;
             cluster.wait_until("a crash", |cluster| cluster.get_coverage()[Counter::Crash] > 0)?;
             cluster.run_for(1_000)?;
             cluster.finish_without(HostSet::EMPTY)?;
@@ -100,7 +100,7 @@ fn a_failure_of_any_write_on_all_validators_loses_nothing() -> TestResult {
 #[test]
 fn recovery_goes_through_a_relay_when_exactly_a_quorum_is_up_and_a_link_is_down() -> TestResult {
     let mut cluster = start_cluster(Setup::new(4))?;
-    cluster.save_submission(0, 1)?;
+    cluster.save_submission(0)?;
     cluster.stop_hosts(select_host(3))?;
     cluster.cut_links(select_host(0), select_host(1), EnumSet::all())?;
     cluster.cut_links(select_host(1), select_host(0), EnumSet::all())?;
@@ -118,7 +118,7 @@ fn forged_and_replayed_answers_do_not_end_a_recovery() -> TestResult {
             cluster.apply_action(Action::Crash(select_host(0), Crash::from_downtime(0)))?;
             wait_for_recovery(&mut cluster, select_host(0))?;
         }
-        cluster.save_submission(0, 0)?;
+        cluster.save_submission(0)?;
         cluster.cut_links(ALL, HostSet::of(1..6), MessageKind::Recovery)?;
         wipe_disks(&mut cluster, select_host(0))?;
         cluster.run_for(3 * ROUND_MS)?;
@@ -132,7 +132,7 @@ fn congestion_does_not_slow_down_later_retries() -> TestResult {
     // While the round trip is over a second, validator 0 retries in vain to fetch an admission.
     let mut cluster = start_cluster(Setup { round_duration_ms: 600_000, ..Setup::new(4) })?;
     cluster.stop_hosts(select_host(0))?;
-    cluster.save_submission(0, 1)?;
+    cluster.save_submission(0)?;
     cluster.cut_links(select_host(0), ALL, MessageKind::RoundData)?;
     let rule = LinkRule::cut_links(ALL, ALL).with_fault(LinkFault::Delay(900));
     cluster.apply_action(Action::DisturbLinks(rule, FOREVER_MS))?;

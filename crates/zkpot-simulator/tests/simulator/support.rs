@@ -2,19 +2,22 @@
 
 use enumset::EnumSet;
 use zkpot_api::ErrorCode;
-use zkpot_client::SubmitOutcome;
-use zkpot_consensus::{Phase, Response};
+use zkpot_consensus::Phase;
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{Claim, Committee, Round, Signed};
 use zkpot_simulator::{
-    Action, Cluster, Crash, FOREVER_MS, HostIndex, HostSet, LinkRule, MessageKind, Request,
-    RequestLog, Setup, Submission, TransactionKind, Violation, get_validator_signer,
+    Action, Cluster, Crash, FOREVER_MS, HostIndex, HostSet, LinkRule, MessageKind, Setup,
+    Submission, TransactionKind, Transport, Violation, get_validator_signer,
 };
+use zkpot_submission::SubmitOutcome;
 
 pub type TestResult = Result<(), Violation>;
 
 /// The round duration of [`Setup::new`], and so the first deadline.
 pub const ROUND_MS: u64 = 10_000;
+
+pub const TRANSPORTS: [Transport; 3] =
+    [Transport::LastingStream, Transport::NewStream, Transport::Http];
 
 /// Returns a cluster that has recovered, one second into round 1.
 pub fn start_cluster(setup: Setup) -> Result<Cluster, Violation> {
@@ -48,23 +51,25 @@ pub fn sign_claim<C: Claim>(committee: &Committee, host: HostIndex, claim: C) ->
 
 /// The steps of a scenario.
 pub trait Steps {
-    /// Sends a transaction to one gateway, and returns the index of the request.
+    /// Starts a correct bank, and returns the index of its process.
     fn send_transaction(
         &mut self,
         bank: usize,
         round: Round,
         kind: TransactionKind,
-        gateway: HostIndex,
     ) -> Result<usize, Violation>;
 
     /// Sends a valid submission for the round that is open.
-    fn send_submission(&mut self, bank: usize, gateway: HostIndex) -> Result<usize, Violation>;
-
-    /// Returns the response to a request, and the time that it took.
-    fn wait_for_response(&mut self, request: usize) -> Result<(Response, u64), Violation>;
+    fn send_submission(&mut self, bank: usize) -> Result<usize, Violation>;
 
     /// Asserts that a valid submission gets a receipt, and returns the time that it took.
-    fn save_submission(&mut self, bank: usize, gateway: HostIndex) -> Result<u64, Violation>;
+    fn save_submission(&mut self, bank: usize) -> Result<u64, Violation>;
+
+    /// Asserts that a bank process reports `saved`, and returns the time that it took.
+    fn expect_receipt(&mut self, process: usize) -> Result<u64, Violation>;
+
+    /// Asserts that a bank process reports `refused` with `code`.
+    fn expect_refusal(&mut self, process: usize, code: ErrorCode) -> TestResult;
 
     /// Starts the production client, and returns the index of its process.
     fn start_bank(&mut self, submission: Submission) -> Result<usize, Violation>;
@@ -93,9 +98,6 @@ pub trait Steps {
     fn get_view(&self, host: HostIndex) -> Option<View>;
 
     fn is_recovering(&self, host: HostIndex) -> bool;
-
-    /// Returns whether the record of the request's round on the disk of `host` contains it.
-    fn is_recorded(&self, host: HostIndex, request: usize) -> bool;
 }
 
 impl Steps for Cluster {
@@ -104,32 +106,30 @@ impl Steps for Cluster {
         bank: usize,
         round: Round,
         kind: TransactionKind,
-        gateway: HostIndex,
     ) -> Result<usize, Violation> {
-        let request = self.get_requests().len();
-        self.apply_action(Action::Submit(Request { bank, round, kind, gateway, retry_count: 0 }))?;
-        Ok(request)
+        self.start_bank(Submission::new(bank, round, kind))
     }
 
-    fn send_submission(&mut self, bank: usize, gateway: HostIndex) -> Result<usize, Violation> {
+    fn send_submission(&mut self, bank: usize) -> Result<usize, Violation> {
         let round = self.get_round_at(self.get_time_ms());
-        self.send_transaction(bank, round, TransactionKind::Submission(50), gateway)
+        self.send_transaction(bank, round, TransactionKind::Submission(50))
     }
 
-    fn wait_for_response(&mut self, request: usize) -> Result<(Response, u64), Violation> {
-        self.wait_until("a response", |cluster| {
-            cluster.get_requests()[request].response.is_some()
-        })?;
-        let RequestLog { response, sent_at_ms, .. } = &self.get_requests()[request];
-        let (response, time_ms) = response.clone().expect("the wait has ended");
-        Ok((response, time_ms - sent_at_ms))
+    fn save_submission(&mut self, bank: usize) -> Result<u64, Violation> {
+        let process = self.send_submission(bank)?;
+        self.expect_receipt(process)
     }
 
-    fn save_submission(&mut self, bank: usize, gateway: HostIndex) -> Result<u64, Violation> {
-        let request = self.send_submission(bank, gateway)?;
-        let (response, latency_ms) = self.wait_for_response(request)?;
-        assert!(matches!(response, Response::Saved(_)), "expected a receipt, got {response:?}");
+    fn expect_receipt(&mut self, process: usize) -> Result<u64, Violation> {
+        let (outcome, latency_ms) = self.wait_for_outcome(process)?;
+        assert!(matches!(outcome, SubmitOutcome::Saved(_)), "expected a receipt, got {outcome:?}");
         Ok(latency_ms)
+    }
+
+    fn expect_refusal(&mut self, process: usize, code: ErrorCode) -> TestResult {
+        let (outcome, _) = self.wait_for_outcome(process)?;
+        assert_eq!(get_refusal_code(&outcome), Some(code), "{outcome:?}");
+        Ok(())
     }
 
     fn start_bank(&mut self, submission: Submission) -> Result<usize, Violation> {
@@ -178,12 +178,6 @@ impl Steps for Cluster {
 
     fn is_recovering(&self, host: HostIndex) -> bool {
         self.get_status(host).is_none_or(|status| status.is_recovering)
-    }
-
-    fn is_recorded(&self, host: HostIndex, request: usize) -> bool {
-        let header = self.get_requests()[request].transaction.get_header();
-        let record = self.read_record(host, header.round).expect("the round is final");
-        record.record.find_entry_index(header.compute_id()).is_some()
     }
 }
 

@@ -12,7 +12,9 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use strum::IntoEnumIterator;
 
 use self::state::Clock::{BeforeDeadline, Settled, Settling, WithinSkew};
-use self::state::{CORRECT_COUNT, FAULT_LIMIT, Outcome, QUORUM_SIZE, Rule, Scenario, State, Storage};
+use self::state::{
+    CORRECT_COUNT, FAULT_LIMIT, Outcome, QUORUM_SIZE, Rule, Scenario, State, Storage,
+};
 use self::steps::AdmissionModel;
 
 const ON_TIME_IS_SAVED: &str = "an on-time submission of a live bank is saved";
@@ -40,7 +42,10 @@ const ON_TIME: Scenario = Scenario {
 const SMALL_SCENARIOS: [(&str, Scenario); 9] = [
     ("on time", ON_TIME),
     ("on time, a crash", Scenario { is_fault_a_crash: true, ..ON_TIME }),
-    ("around the deadline, a crash", Scenario { is_fault_a_crash: true, latest_stamps: [Some(WithinSkew); 3], ..BOUNDED_DELAY }),
+    (
+        "around the deadline, a crash",
+        Scenario { is_fault_a_crash: true, latest_stamps: [Some(WithinSkew); 3], ..BOUNDED_DELAY },
+    ),
     ("late", Scenario { initial_clocks: [WithinSkew; 3], ..ASYNCHRONOUS }),
     ("late, faulty bank", Scenario { initial_clocks: [WithinSkew; 3], ..FAULTY_BANK }),
     (
@@ -59,7 +64,10 @@ const LARGE_SCENARIOS: [(&str, Scenario); 4] = [
     ("asynchronous", ASYNCHRONOUS),
     ("asynchronous, faulty bank", FAULTY_BANK),
     ("asynchronous, invalid proof", Scenario { is_proof_invalid: true, ..ASYNCHRONOUS }),
-    ("asynchronous, invalid proof, faulty bank", Scenario { is_proof_invalid: true, ..FAULTY_BANK }),
+    (
+        "asynchronous, invalid proof, faulty bank",
+        Scenario { is_proof_invalid: true, ..FAULTY_BANK },
+    ),
 ];
 
 impl AdmissionModel {
@@ -126,20 +134,30 @@ impl Model for AdmissionModel {
             Property::always("a refused submission is absent", |model: &Self, state: &State| {
                 !(state.outcome == Some(Outcome::Refused) && model.may_be_recorded(state))
             }),
-            Property::always("a certificate implies a valid proof", |model: &Self, state: &State| {
-                !(model.scenario.is_proof_invalid && model.may_be_recorded(state))
-            }),
-            Property::always("a certificate implies f + 1 copies", |model: &Self, state: &State| {
-                !model.may_be_recorded(state)
-                    || state.count_validators(|v| v.transaction == Storage::Durable) > FAULT_LIMIT
-            }),
+            Property::always(
+                "a certificate implies a valid proof",
+                |model: &Self, state: &State| {
+                    !(model.scenario.is_proof_invalid && model.may_be_recorded(state))
+                },
+            ),
+            Property::always(
+                "a certificate implies f + 1 copies",
+                |model: &Self, state: &State| {
+                    !model.may_be_recorded(state)
+                        || state.count_validators(|v| v.transaction == Storage::Durable)
+                            > FAULT_LIMIT
+                },
+            ),
             Property::always(ON_TIME_IS_SAVED, |model: &Self, state: &State| {
                 !model.is_receipt_owed() || state.outcome.is_none_or(|o| o == Outcome::Saved)
             }),
-            Property::always("a late or cut off bank gets a refusal", |model: &Self, state: &State| {
-                !(model.is_late() || model.scenario.unreachable_count > FAULT_LIMIT)
-                    || state.outcome.is_none_or(|outcome| outcome == Outcome::Refused)
-            }),
+            Property::always(
+                "a late or cut off bank gets a refusal",
+                |model: &Self, state: &State| {
+                    !(model.is_late() || model.scenario.unreachable_count > FAULT_LIMIT)
+                        || state.outcome.is_none_or(|outcome| outcome == Outcome::Refused)
+                },
+            ),
             Property::always("every validator seals at T + S", |model: &Self, state: &State| {
                 !model.is_stalled(state, Settled)
             }),
@@ -200,9 +218,10 @@ fn the_guarantee_needs_each_of_its_conditions() {
 #[ignore = "explores the scenarios once for each rule"]
 fn the_removal_of_any_rule_of_admission_breaks_a_promise() {
     for rule in Rule::iter() {
-        let violation = SMALL_SCENARIOS.iter().chain(&LARGE_SCENARIOS).find_map(|&(name, scenario)| {
-            Some((name, explore_model(scenario, Some(rule)).0?))
-        });
+        let violation = SMALL_SCENARIOS
+            .iter()
+            .chain(&LARGE_SCENARIOS)
+            .find_map(|&(name, scenario)| Some((name, explore_model(scenario, Some(rule)).0?)));
         let (name, text) = violation.unwrap_or_else(|| panic!("{rule:?} is not needed"));
         println!("without {rule:?} ({name}): {}", text.split(':').next().unwrap_or_default());
     }

@@ -134,7 +134,8 @@ impl State {
         let is_admitted = self.count_validators(|v| v.admission == Storage::Durable) > 0;
         for validator in &mut self.validators {
             if self.has_sent_admission || self.outcome.is_some() {
-                validator.answers = Answers { has_ack: validator.answers.has_ack, ..Answers::default() };
+                validator.answers =
+                    Answers { has_ack: validator.answers.has_ack, ..Answers::default() };
                 (validator.is_verifying, validator.has_seen_id) = (false, false);
             }
             if is_admitted {

@@ -88,7 +88,8 @@ impl AdmissionModel {
             return;
         }
         let count_answers = |predicate: fn(&Answers) -> bool| {
-            state.count_validators(|v| predicate(&v.answers)) + usize::from(predicate(&faulty_answers))
+            state.count_validators(|v| predicate(&v.answers))
+                + usize::from(predicate(&faulty_answers))
         };
         let vote_count = count_answers(Answers::has_vote);
         let late_count = count_answers(Answers::is_late);
@@ -96,8 +97,9 @@ impl AdmissionModel {
             return steps.push(State { outcome: Some(Outcome::Saved), ..state });
         }
         if state.has_sent_admission
- || count_answers(|answers| answers.has_certificate) > 0
- || self.is_certificate(vote_count, count_answers(|a| a.vote == Vote::Verified)) {
+            || count_answers(|answers| answers.has_certificate) > 0
+            || self.is_certificate(vote_count, count_answers(|a| a.vote == Vote::Verified))
+        {
             return steps.push(State { has_sent_admission: true, ..state.disclose_votes() });
         }
         if late_count >= QUORUM_SIZE
@@ -130,7 +132,10 @@ impl AdmissionModel {
     /// Rule B4: only the bank can complete its transaction, until it sends a vote to anyone.
     fn give_up(&self, state: State) -> State {
         let is_unknown = state.has_disclosed && self.has_rule(Rule::UnknownAfterDisclosure);
-        State { outcome: Some(if is_unknown { Outcome::Unknown } else { Outcome::Refused }), ..state }
+        State {
+            outcome: Some(if is_unknown { Outcome::Unknown } else { Outcome::Refused }),
+            ..state
+        }
     }
 
     /// Answers `request`, after the verdict if `verifies_first` is set, and otherwise before it.
@@ -141,7 +146,8 @@ impl AdmissionModel {
         verifies_first: bool,
     ) -> Validator {
         let stamp = if self.has_rule(Rule::StampAtArrival) { stamp } else { validator.clock };
-        let is_accepted = stamp == Clock::BeforeDeadline || validator.transaction != Storage::Absent;
+        let is_accepted =
+            stamp == Clock::BeforeDeadline || validator.transaction != Storage::Absent;
         validator.request = None;
         validator.has_seen_id |= stamp <= Clock::WithinSkew
             && (is_accepted || has_witnesses || self.has_rule(Rule::RefusedRequestIsFirstSight));
@@ -238,7 +244,8 @@ impl AdmissionModel {
         for (index, validator) in state.validators.iter().enumerate() {
             let is_admitted = validator.admission != Storage::Absent;
             let is_complete = (has_faulty_closed || self.scenario.is_fault_a_crash)
-                && (closed_count == CORRECT_COUNT || !self.has_rule(Rule::SealAfterUnsuspectedPeers))
+                && (closed_count == CORRECT_COUNT
+                    || !self.has_rule(Rule::SealAfterUnsuspectedPeers))
                 && (is_admitted
                     || !is_announced
                     || !self.has_rule(Rule::SealAfterAnnouncedAdmissions));
@@ -300,8 +307,11 @@ impl AdmissionModel {
         let has_witnesses = disclosed_count + FAULT_LIMIT >= self.get_witness_count();
         for (index, validator) in state.validators.into_iter().enumerate() {
             if self.can_adversary_certify(&state) {
-                let next =
-                    if is_bank_faulty { self.send_ack(validator) } else { self.store_admission(validator) };
+                let next = if is_bank_faulty {
+                    self.send_ack(validator)
+                } else {
+                    self.store_admission(validator)
+                };
                 steps.push(state.update_validator(index, |v| *v = next));
             }
             if is_bank_faulty && validator.request.is_none() {
@@ -324,7 +334,8 @@ impl AdmissionModel {
 fn send_request(state: State, index: usize, has_witnesses: bool) -> State {
     state.update_validator(index, |validator| {
         let stamp = validator.clock.min(Clock::Settling);
-        (validator.request, validator.latest_stamp) = (Some(Request { stamp, has_witnesses }), None);
+        (validator.request, validator.latest_stamp) =
+            (Some(Request { stamp, has_witnesses }), None);
     })
 }
 

@@ -1,0 +1,216 @@
+//! A client's request, from its arrival at a validator until its final response.
+
+use zkpot_consensus::{Event, Refusal, RequestId, Response};
+use zkpot_ledger::{DirectRequest, Progress, TransactionId};
+use zkpot_submission::RequestKind;
+
+use super::connections::Connection;
+use super::intake::Arrival;
+use super::{Cluster, Input};
+use crate::adversary::Interception;
+use crate::consortium::HOLDOUT_DIGEST;
+use crate::{HostIndex, Transport, Violation};
+
+/// The most requests for one transaction that a validator lets wait for the verdict.
+const MAX_WAITING_REQUEST_COUNT: usize = 4;
+
+/// Who sent a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Bank(Connection),
+    /// The adversary, with the key of the transaction's sender.
+    Collusion,
+    /// The adversary, without that key.
+    Replay,
+}
+
+impl Origin {
+    pub fn get_connection(self) -> Option<Connection> {
+        if let Self::Bank(connection) = self { Some(connection) } else { None }
+    }
+}
+
+/// One request that reached a running process. Its [`RequestId`] is its index.
+pub(super) struct RequestLog {
+    pub host: HostIndex,
+    pub boot_count: u32,
+    pub request: DirectRequest,
+    pub transaction_id: TransactionId,
+    pub origin: Origin,
+    is_on_stream: bool,
+    /// That of its notice, if it is a vote request that has one.
+    pub arrival: Arrival,
+    /// When it left the host's queue.
+    pub passed_at_ms: Option<u64>,
+    /// Whether it has left that queue, and the host's `Closed` must wait for it.
+    pub is_accepted: bool,
+    /// When it last got a vote.
+    pub voted_at_ms: Option<u64>,
+    pub is_answered: bool,
+}
+
+impl RequestLog {
+    /// Returns whether it is a vote request of bank process `index` to a host in a ready quorum.
+    pub fn is_vote_request_to_ready_host(&self, index: usize) -> bool {
+        self.origin.get_connection().is_some_and(|connection| connection.process_index == index)
+            && matches!(self.request, DirectRequest::Vote(_))
+            && self.arrival.is_host_ready
+    }
+}
+
+impl Cluster {
+    /// Delivers `request` to the process of `host`, if that is running.
+    pub(super) fn deliver_request(
+        &mut self,
+        host: HostIndex,
+        request: DirectRequest,
+        origin: Origin,
+    ) -> Result<(), Violation> {
+        if self.hosts[host].process.is_none() {
+            return Ok(());
+        }
+        let (request_id, transaction_id) =
+            (self.requests.len() as RequestId, request.get_transaction_id());
+        let is_vote_request = matches!(request, DirectRequest::Vote(_));
+        let arrival = self.stamp_request(host, request_id, &request, origin.get_connection());
+        if is_vote_request && origin != Origin::Replay {
+            self.monitor.observe_arrival(host, transaction_id, arrival.lateness_ms);
+        }
+        let stream_id = match origin {
+            Origin::Bank(Connection { process_index, stream_id, .. }) => {
+                (self.banks[process_index].submission.transport != Transport::Http)
+                    .then_some(stream_id)
+            }
+            Origin::Collusion | Origin::Replay => Some(self.allocate_stream_id()),
+        };
+        self.requests.push(RequestLog {
+            host,
+            boot_count: self.hosts[host].boot_count,
+            request: request.clone(),
+            transaction_id,
+            origin,
+            is_on_stream: stream_id.is_some(),
+            arrival,
+            passed_at_ms: None,
+            is_accepted: false,
+            voted_at_ms: None,
+            is_answered: false,
+        });
+        let interception = (self.hosts[host].is_byzantine)
+            .then(|| self.adversary.intercept_request(host, &request, &mut self.monitor));
+        let Some(interception) = interception.flatten() else {
+            let event = Box::new(Event::Request { request_id, request, stream_id });
+            return self.queue_in_intake(host, Input::Request(request_id, event));
+        };
+        if let Some(process) = &mut self.hosts[host].process {
+            process.intake.unread_requests.remove(&request_id);
+        }
+        match interception {
+            Interception::Silence => Ok(()),
+            Interception::Answer(response) => self.handle_response(request_id, *response),
+        }
+    }
+
+    /// Notes that a request has left its host's queue.
+    pub(super) fn record_passed_request(&mut self, request_id: RequestId) {
+        let log = &mut self.requests[request_id as usize];
+        // A host that has closed still votes, but promises nothing.
+        let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
+        log.is_accepted = log.arrival.was_round_open || !has_closed;
+        log.passed_at_ms = Some(self.queue.get_time_ms());
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        request_id: RequestId,
+        response: Response,
+    ) -> Result<(), Violation> {
+        let (index, now_ms) = (request_id as usize, self.get_time_ms());
+        self.check_response_order(index, &response)?;
+        if !self.hosts[self.requests[index].host].is_byzantine {
+            self.check_response(index, &response)?;
+        }
+        let log = &mut self.requests[index];
+        // An open round owes its record even a request that found it sealed after the host's queue.
+        let is_refused =
+            matches!(&response, Response::Refused(r) if !matches!(r, Refusal::Sealed { .. }));
+        log.is_accepted &= log.passed_at_ms != Some(now_ms)
+            || is_vote(&response)
+            || log.arrival.was_round_open && !is_refused;
+        log.voted_at_ms = is_vote(&response).then_some(now_ms).or(log.voted_at_ms);
+        log.is_answered = response.is_final();
+        match (log.origin, RequestKind::from_request(&log.request)) {
+            (Origin::Bank(connection), Some(kind)) => {
+                self.send_response(connection, kind, response)
+            }
+            (Origin::Collusion, _) => {
+                self.adversary.observe_response(&log.request, &response, &mut self.monitor)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_response_order(&self, index: usize, response: &Response) -> Result<(), Violation> {
+        let log = &self.requests[index];
+        let reject = |cause| Err(Violation::InvalidEffect { host: log.host, cause });
+        if log.is_answered || log.voted_at_ms.is_some() && !response.is_final() {
+            return reject("it answered a request twice");
+        }
+        let needs_stream = !response.is_final() || *response == Response::Superseded;
+        if needs_stream && !log.is_on_stream && !self.hosts[log.host].is_byzantine {
+            return reject("it answered over HTTP with a response that only a stream can carry");
+        }
+        Ok(())
+    }
+
+    /// Returns whether the sender has sent more requests for the transaction than the host keeps.
+    fn is_displaced(&self, log: &RequestLog) -> bool {
+        let is_duplicate = |other: &&RequestLog| {
+            (other.host, other.transaction_id) == (log.host, log.transaction_id)
+                && other.origin != Origin::Replay
+                && matches!(other.request, DirectRequest::Vote(_))
+        };
+        self.requests.iter().filter(is_duplicate).count() > MAX_WAITING_REQUEST_COUNT
+    }
+
+    fn check_response(&mut self, index: usize, response: &Response) -> Result<(), Violation> {
+        let log = &self.requests[index];
+        let host = log.host;
+        let reject = |cause| Err(Violation::InvalidEffect { host, cause });
+        let (DirectRequest::Vote(request), false) = (&log.request, log.origin == Origin::Replay)
+        else {
+            if is_vote(response) {
+                return reject("it gave a vote that the bank had not requested from it");
+            }
+            return self.monitor.observe_response(host, response);
+        };
+        let header = request.transaction.get_header();
+        if matches!(response, Response::Refused(Refusal::Late { .. }))
+            && log.passed_at_ms != Some(self.queue.get_time_ms())
+        {
+            return reject("it refused as late a request that it had accepted");
+        }
+        let needs_holdout = header.body.get_required_benchmark() == Some(HOLDOUT_DIGEST);
+        if is_vote(response) && needs_holdout && !self.hosts[host].has_holdout_rows {
+            return reject("it voted without the benchmark");
+        }
+        if let (Origin::Bank(connection), Response::Refused(_)) = (log.origin, response)
+            && log.arrival.is_host_obliged
+            && !(*response == Response::Refused(Refusal::Overloaded) && self.is_displaced(log))
+            && self.monitor.is_admissible(log.transaction_id)
+        {
+            self.check_denial(
+                host,
+                &self.banks[connection.process_index],
+                log.arrival.time_ms,
+                response,
+            )?;
+        }
+        self.monitor.observe_response(host, response)
+    }
+}
+
+fn is_vote(response: &Response) -> bool {
+    matches!(response, Response::Progress(Progress::Vote { .. } | Progress::UnverifiedVote { .. }))
+}
