@@ -51,8 +51,7 @@ pub struct ValidatorConfig {
     /// The number of threads that serve the API. By default it is the core count, at most 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_threads: Option<NonZeroUsize>,
-    /// The number of threads that verify proofs and clients' signatures. By default it is the core
-    /// count, at most 8.
+    /// The number of threads that verify proofs. By default it is the core count, at most 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verifier_threads: Option<NonZeroUsize>,
     /// What those threads add to the nice value of the process. By default it is 10.

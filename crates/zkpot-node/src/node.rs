@@ -31,7 +31,7 @@ use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::{Transport, TransportSettings};
 use crate::view::ReplicaView;
-use crate::workers::{TableService, WorkerContext, WorkerPool};
+use crate::workers::{RequestChecker, TableService, WorkerContext, WorkerPool};
 use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_signal};
 
 /// Names are resolved on the blocking threads, and one slow name server must not occupy them all.
@@ -231,7 +231,12 @@ impl Node {
             inbox: inbox.clone(),
             requests: self.requests.clone(),
             client_stream_decorator: environment.client_stream_decorator,
-            checker: replica.get_checker(),
+            checker: RequestChecker::start(
+                config.get_api_thread_count().div_ceil(2),
+                &replica.get_checker(),
+                inbox,
+                supervisor,
+            )?,
             workers: workers.clone(),
             view: Arc::clone(&view),
             genesis: Arc::clone(&genesis),

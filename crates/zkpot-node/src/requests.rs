@@ -49,8 +49,6 @@ pub(crate) struct ClientRequest {
     pub label: RequestLabel,
     pub sender: ResponseSender,
     pub quota: Arc<Quota>,
-    /// Whether its connection has exceeded the quota.
-    pub is_demoted: bool,
     /// Its client's slot in the queue, and its bytes there.
     pub _permits: [OwnedSemaphorePermit; 2],
 }

@@ -16,7 +16,6 @@ use super::server::Client;
 use super::{Api, ApiState, MEMORY_BUDGET};
 use crate::lease::{Lease, LeasePool};
 use crate::requests::{ClientRequest, RequestLabel, ResponseSender};
-use crate::workers::check_requests;
 
 pub(super) type DirectResult = Result<DirectResponse, ApiError>;
 
@@ -112,14 +111,12 @@ impl Api {
                 .map_or_else(|| request.get_transaction_id(), |a| a.transaction_id),
             arrived_at: arrival.time.monotonic,
         };
-        // A certificate costs a third as much in a batch. A vote request would only wait for a worker twice.
-        let is_batched = is_demoted || matches!(request, DirectRequest::Admission(_));
         let event = Event::Request { request_id: arrival.request_id, request, stream_id };
-        let request = ClientRequest { arrival, label, sender, quota, is_demoted, _permits };
-        if is_batched {
-            self.workers.queue_request(event, request);
+        let request = ClientRequest { arrival, label, sender, quota, _permits };
+        if is_demoted {
+            self.workers.queue_demoted_request(event, request);
         } else {
-            check_requests(&self.checker, vec![(event, request)], &self.inbox);
+            self.checker.queue_request(event, request);
         }
         Ok(())
     }

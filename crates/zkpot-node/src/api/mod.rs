@@ -32,7 +32,6 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zkpot_api::{ApiError, ErrorCode, paths};
-use zkpot_consensus::Checker;
 use zkpot_ledger::{BootId, Configuration, PublicKey};
 use zkpot_tls::Identity;
 
@@ -54,7 +53,7 @@ use crate::requests::RequestBacklog;
 use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
 use crate::view::ReplicaView;
-use crate::workers::WorkerPool;
+use crate::workers::{RequestChecker, WorkerPool};
 use crate::{ApiAccess, ClientStreamDecorator, StorageError};
 
 /// The bytes of the requests that are being received, for each 2,048 banks. Queued requests and
@@ -75,7 +74,7 @@ pub(crate) struct ApiSettings {
     pub inbox: Inbox,
     pub requests: RequestBacklog,
     pub client_stream_decorator: Option<Arc<dyn ClientStreamDecorator>>,
-    pub checker: Checker,
+    pub checker: RequestChecker,
     pub workers: WorkerPool,
     pub view: Arc<ReplicaView>,
     pub genesis: Arc<Configuration>,

@@ -134,7 +134,7 @@ mod tests {
         for _ in 0..2_000 {
             let release_senders = [0, 1, 2].map(|client_id| {
                 let (release_sender, release) = mpsc::channel();
-                dispatcher.send_edit(move |queue| queue.push_request(client_id, false, release));
+                dispatcher.send_edit(move |queue| queue.push_request(client_id, release));
                 release_sender
             });
             release_senders.iter().for_each(|_| starts.recv_timeout(TIMEOUT).unwrap());

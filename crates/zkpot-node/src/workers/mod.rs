@@ -1,9 +1,6 @@
-//! Three pools of threads that verify certificates and proofs. The kernel preempts each for the one before.
+//! Two pools of threads that verify proofs.
 //!
-//! The first pool checks admission certificates. A receipt may need this validator's ack, while any other
-//! can give a verdict, so no certificate waits for a proof. See `journal/verification-order.md`.
-//!
-//! The foreground pool has the proofs for which a receipt waits. Its priority is below that of the
+//! The foreground pool has the jobs for which a receipt waits. Its priority is below that of the
 //! threads that receive requests, so a backlog forms here, after the arrival stamp, where it makes
 //! nothing late. It also makes the batches larger and each job cheaper. See `journal/worker-pool.md`.
 //!
@@ -14,6 +11,7 @@ mod confirmations;
 mod dispatch;
 mod proofs;
 mod queue;
+mod signatures;
 mod tables;
 
 use std::sync::Arc;
@@ -26,6 +24,8 @@ pub(crate) use self::confirmations::Candidate;
 use self::confirmations::ConfirmationJob;
 use self::dispatch::Dispatcher;
 use self::queue::{Batch, QueuedProof};
+pub(crate) use self::signatures::RequestChecker;
+use self::signatures::check_requests;
 pub(crate) use self::tables::TableService;
 use crate::NodeError;
 use crate::benchmarks::BenchmarkStore;
@@ -61,18 +61,16 @@ pub(crate) struct WorkerContext {
 #[derive(Clone)]
 pub(crate) struct WorkerPool {
     niceness: u8,
-    certificates: Arc<Dispatcher<(Event, ClientRequest)>>,
     foreground: Arc<Dispatcher<(Event, ClientRequest)>>,
     background: Arc<Dispatcher<(Event, ClientRequest)>>,
 }
 
 impl WorkerPool {
     pub fn new(WorkerSettings { thread_count, niceness, .. }: WorkerSettings) -> Self {
-        // Few threads make large batches of certificates. Confirmations leave one background worker free.
-        let thread_counts = [thread_count.div_ceil(2), thread_count, thread_count + 1];
-        let [certificates, foreground, background] =
-            thread_counts.map(|count| Arc::new(Dispatcher::new(count)));
-        Self { niceness, certificates, foreground, background }
+        // Confirmations leave one background worker free.
+        let [foreground, background] =
+            [thread_count, thread_count + 1].map(|count| Arc::new(Dispatcher::new(count)));
+        Self { niceness, foreground, background }
     }
 
     pub fn start_threads(
@@ -84,7 +82,6 @@ impl WorkerPool {
         let context = Arc::new(context);
         let background_niceness = self.niceness.saturating_add(BACKGROUND_NICENESS_OFFSET);
         for (name, dispatcher, niceness, pinning) in [
-            ("certificates", &self.certificates, 0, Arc::default()),
             ("verifier", &self.foreground, self.niceness, Arc::new(pinning)),
             ("verifier-idle", &self.background, background_niceness, Arc::default()),
         ] {
@@ -115,16 +112,14 @@ impl WorkerPool {
 
     /// Discards the queued jobs. Each thread ends after its current batch.
     pub fn stop_threads(&self) {
-        self.certificates.stop_workers();
         self.foreground.stop_workers();
         self.background.stop_workers();
     }
 
-    /// Queues `event` for [`check_requests`].
-    pub fn queue_request(&self, event: Event, request: ClientRequest) {
-        let (client_id, is_demoted) = (Arc::as_ptr(&request.quota).addr(), request.is_demoted);
-        if is_demoted { &self.background } else { &self.certificates }
-            .send_edit(move |queue| queue.push_request(client_id, is_demoted, (event, request)));
+    /// Queues the `event` of a demoted connection for [`check_requests`].
+    pub fn queue_demoted_request(&self, event: Event, request: ClientRequest) {
+        let client_id = Arc::as_ptr(&request.quota).addr();
+        self.background.send_edit(move |queue| queue.push_request(client_id, (event, request)));
     }
 
     /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
@@ -190,21 +185,6 @@ impl WorkerPool {
             Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
         }
     }
-}
-
-/// Checks the signatures of `requests` on this thread, and passes them to the replica's.
-pub(crate) fn check_requests(
-    checker: &Checker,
-    requests: Vec<(Event, ClientRequest)>,
-    inbox: &Inbox,
-) {
-    let (events, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-    let checked_requests = checker.check_batch(events).into_iter().zip(requests);
-    inbox.send_requests(checked_requests.inspect(|(event, request)| {
-        if event.is_invalid() {
-            request.quota.record_invalid_signature();
-        }
-    }));
 }
 
 #[cfg(test)]

@@ -38,7 +38,6 @@ pub(super) enum Batch<R> {
 /// A class of jobs. The classes take turns, because some have no bound on their arrivals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
 pub(super) enum JobClass {
-    Request,
     Proof,
     /// Proofs that fill only a short batch, of which one runs at a time.
     ShortBatch,
@@ -100,7 +99,6 @@ impl ProofQueue {
 
 /// The clients' quotas bound the requests, and the replica bounds the proofs.
 pub(super) struct JobQueue<R> {
-    requests: FairQueue<ClientId, R>,
     demoted_requests: FairQueue<ClientId, R>,
     proofs: ProofQueue,
     demoted_proofs: ProofQueue,
@@ -115,7 +113,6 @@ pub(super) struct JobQueue<R> {
 impl<R> JobQueue<R> {
     pub fn new(worker_count: usize) -> Self {
         Self {
-            requests: FairQueue::default(),
             demoted_requests: FairQueue::default(),
             proofs: ProofQueue::default(),
             demoted_proofs: ProofQueue::default(),
@@ -126,9 +123,8 @@ impl<R> JobQueue<R> {
         }
     }
 
-    pub fn push_request(&mut self, client_id: ClientId, is_demoted: bool, request: R) {
-        let queue = if is_demoted { &mut self.demoted_requests } else { &mut self.requests };
-        queue.push_item(client_id, request);
+    pub fn push_request(&mut self, client_id: ClientId, request: R) {
+        self.demoted_requests.push_item(client_id, request);
     }
 
     pub fn push_proof(&mut self, proof: QueuedProof) {
@@ -154,10 +150,6 @@ impl<R> JobQueue<R> {
         // The other idle workers get equal shares.
         let share = self.count_jobs(class).div_ceil(self.worker_count - self.running_classes.len());
         let batch = match class {
-            JobClass::Request => {
-                let requests = std::iter::from_fn(|| self.requests.pop_in_turn());
-                Batch::Requests(requests.take(share.min(PREFERRED_BATCH_SIZE)).collect())
-            }
             JobClass::Proof | JobClass::ShortBatch => Batch::Proofs(self.proofs.take_batch(share)),
             // An invalid signature makes a batch cost more than separate checks.
             JobClass::DemotedRequest => Batch::Requests(vec![self.demoted_requests.pop_in_turn()?]),
@@ -182,7 +174,6 @@ impl<R> JobQueue<R> {
         let count_running = |class| self.running_classes.iter().filter(|&&c| c == class).count();
         let confirmation_count = count_running(JobClass::Reward) + count_running(JobClass::Leader);
         match class {
-            JobClass::Request => self.requests.len(),
             JobClass::Proof if self.proofs.is_next_batch_short() => 0,
             JobClass::ShortBatch
                 if count_running(class) > 0 || !self.proofs.is_next_batch_short() =>
@@ -241,11 +232,11 @@ mod tests {
     #[test]
     fn serves_the_classes_in_turn() {
         let mut queue = JobQueue::new(1);
-        [50, 51].into_iter().for_each(|request| queue.push_request(5, true, request));
+        [50, 51].into_iter().for_each(|request| queue.push_request(5, request));
         push_proofs(&mut queue, [40], Priority::Demoted, 1);
         push_proofs(&mut queue, [30, 31], Priority::Backfill, MAX_PROOF_BATCH_LENGTH);
-        [(1, 1), (1, 2), (2, 3)].into_iter().for_each(|(id, r)| queue.push_request(id, false, r));
-        let expected: [&[u8]; 6] = [&[1, 3, 2], &[30], &[50], &[40], &[31], &[51]];
+        queue.push_request(6, 60);
+        let expected = [[30], [50], [40], [31], [60], [51]];
         assert_eq!(run_batches(&mut queue), expected);
     }
 
