@@ -21,6 +21,7 @@ from local_consortium import FIRST_API_PORT, LocalConsortium, wait_until, write_
 DEPLOY_DIRECTORY = Path(__file__).parent.parent / "deploy"
 AGENT_PORT = 9464
 PROMETHEUS_PORT = 9465
+CURATOR_PORT = 9466
 TIMEOUT_SECONDS = 60
 # These depend on the machine that runs the check.
 IGNORED_ALERTS = {"ZkpotDiskLow", "ZkpotSlowVotes"}
@@ -33,14 +34,27 @@ def start_consortium(consortium: LocalConsortium, program: Path) -> None:
     )
     consortium.run_command(program, "model train rows.csv --benchmark public.zkb --output model")
     schedule = '[[benchmarks]]\nfirst_round = 1\nevaluation = "public"\nfile = "public.zkb"'
-    consortium.create_genesis(program, 3, schedule)
+    key = consortium.run_command(program, "key generate --output curator.key")["public_key"]
+    curators = f'[[curators]]\nname = "curator"\npublic_key = "{key}"\n'
+    consortium.create_genesis(program, 3, curators + schedule)
     path = consortium.directory / "validator-0.toml"
     path.write_text(path.read_text() + "scrub_interval_seconds = 1\n")
     for index in range(consortium.validator_count):
         consortium.start_validator(program, index)
+    # With a curator the agent registers at once, and a failure would raise an alert.
+    for index in range(consortium.validator_count):
+        consortium.wait_until_ready(index)
     metrics_option = f"--metrics-address {consortium.host}:{AGENT_PORT}"
     consortium.start_process(
         "agent", program, f"agent --config bank-0.toml --model model {metrics_option}"
+    )
+    (consortium.directory / "incoming").mkdir()
+    consortium.write_file("curator.toml", 'genesis = "genesis.zkc"\nkey = "curator.key"')
+    consortium.start_process(
+        "curator",
+        program,
+        "curator --config curator.toml --directory incoming --schema-from public.zkb "
+        f"--metrics-address {consortium.host}:{CURATOR_PORT}",
     )
 
 
@@ -53,6 +67,7 @@ def start_prometheus(consortium: LocalConsortium) -> None:
         .read_text()
         .replace('["127.0.0.1:7001"]', json.dumps(targets))
         .replace("127.0.0.1:7002", f"{host}:{AGENT_PORT}")
+        .replace("127.0.0.1:7003", f"{host}:{CURATOR_PORT}")
         .replace("15s", "1s")
     )
     consortium.write_file("prometheus.yml", configuration)
@@ -143,7 +158,8 @@ def check_monitoring(consortium: LocalConsortium, program: Path) -> None:
 
     (consortium.directory / "validator-0/log/000000.log").write_bytes(b"")
     consortium.stop_process("validator-3", signal.SIGKILL)
-    alerts = {"ZkpotDamageFound", "ZkpotValidatorDown"}
+    shutil.copy(consortium.directory / "rows.csv", consortium.directory / "incoming")
+    alerts = {"ZkpotCuratorRefusedFile", "ZkpotDamageFound", "ZkpotValidatorDown"}
     wait_for_series(consortium, "zkpot_repairs_total > 0")
     wait_for_alerts(consortium, alerts | {"ZkpotQuorumAtRisk"})
 

@@ -302,3 +302,39 @@ tests:
           - exp_labels: {severity: critical, job: zkpot-agent, instance: a}
             exp_annotations:
               summary: A final record lacks a submission that has a receipt. Keep the receipt as evidence.
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="zkpot-curator", instance="a"}', values: 1x4 0x9}
+    alert_rule_test:
+      - {alertname: ZkpotCuratorDown, eval_time: 9m}
+      - alertname: ZkpotCuratorDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-curator, instance: a}
+            exp_annotations:
+              summary: The curator is down or unreachable, so rounds get no new holdout.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_curator_refused_files{job="zkpot-curator", instance="a"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotCuratorRefusedFile, eval_time: 4m}
+      - alertname: ZkpotCuratorRefusedFile
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-curator, instance: a}
+            exp_annotations:
+              summary: The curator refused a file. Read its event, then remove the file from refused/ or move it to approved/.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_curator_errors_total{job="zkpot-curator", instance="a"}', values: 0x3 1 3x9}
+    alert_rule_test:
+      - {alertname: ZkpotCuratorErrors, eval_time: 4m}
+      - alertname: ZkpotCuratorErrors
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-curator, instance: a}
+            exp_annotations:
+              summary: The curator's steps keep failing. Its error events give the cause.

@@ -168,3 +168,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A final record lacks a submission that has a receipt. Keep the receipt as evidence.
+
+  - name: zkpot-curator
+    rules:
+      - alert: ZkpotCuratorDown
+        expr: up{job="zkpot-curator"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The curator is down or unreachable, so rounds get no new holdout.
+
+      - alert: ZkpotCuratorRefusedFile
+        expr: zkpot_curator_refused_files > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The curator refused a file. Read its event, then remove the file from refused/ or move it to approved/.
+
+      - alert: ZkpotCuratorErrors
+        expr: increase(zkpot_curator_errors_total[30m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: The curator's steps keep failing. Its error events give the cause.

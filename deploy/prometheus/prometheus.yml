@@ -18,3 +18,7 @@ scrape_configs:
   - job_name: zkpot-agent
     static_configs:
       - targets: ["127.0.0.1:7002"]
+
+  - job_name: zkpot-curator
+    static_configs:
+      - targets: ["127.0.0.1:7003"]

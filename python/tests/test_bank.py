@@ -79,6 +79,8 @@ def test_rolling_holdout_needs_no_separate_registration(benchmark, tmp_path, cap
         with run_process("curator", *curator, *inputs):
             config = devnet.allocate_config()
             bank = Bank(config)
+            # The curator waits until a bank has used the public benchmark.
+            Bank(devnet.allocate_config()).submit(create_model(benchmark))
             while (holdout := bank.fetch_benchmark()).digest == benchmark.digest:
                 bank.fetch_leaderboard(wait=True)
             with pytest.raises(WaitTimeoutError):

@@ -1,10 +1,12 @@
 //! Publishing a scheduled benchmark's rows.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zkpot_api::{BenchmarkRelease, ErrorCode};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -19,6 +21,14 @@ use crate::{Client, Endpoint, ReadError, RequestError};
 /// How long a validator that is down or behind is retried, from its first failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The validators that wait for their upload usually fetch the rows from a peer first.
+const MAX_CONCURRENT_UPLOAD_COUNT: usize = 3;
+/// After an upload, peers get this long, plus its duration, before the next upload starts.
+const PEER_FETCH_DELAY: Duration = Duration::from_secs(1);
+/// An upload first gets this long, plus its duration at [`MIN_UPLOAD_BYTES_PER_SECOND`].
+const BASE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 10e6;
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long uploads continue after a quorum has the rows. The rest fetch them from their peers.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -59,7 +69,7 @@ pub struct ReleaseReport {
     pub scheduled: ScheduledBenchmark,
     /// The validators that confirmed storing it; at least a quorum.
     pub stored_count: usize,
-    /// The validators that it was sent to.
+    /// The number of all validators.
     pub validator_count: usize,
 }
 
@@ -120,10 +130,18 @@ impl Client {
         let signature = curator.sign_digest(&BenchmarkRelease::compute_digest(chain_id, digest));
         let release = BenchmarkRelease { signature: Some(signature) };
         let (endpoints, file) = (self.get_endpoints(), Bytes::from(benchmark.encode_file()));
-        let mut uploads: FuturesUnordered<_> = endpoints
-            .iter()
-            .map(|endpoint| upload_rows(endpoint, digest, release, &file))
-            .collect();
+        let (slots, timeout_factor) =
+            (Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT), AtomicU32::new(1));
+        let upload = Upload {
+            digest,
+            release,
+            file,
+            slots,
+            next_start_time: watch::Sender::new(Instant::now()),
+            timeout_factor,
+        };
+        let mut uploads: FuturesUnordered<_> =
+            endpoints.iter().map(|endpoint| upload.supply_validator(endpoint)).collect();
         let (validator_count, expected) = (endpoints.len(), get_quorum_size(endpoints.len()));
         let (mut stored_count, mut failure_count, mut end_time) = (0, 0, None);
         while let Some(result) = receive_until(&mut uploads, end_time).await {
@@ -141,24 +159,91 @@ impl Client {
     }
 }
 
-async fn upload_rows(
-    endpoint: &Endpoint,
+/// The distribution of one file.
+struct Upload {
     digest: BenchmarkDigest,
     release: BenchmarkRelease,
-    file: &Bytes,
-) -> Result<(), RequestError> {
-    use ErrorCode::{Overloaded, Recovering, ReleaseTooEarly};
-    let mut first_failure_time = None;
-    loop {
-        let result = endpoint.store_benchmark(digest, release, file.clone()).await;
-        let is_transient = result.as_ref().is_err_and(|error| {
-            matches!(error.get_code(), None | Some(ReleaseTooEarly | Recovering | Overloaded))
-        });
-        if !is_transient
-            || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= RETRY_TIMEOUT
-        {
-            return result;
+    file: Bytes,
+    slots: Semaphore,
+    next_start_time: watch::Sender<Instant>,
+    /// Doubles whenever uploads time out, because the sender's own link may be the slow one.
+    timeout_factor: AtomicU32,
+}
+
+impl Upload {
+    /// Returns once `endpoint` has stored the file, from this client or from a peer.
+    async fn supply_validator(&self, endpoint: &Endpoint) -> Result<(), RequestError> {
+        // A validator that does not answer gets no slot.
+        if self.is_stored(endpoint).await? {
+            return Ok(());
         }
-        sleep(RETRY_DELAY).await;
+        loop {
+            let slot = tokio::select! {
+                biased;
+                slot = self.slots.acquire() => slot,
+                result = self.wait_until_stored(endpoint) => return result,
+            };
+            let start_time = *self.next_start_time.borrow();
+            if start_time > Instant::now() {
+                tokio::select! {
+                    () = sleep_until(start_time) => {}
+                    result = self.wait_until_stored(endpoint) => return result,
+                }
+            }
+            let (start_time, factor) =
+                (Instant::now(), self.timeout_factor.load(Ordering::Relaxed));
+            let transfer_time =
+                Duration::from_secs_f64(self.file.len() as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+            let send_file = async {
+                if !self.is_stored(endpoint).await? {
+                    self.send_body(endpoint, &self.file).await?;
+                    let delay = PEER_FETCH_DELAY + start_time.elapsed();
+                    self.next_start_time.send_replace(Instant::now() + delay);
+                }
+                Ok(())
+            };
+            if let Ok(result) =
+                timeout((BASE_UPLOAD_TIMEOUT + transfer_time) * factor, send_file).await
+            {
+                return result;
+            }
+            self.timeout_factor.fetch_max(factor * 2, Ordering::Relaxed);
+            drop(slot);
+        }
+    }
+
+    async fn wait_until_stored(&self, endpoint: &Endpoint) -> Result<(), RequestError> {
+        let start_time = Instant::now();
+        loop {
+            sleep((start_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_POLL_INTERVAL)).await;
+            if self.is_stored(endpoint).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// A validator that has the file confirms an upload without reading its body.
+    async fn is_stored(&self, endpoint: &Endpoint) -> Result<bool, RequestError> {
+        match self.send_body(endpoint, &Bytes::new()).await {
+            Err(error) if error.get_code() == Some(ErrorCode::MalformedRequest) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    async fn send_body(&self, endpoint: &Endpoint, body: &Bytes) -> Result<(), RequestError> {
+        use ErrorCode::{Overloaded, Recovering, ReleaseTooEarly};
+        let mut first_failure_time = None;
+        loop {
+            let result = endpoint.store_benchmark(self.digest, self.release, body.clone()).await;
+            let is_transient = result.as_ref().is_err_and(|error| {
+                matches!(error.get_code(), None | Some(ReleaseTooEarly | Recovering | Overloaded))
+            });
+            if !is_transient
+                || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= RETRY_TIMEOUT
+            {
+                return result;
+            }
+            sleep(RETRY_DELAY).await;
+        }
     }
 }

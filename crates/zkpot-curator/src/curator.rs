@@ -1,17 +1,18 @@
 //! Announces each stored holdout, and releases it once its cut-off round is final.
+//!
+//! Both happen as late as possible. So each holdout has a recent cut-off, can be withdrawn until two
+//! rounds before it scores, and stays secret while no bank would be scored on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zkpot_client::{Session, SessionError, SubmitOptions, SubmitOutcome};
-use zkpot_files::{Access, create_directory};
+use zkpot_client::{Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{
     ACTIVATION_DELAY, AnnouncedHoldout, Announcement, BenchmarkDigest, Body, HeaderError,
     HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release, Round, Signer, Transaction,
 };
-use zkpot_model::Benchmark;
 
-use crate::intake::attach_path;
+use crate::demand::{Activity, Demand};
 use crate::publication::Publisher;
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event, Intake};
@@ -29,6 +30,11 @@ pub struct Curator {
     final_round: Round,
     /// This curator's holdouts in the record of `final_round`.
     queue: HoldoutQueue,
+    /// Those of all curators that are still expected to begin.
+    expected_holdouts: Vec<AnnouncedHoldout>,
+    activity: Activity,
+    /// What banks can use after `final_round`.
+    demand: Option<Demand>,
     /// The round of each holdout's last receipt, while that round is not final.
     receipt_rounds: BTreeMap<BenchmarkDigest, Round>,
     /// The holdouts whose rows a quorum has confirmed storing.
@@ -40,41 +46,31 @@ pub struct Curator {
 
 impl Curator {
     /// Opens and locks the database in the state directory of `session`, without connecting.
-    pub fn open(session: Session, mut intake: Intake) -> Result<Self, CuratorError> {
+    pub fn open(session: Session, intake: Intake) -> Result<Self, CuratorError> {
         session.get_key()?;
-        let state_directory = session.get_state_path("");
-        create_directory(&state_directory, Access::OwnerOnly)
-            .map_err(attach_path(&state_directory))?;
-        let store = Store::open(&session.get_state_path("curator.redb"))?;
+        let store = Store::open(&session.get_state_path(""))?;
         let trusted = session.get_client().get_chain().get_trusted().clone();
         if trusted.predecessor.is_some() {
             store.enter_chain(trusted.chain_id)?;
         }
-        intake.schemas = store.add_schemas(&intake.schemas)?;
+        intake.inspector.prepare_history(&store.lock_history()?)?;
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;
         Ok(Self {
             session,
+            publisher: Publisher::new(&intake.inspector.benchmarks),
             intake,
             store,
-            publisher: Publisher::default(),
             final_round: 0,
             queue: HoldoutQueue::default(),
+            expected_holdouts: Vec::new(),
+            activity: Activity::default(),
+            demand: None,
             receipt_rounds: BTreeMap::new(),
             uploaded_digests: BTreeSet::new(),
             reported_errors: BTreeSet::new(),
             unreported_events: Vec::new(),
         })
-    }
-
-    /// Keeps the rows of `benchmark`, which banks know, out of all later holdouts.
-    pub fn exclude_rows(&self, benchmark: &Benchmark) -> Result<(), CuratorError> {
-        Ok(self.store.insert_rows(benchmark)?)
-    }
-
-    /// Has the validators serve the public ones of `benchmarks` to banks that need their schema.
-    pub fn publish_benchmarks(&mut self, benchmarks: Vec<Benchmark>) {
-        self.publisher = Publisher::new(benchmarks);
     }
 
     /// Runs until `last_round` has closed. A failed step is reported and repeated, so only a failure
@@ -94,19 +90,41 @@ impl Curator {
     }
 
     async fn run_steps(&mut self) -> Result<(), CuratorError> {
+        let result = self.remove_withdrawn_holdouts();
+        self.report_failure(self.session.get_next_round(), result)?;
         let result = self.read_latest_record().await;
         let round = self.session.get_next_round();
-        if result.is_err() || round > self.final_round + ACTIVATION_DELAY {
+        if result.is_err() || !self.has_recent_record(round) {
             return self.report_failure(round, result);
         }
         let result = self.release_holdouts(round).await;
         self.report_failure(round, result)?;
         let result = self.accept_files(round);
         self.report_failure(round, result)?;
-        let result = self.announce_holdouts(round).await;
+        let result = self.announce_next_holdout(round).await;
         self.report_failure(round, result)?;
         let result = self.publisher.upload_missing(&self.session, round).await;
         self.report_failure(round, result)
+    }
+
+    /// The first half of a round waits for the previous record, which may show that banks have stopped.
+    fn has_recent_record(&self, round: Round) -> bool {
+        let timing = self.session.get_client().get_configuration(round).timing;
+        let is_first_half =
+            timing.get_round_at(get_time_ms() + timing.round_duration_ms / 2) <= round;
+        round <= self.final_round + if is_first_half { 1 } else { ACTIVATION_DELAY }
+    }
+
+    fn remove_withdrawn_holdouts(&mut self) -> Result<(), CuratorError> {
+        let history = self.store.lock_history()?;
+        for holdout in self.store.list_holdouts()? {
+            if history.is_withdrawn(holdout.digest) {
+                self.intake.remove_holdout(&self.store, &history, &holdout)?;
+                let Holdout { file_name, digest, .. } = holdout;
+                self.unreported_events.push(Event::Withdrawn { file_name, digest });
+            }
+        }
+        Ok(())
     }
 
     /// Turns the error of a step into an event, unless the database has failed.
@@ -135,8 +153,18 @@ impl Curator {
             let latest = client.fetch_latest_header().await?.require_confirmation()?.value;
             let header = latest.map(|latest| latest.into_inner().header);
             if let Some(header) = header.filter(|header| header.round > self.final_round) {
+                let demand = self.activity.fetch_demand(client, &header).await?;
+                if demand.is_none() && (self.demand.is_some() || self.final_round == 0) {
+                    self.unreported_events.push(Event::Waiting { round });
+                }
+                self.demand = demand;
                 self.final_round = header.round;
                 self.queue = header.upcoming.map(|upcoming| upcoming.holdouts).unwrap_or_default();
+                self.expected_holdouts.clone_from(&self.queue.0);
+                self.expected_holdouts.retain(|announced| {
+                    let release_round = announced.cutoff_round + ACTIVATION_DELAY;
+                    announced.first_round.unwrap_or(release_round) > header.round
+                });
                 self.queue.0.retain(|announced| announced.curator == own_key);
                 self.receipt_rounds.retain(|_, round| *round > header.round);
                 self.uploaded_digests.retain(|digest| self.queue.find_holdout(*digest).is_some());
@@ -153,7 +181,8 @@ impl Curator {
                 }
                 _ => continue,
             };
-            self.store.remove_holdout(&Holdout { is_exposed: true, ..holdout })?;
+            let history = self.store.lock_history()?;
+            self.store.remove_holdout(&history, &Holdout { is_exposed: true, ..holdout })?;
             self.unreported_events.push(event);
         }
         let configuration = client.get_configuration(round);
@@ -166,14 +195,22 @@ impl Curator {
 
     /// Stops at the first holdout that is not ready, because a later release would overtake it.
     async fn release_holdouts(&mut self, round: Round) -> Result<(), CuratorError> {
+        let Some(Demand { min_cutoff_round, is_continuous }) = self.demand else { return Ok(()) };
         let holdouts = self.store.list_holdouts()?;
+        let mut has_predecessor =
+            self.expected_holdouts.iter().any(|announced| announced.first_round.is_some());
         for announced @ AnnouncedHoldout { digest, cutoff_round, .. } in self.queue.0.clone() {
             let Some(holdout) = holdouts.iter().find(|holdout| holdout.digest == digest) else {
                 continue;
             };
-            if holdout.announcement_round > self.final_round {
+            // Once a later holdout has overtaken this one, it is announced again.
+            if cutoff_round < min_cutoff_round {
+                continue;
+            }
+            if holdout.announcement_round > self.final_round || has_predecessor && !is_continuous {
                 break;
             }
+            has_predecessor = true;
             if self.receipt_rounds.contains_key(&digest) {
                 continue;
             }
@@ -187,7 +224,9 @@ impl Curator {
                     .await?;
                 self.uploaded_digests.insert(digest);
             }
-            if round >= cutoff_round + ACTIVATION_DELAY {
+            if round >= cutoff_round + ACTIVATION_DELAY
+                && self.store.lock_history()?.begin_release(digest)?
+            {
                 // A failure may mean that validators have lost the rows.
                 self.uploaded_digests.remove(&digest);
                 self.send_body(holdout, round, "release", Body::Release(Release { digest }))
@@ -205,7 +244,7 @@ impl Curator {
             if holdout.schema_digest != schema_digest
                 && holdout.announcement_round <= self.final_round
             {
-                self.intake.withdraw_holdout(&self.store, &holdout)?;
+                self.intake.remove_holdout(&self.store, &self.store.lock_history()?, &holdout)?;
             }
         }
         let released_count =
@@ -217,27 +256,45 @@ impl Curator {
             self.unreported_events.push(event);
         }
         let next_schema = configuration.get_next_schema(round);
-        next_schema.map_or(Ok(()), |next| self.intake.find_schema(next.schema_digest).map(drop))
+        next_schema
+            .map_or(Ok(()), |next| self.intake.inspector.find_schema(next.schema_digest).map(drop))
     }
 
-    async fn announce_holdouts(&mut self, round: Round) -> Result<(), CuratorError> {
+    /// Announces at most one holdout in `round`, unless it would have to wait after its release.
+    async fn announce_next_holdout(&mut self, round: Round) -> Result<(), CuratorError> {
+        let Some(demand) = self.demand else { return Ok(()) };
+        let max_expected_count =
+            if demand.is_continuous { 2 * ACTIVATION_DELAY as usize } else { 1 };
+        let pending = self
+            .queue
+            .0
+            .iter()
+            .filter(|announced| announced.first_round.is_none_or(|first| first > round));
+        if self.expected_holdouts.len() >= max_expected_count
+            || pending.count() >= MAX_PENDING_HOLDOUT_COUNT
+            || self.session.get_next_round() != round
+        {
+            return Ok(());
+        }
         let schema_digest =
             self.session.get_client().get_configuration(round).get_schema_digest(round);
-        for mut holdout in self.list_unannounced_holdouts()? {
-            if holdout.schema_digest == schema_digest && self.session.get_next_round() == round {
-                holdout.announcement_round = round.max(holdout.announcement_round);
-                self.store.update_holdout(&holdout)?;
-                let Holdout { digest, sequence_number, .. } = holdout;
-                let body =
-                    Body::Announcement(Announcement { digest, schema_digest, sequence_number });
-                self.send_body(&holdout, round, "announcement", body).await?;
-                self.unreported_events.push(Event::Announced {
-                    file_name: holdout.file_name,
-                    digest,
-                    round,
-                });
-            }
-        }
+        let is_first =
+            self.store.list_holdouts()?.iter().all(|other| other.announcement_round != round);
+        let next = self.list_unannounced_holdouts()?.into_iter().find(|holdout| {
+            holdout.schema_digest == schema_digest
+                && (is_first || holdout.announcement_round == round)
+        });
+        let Some(mut holdout) = next else { return Ok(()) };
+        holdout.announcement_round = round.max(holdout.announcement_round);
+        self.store.update_holdout(&holdout)?;
+        let Holdout { digest, sequence_number, .. } = holdout;
+        let body = Body::Announcement(Announcement { digest, schema_digest, sequence_number });
+        self.send_body(&holdout, round, "announcement", body).await?;
+        self.unreported_events.push(Event::Announced {
+            file_name: holdout.file_name,
+            digest,
+            round,
+        });
         Ok(())
     }
 

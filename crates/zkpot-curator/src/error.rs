@@ -18,6 +18,16 @@ pub enum CuratorError {
     MissingSchema(Digest),
     #[error("{file_name}: the {action} has no receipt: {cause}")]
     NotSaved { file_name: String, action: &'static str, cause: String },
+    #[error("the state directory has curator.redb, but lacks history/; restore it from a backup")]
+    MissingHistory,
+    #[error("--drifting-column {0:?} is not a feature of any --schema-from benchmark")]
+    UnknownColumn(String),
+    #[error("no unreleased holdout has the file name or digest {0:?}")]
+    UnknownHoldout(String),
+    #[error("{match_count} holdouts have the file name {name:?}; give a name from accepted/")]
+    AmbiguousHoldout { name: String, match_count: usize },
+    #[error("{0:?} cannot be withdrawn, because its release may have been sent")]
+    AlreadyReleased(String),
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error(transparent)]

@@ -25,6 +25,10 @@ pub enum Event {
     Released { file_name: String, digest: BenchmarkDigest, cutoff_round: Round, first_round: Round },
     /// The ledger no longer lists a holdout whose rows were sent. It cannot be announced again.
     Retired { file_name: String, digest: BenchmarkDigest },
+    /// A holdout will not be released.
+    Withdrawn { file_name: String, digest: BenchmarkDigest },
+    /// Holdouts are kept back, because no bank would be scored on them.
+    Waiting { round: Round },
     /// A step failed, and will be repeated.
     Error { round: Round, message: String },
 }
@@ -50,6 +54,15 @@ impl fmt::Display for Event {
             ),
             Self::Retired { file_name, .. } => {
                 write!(formatter, "[retired] {file_name:?} has been used, or was released too late")
+            }
+            Self::Withdrawn { file_name, .. } => {
+                write!(formatter, "[withdrawn] {file_name:?} will score no round")
+            }
+            Self::Waiting { round } => {
+                write!(
+                    formatter,
+                    "[waiting] round {round}: holdouts wait until a bank registers or submits"
+                )
             }
             Self::Error { round, message } => write!(formatter, "[error] round {round}: {message}"),
         }

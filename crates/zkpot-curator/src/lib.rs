@@ -1,17 +1,28 @@
 //! The curator of rolling holdouts. It turns each labelled file of a directory into a salted
 //! benchmark, announces its digest, and releases the rows once that round is final.
 //!
-//! Every step follows from its database and the latest final record, so it can be killed at any
+//! Every step follows from its state directory and the final records, so it can be killed at any
 //! point.
 
+mod comparison;
 mod curator;
+mod demand;
 mod error;
 mod event;
+mod history;
+mod inspection;
 mod intake;
 mod publication;
+mod share;
 mod store;
+#[cfg(test)]
+mod tests;
 
+pub use comparison::find_departures;
 pub use curator::Curator;
 pub use error::CuratorError;
 pub use event::Event;
-pub use intake::Intake;
+pub use history::History;
+pub use inspection::{Inspector, NewRows};
+pub use intake::{Intake, count_refused_files};
+pub use store::open_history;

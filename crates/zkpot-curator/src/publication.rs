@@ -16,9 +16,9 @@ pub(crate) struct Publisher {
 
 impl Publisher {
     /// Leaves out the holdouts among `benchmarks`, whose rows may be secret.
-    pub fn new(benchmarks: Vec<Benchmark>) -> Self {
-        let public = benchmarks.into_iter().filter(|benchmark| !benchmark.is_salted());
-        Self { benchmarks: public.map(|benchmark| (benchmark, 0)).collect() }
+    pub fn new(benchmarks: &[Benchmark]) -> Self {
+        let public = benchmarks.iter().filter(|benchmark| !benchmark.is_salted());
+        Self { benchmarks: public.map(|benchmark| (benchmark.clone(), 0)).collect() }
     }
 
     /// Uploads what the validators lack in `round`.

@@ -1,25 +1,31 @@
-//! The curator's database: its unreleased holdouts, and a hash of every row that it has accepted.
+//! The curator's database of unreleased holdouts.
+//!
+//! A holdout is pending in the [`History`] from before its insertion until after its removal.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{
-    Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+    CompactionMode, Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition,
+    TableError, WriteTransaction,
 };
-use sha2::{Digest as _, Sha256};
 use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
-use zkpot_model::{Benchmark, FeatureSchema};
+use zkpot_model::Benchmark;
+
+use crate::{CuratorError, History};
 
 /// Each [`Holdout`] by file name.
 const HOLDOUTS: TableDefinition<&str, &[u8]> = TableDefinition::new("holdouts");
 /// Each holdout's [`Benchmark`] by file name.
 const BENCHMARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("benchmarks");
-/// Each [`FeatureSchema`] under which rows may have been hashed, by digest.
-const SCHEMAS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("schemas");
-const ROW_HASHES: TableDefinition<u64, ()> = TableDefinition::new("row_hashes");
+/// The two tables in which release 0.2 kept its history.
+const OLD_SCHEMAS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("schemas");
+const OLD_ROW_HASHES: TableDefinition<u64, ()> = TableDefinition::new("row_hashes");
+/// Replaces them. Its type makes release 0.2 refuse the database, instead of accepting known rows.
+const MIGRATION_MARKER: TableDefinition<(), ()> = TableDefinition::new("row_hashes");
 /// The restored chains that the curator has run on.
 const CHAIN_IDS: TableDefinition<[u8; 32], ()> = TableDefinition::new("chain_ids");
 const CACHE_LENGTH: usize = 64 << 20;
@@ -40,39 +46,81 @@ pub(crate) struct Holdout {
     pub is_exposed: bool,
 }
 
-pub(crate) struct Store(Database);
+/// Waits for the lock of the history in `state_directory`, on which a curator may be running.
+pub fn open_history(state_directory: &Path) -> Result<History, CuratorError> {
+    if !History::lock(state_directory)?.is_complete() {
+        Store::open(state_directory)?;
+    }
+    Ok(History::lock(state_directory)?)
+}
+
+pub(crate) struct Store {
+    database: Database,
+    state_directory: PathBuf,
+}
 
 impl Store {
-    /// Opens or creates the database at `path`, and locks it.
-    pub fn open(path: &Path) -> Result<Self, Error> {
-        // The database holds secret rows, so it is created with mode 0600.
-        File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(0o600)
-            .open(path)?;
-        let store = Self(Database::builder().set_cache_size(CACHE_LENGTH).create(path)?);
-        store.commit_update(|transaction| {
-            transaction.open_table(HOLDOUTS)?;
-            transaction.open_table(ROW_HASHES)?;
-            Ok(())
-        })?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
+    /// Opens or creates the database and the history, and locks the database.
+    pub fn open(state_directory: &Path) -> Result<Self, CuratorError> {
+        let history = History::lock(state_directory)?;
+        let database = open_database(state_directory)?;
+        let mut store = Self { database, state_directory: state_directory.to_owned() };
+        if store.create_old_tables()? {
+            if !history.is_complete() {
+                store.import_history(&history)?;
+            }
+            store.delete_old_tables()?;
+        } else if !history.is_complete() {
+            return Err(CuratorError::MissingHistory);
+        }
+        store.remove_obsolete_pending(&history)?;
         Ok(store)
     }
 
-    /// Stores `schemas`, and returns them together with those of all earlier calls.
-    pub fn add_schemas(&self, schemas: &[FeatureSchema]) -> Result<Vec<FeatureSchema>, Error> {
+    pub fn lock_history(&self) -> Result<History, CuratorError> {
+        Ok(History::lock(&self.state_directory)?)
+    }
+
+    /// Returns whether the database still needs the migration, as a new one does too.
+    fn create_old_tables(&self) -> Result<bool, Error> {
+        if let Err(TableError::TableTypeMismatch { .. }) =
+            self.database.begin_read()?.open_table(OLD_ROW_HASHES)
+        {
+            return Ok(false);
+        }
         self.commit_update(|transaction| {
-            let mut table = transaction.open_table(SCHEMAS)?;
-            for schema in schemas {
-                table.insert(schema.get_digest(), &*borsh::to_vec(schema)?)?;
-            }
+            transaction.open_table(HOLDOUTS)?;
+            transaction.open_table(OLD_SCHEMAS)?;
+            transaction.open_table(OLD_ROW_HASHES)?;
             Ok(())
         })?;
-        self.list_values(SCHEMAS)
+        Ok(true)
+    }
+
+    fn import_history(&self, history: &History) -> Result<(), CuratorError> {
+        history.clear_directory()?;
+        for holdout in self.list_holdouts()? {
+            history.insert_pending(&holdout.file_name, &self.load_benchmark(&holdout)?)?;
+            if holdout.is_exposed {
+                history.begin_release(holdout.digest)?;
+            }
+        }
+        let open_table = || Ok::<_, Error>(self.database.begin_read()?.open_table(OLD_ROW_HASHES)?);
+        let table = open_table()?;
+        let entries = table.iter().map_err(Error::from)?;
+        let hashes = entries.map(|entry| Ok(entry.map_err(Error::from)?.0.value()));
+        history.import_rows(self.list_values(OLD_SCHEMAS)?, hashes)
+    }
+
+    fn delete_old_tables(&mut self) -> Result<(), Error> {
+        self.commit_update(|transaction| {
+            transaction.delete_table(OLD_SCHEMAS)?;
+            transaction.delete_table(OLD_ROW_HASHES)?;
+            transaction.open_table(MIGRATION_MARKER)?;
+            Ok(())
+        })?;
+        self.database.compact(CompactionMode::default())?;
+        Ok(())
     }
 
     /// Forgets the rounds of all announcements, the first time that a restored chain is used.
@@ -95,7 +143,7 @@ impl Store {
 
     pub fn load_benchmark(&self, holdout: &Holdout) -> Result<Benchmark, Error> {
         let encoding = self
-            .0
+            .database
             .begin_read()?
             .open_table(BENCHMARKS)?
             .get(&*holdout.file_name)?
@@ -103,24 +151,18 @@ impl Store {
         Ok(borsh::from_slice(&encoding.ok_or(io::Error::from(io::ErrorKind::NotFound))?)?)
     }
 
-    /// Returns for each row of `benchmark` whether an accepted holdout had the same features.
-    pub fn find_repeated_rows(&self, benchmark: &Benchmark) -> Result<Vec<bool>, Error> {
-        let table = self.0.begin_read()?.open_table(ROW_HASHES)?;
-        benchmark.iter_rows().map(|row| Ok(table.get(hash_row(row))?.is_some())).collect()
-    }
-
-    /// Makes the rows of `benchmark` count as repeated.
-    pub fn insert_rows(&self, benchmark: &Benchmark) -> Result<(), Error> {
-        self.commit_update(|transaction| write_row_hashes(transaction, benchmark))
-    }
-
-    pub fn insert_holdout(&self, holdout: &Holdout, benchmark: &Benchmark) -> Result<(), Error> {
-        self.commit_update(|transaction| {
-            write_row_hashes(transaction, benchmark)?;
+    pub fn insert_holdout(
+        &self,
+        history: &History,
+        holdout: &Holdout,
+        benchmark: &Benchmark,
+    ) -> Result<(), CuratorError> {
+        history.insert_pending(&holdout.file_name, benchmark)?;
+        Ok(self.commit_update(|transaction| {
             let encoding = borsh::to_vec(benchmark)?;
             transaction.open_table(BENCHMARKS)?.insert(&*holdout.file_name, &*encoding)?;
             write_holdout(transaction, holdout)
-        })
+        })?)
     }
 
     pub fn update_holdout(&self, holdout: &Holdout) -> Result<(), Error> {
@@ -128,24 +170,28 @@ impl Store {
     }
 
     /// Removes `holdout`. Unless its rows were exposed, a later file may have them again.
-    pub fn remove_holdout(&self, holdout: &Holdout) -> Result<(), Error> {
-        let unexposed = (!holdout.is_exposed).then(|| self.load_benchmark(holdout)).transpose()?;
+    pub fn remove_holdout(&self, history: &History, holdout: &Holdout) -> Result<(), CuratorError> {
+        if holdout.is_exposed {
+            history.insert_benchmark(holdout.file_name.clone(), &self.load_benchmark(holdout)?)?;
+        }
         self.commit_update(|transaction| {
-            let mut row_hashes = transaction.open_table(ROW_HASHES)?;
-            for row in unexposed.iter().flat_map(Benchmark::iter_rows) {
-                row_hashes.remove(hash_row(row))?;
-            }
             transaction.open_table(BENCHMARKS)?.remove(&*holdout.file_name)?;
             transaction.open_table(HOLDOUTS)?.remove(&*holdout.file_name)?;
             Ok(())
-        })
+        })?;
+        self.remove_obsolete_pending(history)
+    }
+
+    fn remove_obsolete_pending(&self, history: &History) -> Result<(), CuratorError> {
+        let digests = Vec::from_iter(self.list_holdouts()?.iter().map(|holdout| holdout.digest));
+        Ok(history.retain_pending(&digests)?)
     }
 
     fn list_values<K: Key, V: BorshDeserialize>(
         &self,
         definition: TableDefinition<K, &[u8]>,
     ) -> Result<Vec<V>, Error> {
-        let table = self.0.begin_read()?.open_table(definition)?;
+        let table = self.database.begin_read()?.open_table(definition)?;
         table.iter()?.map(|entry| Ok(borsh::from_slice(entry?.1.value())?)).collect()
     }
 
@@ -153,7 +199,7 @@ impl Store {
         &self,
         update: impl FnOnce(&WriteTransaction) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let mut transaction = self.0.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
         // Otherwise the start after a kill reads the whole database.
         transaction.set_quick_repair(true);
         update(&transaction)?;
@@ -161,22 +207,16 @@ impl Store {
     }
 }
 
-fn write_row_hashes(transaction: &WriteTransaction, benchmark: &Benchmark) -> Result<(), Error> {
-    let mut row_hashes = transaction.open_table(ROW_HASHES)?;
-    for row in benchmark.iter_rows() {
-        row_hashes.insert(hash_row(row), ())?;
-    }
-    Ok(())
+fn open_database(state_directory: &Path) -> Result<Database, Error> {
+    let path = state_directory.join("curator.redb");
+    // The database holds secret rows, so it is created with mode 0600.
+    File::options().append(true).create(true).mode(0o600).open(&path)?;
+    let database = Database::builder().set_cache_size(CACHE_LENGTH).create(path)?;
+    File::open(state_directory)?.sync_all()?;
+    Ok(database)
 }
 
 fn write_holdout(transaction: &WriteTransaction, holdout: &Holdout) -> Result<(), Error> {
     transaction.open_table(HOLDOUTS)?.insert(&*holdout.file_name, &*borsh::to_vec(holdout)?)?;
     Ok(())
-}
-
-/// A collision only leaves one new row out.
-fn hash_row(features: &[i16]) -> u64 {
-    let hash =
-        Sha256::digest(Vec::from_iter(features.iter().flat_map(|value| value.to_le_bytes())));
-    u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
 }

@@ -1,21 +1,15 @@
 //! The agent's Prometheus metrics, which count its events. They show no score, rank or reward.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
-use anyhow::Context;
-use axum::Router;
-use axum::http::header::CONTENT_TYPE;
-use axum::routing::get;
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
-use zkpot_api::OPENMETRICS_MEDIA_TYPE;
 use zkpot_bank::{Event, OutcomeName};
 use zkpot_ledger::Round;
+
+use crate::metrics_server::start_metrics_server;
 
 type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 
@@ -33,18 +27,7 @@ pub struct AgentMetrics {
 impl AgentMetrics {
     /// Serves `/metrics` on `address` until the runtime ends.
     pub async fn start_server(&self, address: SocketAddr) -> anyhow::Result<()> {
-        let listener = TcpListener::bind(address).await;
-        let listener =
-            listener.with_context(|| format!("cannot listen on --metrics-address {address}"))?;
-        let registry = Arc::new(self.build_registry());
-        let get_metrics = async move || {
-            let mut text = String::new();
-            encode(&mut text, &registry).expect("writing to a String cannot fail");
-            ([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], text)
-        };
-        let router = Router::new().route("/metrics", get(get_metrics));
-        tokio::spawn(axum::serve(listener, router).into_future());
-        Ok(())
+        start_metrics_server(address, self.build_registry(), || {}).await
     }
 
     pub fn observe_event(&self, event: &Event) {

@@ -5,9 +5,11 @@ mod holdout;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use clap::{Args, Subcommand};
 use zkpot_bank::creation::{BenchmarkReport, SchemaSource, create_benchmark};
 use zkpot_client::prepare_output_path;
+use zkpot_curator::find_departures;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
@@ -48,6 +50,9 @@ pub struct CreateArguments {
     /// Salt the digest and make the file owner-only, to keep the rows secret until their release.
     #[arg(long)]
     holdout: bool,
+    /// Create the holdout even if its rows depart grossly from those of --schema-from.
+    #[arg(long, requires = "holdout")]
+    approve: bool,
     /// The benchmark file to create.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -64,6 +69,14 @@ impl CreateArguments {
         let source = SchemaSource::new(template.as_ref().map(Benchmark::get_schema), label_name)
             .expect("clap requires --label-column without --schema-from");
         let (rows, report) = create_benchmark(&self.rows, source, self.holdout, &options)?;
+        if let Some(template) = template.filter(|_| self.holdout && !self.approve) {
+            let departures = find_departures(&template, &rows.benchmark, &[]).join("; ");
+            ensure!(
+                departures.is_empty(),
+                "{} departs from --schema-from: {departures}. If it is right, pass --approve",
+                self.rows.display()
+            );
+        }
         rows.write_benchmark(&self.output, IfExists::Fail)?;
         Ok(report.with_output(&self.output))
     }

@@ -1,0 +1,34 @@
+//! How a benchmark reaches a quorum.
+
+use zkpot_train::SyntheticPopulation;
+
+use crate::mock::{Behaviour, MockCluster};
+
+/// Returns the number of validators that confirm the file, and how often it was sent.
+async fn upload_benchmark(behaviours: &[Behaviour], has_peer_exchange: bool) -> (usize, usize) {
+    let cluster = MockCluster::start(1).await;
+    cluster.set_behaviours(behaviours);
+    cluster.lock_ledger().has_peer_exchange = has_peer_exchange;
+    let benchmark = SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]);
+    let (client, key) =
+        (cluster.create_client(), zkpot_ledger::testing::derive_key(1, "curator", 0));
+    let report =
+        client.upload_benchmark(&key, &benchmark.unwrap(), cluster.genesis.schedule[0]).await;
+    (report.unwrap().stored_count, cluster.lock_ledger().upload_count)
+}
+
+#[tokio::test]
+async fn sends_the_file_to_at_most_three_validators_if_the_others_fetch_it_from_them() {
+    let (stored_count, upload_count) = upload_benchmark(&[Behaviour::Paused; 2], true).await;
+    assert!(stored_count == 5 && upload_count <= 3, "{stored_count} and {upload_count}");
+}
+
+#[tokio::test]
+async fn supplies_a_quorum_itself_if_peers_do_not_and_faulty_validators_stall_their_uploads() {
+    assert_eq!(upload_benchmark(&[Behaviour::Swallowing; 2], false).await.0, 5);
+}
+
+#[tokio::test]
+async fn stalled_uploads_release_their_slots() {
+    assert!(upload_benchmark(&[Behaviour::Swallowing; 6], true).await.0 >= 5);
+}

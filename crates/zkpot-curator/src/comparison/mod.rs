@@ -1,0 +1,34 @@
+//! Finds gross departures of a file from a benchmark with the same schema.
+//!
+//! A departure is both large, so that drift is none, and statistically significant, so that the
+//! sampling error of a small file is none. `journal/holdout-checks.md` has the measured margins.
+
+mod columns;
+mod labels;
+
+use zkpot_model::{Benchmark, to_code};
+
+/// Describes each departure of `actual` from `expected`, with its figures.
+pub fn find_departures(
+    expected: &Benchmark,
+    actual: &Benchmark,
+    drifting_columns: &[String],
+) -> Vec<String> {
+    let mut departures = Vec::from_iter(labels::compare_positive_shares(expected, actual));
+    let mut association = labels::Association::new([expected.get_labels(), actual.get_labels()]);
+    for (index, column) in expected.get_schema().get_columns().iter().enumerate() {
+        let codes = [expected, actual]
+            .map(|rows| Vec::from_iter(rows.iter_rows().map(|row| to_code(row[index]))));
+        let pair = columns::ColumnPair::new(column, &codes);
+        let mut departure = pair.compare_missing_values();
+        if !drifting_columns.contains(&column.name) {
+            departure = departure.or_else(|| pair.compare_values());
+            if departure.is_none() && !pair.is_sequence() {
+                departure = association.add_column(column, &codes);
+            }
+        }
+        departures.extend(departure.map(|text| format!("column {:?} {text}", column.name)));
+    }
+    departures.splice(0..0, association.compare_total_scores());
+    departures
+}

@@ -1,0 +1,88 @@
+//! Finds out from the final records whether any bank would be scored on a new holdout.
+
+use zkpot_client::{Client, ReadError};
+use zkpot_ledger::{Outcome, RecordHeader, Round};
+
+/// The most records that a start reads. Banks may have been active before them.
+const MAX_SCANNED_ROUND_COUNT: Round = 256;
+
+/// The new holdouts that banks can use.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// An earlier cut-off would admit no bank that is known to be active.
+    pub min_cutoff_round: Round,
+    /// Whether they need one in every round. Otherwise each must be used before the next follows.
+    pub is_continuous: bool,
+}
+
+/// The rounds in which banks have been active.
+#[derive(Default)]
+pub(crate) struct Activity {
+    scanned_round: Round,
+    last_submission_round: Option<Round>,
+    /// In ascending order, after the cut-off of the current benchmark.
+    registration_rounds: Vec<Round>,
+}
+
+impl Activity {
+    /// Reads the records that it needs up to `latest`, and returns the demand after that round. There
+    /// is none if no bank has used the current benchmark, or has registered since its cut-off.
+    pub async fn fetch_demand(
+        &mut self,
+        client: &Client,
+        latest: &RecordHeader,
+    ) -> Result<Option<Demand>, ReadError> {
+        // The queue still has an expired holdout.
+        let queue = latest.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+        let mut started =
+            queue.filter(|holdout| holdout.first_round.is_some_and(|first| first <= latest.round));
+        let current =
+            latest.benchmark.or(started.next_back().map(|holdout| holdout.to_scheduled()));
+        let cutoff_round = current.and_then(|benchmark| benchmark.get_cutoff_round());
+        let latest_outcomes = fetch_outcomes(client, latest.round).await?;
+        if cutoff_round.is_some() && latest_outcomes.iter().any(is_submission) {
+            return Ok(Some(Demand { min_cutoff_round: 0, is_continuous: true }));
+        }
+
+        let first_round = self.scanned_round.max(cutoff_round.unwrap_or(0)) + 1;
+        let first_readable_round = (client.get_chain().get_trusted().activation_round)
+            .max(latest.round.saturating_sub(MAX_SCANNED_ROUND_COUNT));
+        if first_round < first_readable_round {
+            self.last_submission_round = Some(first_readable_round - 1);
+        }
+        for round in first_round.max(first_readable_round)..latest.round {
+            self.add_round(round, &fetch_outcomes(client, round).await?);
+        }
+        self.add_round(latest.round, &latest_outcomes);
+        self.registration_rounds.retain(|round| Some(*round) > cutoff_round);
+
+        if let Some(&min_cutoff_round) = self.registration_rounds.first() {
+            let has_stopped = cutoff_round.is_some()
+                && self.last_submission_round.as_ref() >= self.registration_rounds.last();
+            return Ok(Some(Demand { min_cutoff_round, is_continuous: !has_stopped }));
+        }
+        // Banks that return do not register again, so only a holdout in force can reveal them.
+        let has_expired = current.is_some() && latest.benchmark.is_none();
+        let is_used =
+            self.last_submission_round >= Some(current.map_or(0, |current| current.first_round));
+        Ok((has_expired || is_used).then_some(Demand { min_cutoff_round: 0, is_continuous: false }))
+    }
+
+    fn add_round(&mut self, round: Round, outcomes: &[Outcome]) {
+        self.scanned_round = round;
+        if outcomes.iter().any(is_submission) {
+            self.last_submission_round = Some(round);
+        }
+        if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Registered { .. })) {
+            self.registration_rounds.push(round);
+        }
+    }
+}
+
+async fn fetch_outcomes(client: &Client, round: Round) -> Result<Vec<Outcome>, ReadError> {
+    Ok(client.fetch_record(round).await?.record.entries.iter().map(|entry| entry.outcome).collect())
+}
+
+fn is_submission(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Scored { .. })
+}

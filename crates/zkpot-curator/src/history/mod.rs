@@ -1,0 +1,314 @@
+//! The rows that no new holdout may have, in the state directory's `history/`.
+//!
+//! The running curator keeps its database locked. It locks this directory only for one operation,
+//! so that other commands can check a file or withdraw a holdout meanwhile.
+
+mod hash_index;
+mod samples;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest as _, Sha256};
+use zkpot_files::{
+    Access, FileError, FileFormat, IfExists, attach_path, create_directory, write_atomically,
+};
+use zkpot_ledger::BenchmarkDigest;
+use zkpot_model::{Benchmark, FeatureSchema};
+
+use self::hash_index::{HashIndex, sort_hashes};
+use self::samples::{Sample, SampleMatcher};
+use crate::{CuratorError, Event};
+
+/// The holdouts of the database, by digest. Their rows are forgotten unless they get exposed.
+const PENDING_DIRECTORY: &str = "pending";
+/// Empty files, by digest: the pending holdouts that must not be released.
+const WITHDRAWN_DIRECTORY: &str = "withdrawn";
+/// Likewise those whose release may have been signed.
+const RELEASING_DIRECTORY: &str = "releasing";
+/// Likewise the benchmarks that [`History::exclude_benchmark`] has added.
+const EXCLUDED_DIRECTORY: &str = "excluded";
+const SAMPLES_DIRECTORY: &str = "samples";
+/// It is written last, so a history that has it is complete.
+const SCHEMAS_FILE: &str = "schemas";
+/// The samples in one file, which is rewritten for each of them. They have at most 2.1 MB.
+const SAMPLE_BATCH_SIZE: usize = 32;
+
+/// A file of the history.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HistoryFile<T>(T);
+
+impl<T: BorshSerialize + BorshDeserialize> FileFormat for HistoryFile<T> {
+    const NAME: &'static str = "curator history";
+    const MAGIC: [u8; 8] = *b"ZKPOTCUH";
+    const MAX_LENGTH: u64 = 1 << 30;
+    const ACCESS: Access = Access::OwnerOnly;
+}
+
+/// What is kept of one benchmark.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Fingerprint {
+    sample: Sample,
+    sorted_hashes: Vec<u64>,
+}
+
+impl Fingerprint {
+    fn new(name: String, benchmark: &Benchmark) -> Self {
+        Self {
+            sample: Sample::new(name, benchmark),
+            sorted_hashes: sort_hashes(hash_rows(benchmark)),
+        }
+    }
+}
+
+/// A curator's record of earlier rows, which is locked while this value exists.
+pub struct History {
+    directory: PathBuf,
+    row_hashes: HashIndex,
+    _lock: File,
+}
+
+impl History {
+    /// Waits for the lock of the history in `state_directory`, which need not be complete.
+    pub(crate) fn lock(state_directory: &Path) -> Result<Self, FileError> {
+        let directory = state_directory.join("history");
+        create_private_directory(&directory)?;
+        let path = state_directory.join("history.lock");
+        let lock = attach_path(&path, || {
+            let file = File::options().append(true).create(true).open(&path)?;
+            file.lock()?;
+            Ok(file)
+        })?;
+        Ok(Self {
+            row_hashes: HashIndex::new(directory.join("row-hashes")),
+            directory,
+            _lock: lock,
+        })
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.directory.join(SCHEMAS_FILE).exists()
+    }
+
+    /// Removes what an interrupted import has left.
+    pub(crate) fn clear_directory(&self) -> Result<(), FileError> {
+        attach_path(&self.directory, || Ok(fs::remove_dir_all(&self.directory)?))?;
+        let names = [
+            PENDING_DIRECTORY,
+            WITHDRAWN_DIRECTORY,
+            RELEASING_DIRECTORY,
+            EXCLUDED_DIRECTORY,
+            SAMPLES_DIRECTORY,
+        ];
+        names.iter().try_for_each(|name| create_private_directory(&self.directory.join(name)))
+    }
+
+    /// Completes a new history with `schemas`, and with the `sorted_hashes` that are not pending.
+    pub(crate) fn import_rows(
+        &self,
+        schemas: Vec<FeatureSchema>,
+        sorted_hashes: impl Iterator<Item = Result<u64, CuratorError>>,
+    ) -> Result<(), CuratorError> {
+        let pending = self.read_pending()?.into_values().flat_map(|entry| entry.sorted_hashes);
+        let pending_hashes = sort_hashes(pending.collect());
+        self.row_hashes.create_files(sorted_hashes.filter(|result| {
+            !result.as_ref().is_ok_and(|hash| pending_hashes.binary_search(hash).is_ok())
+        }))?;
+        Ok(write_value(&self.directory.join(SCHEMAS_FILE), schemas)?)
+    }
+
+    /// Returns each schema under which rows may have been hashed.
+    pub(crate) fn list_schemas(&self) -> Result<Vec<FeatureSchema>, FileError> {
+        read_value(&self.directory.join(SCHEMAS_FILE))
+    }
+
+    /// Adds the schema and the rows of `benchmark`, which banks know.
+    pub(crate) fn exclude_benchmark(&self, benchmark: &Benchmark) -> Result<(), FileError> {
+        let digest = benchmark.get_digest().into();
+        if self.get_path(EXCLUDED_DIRECTORY, digest).exists() {
+            return Ok(());
+        }
+        let mut schemas = self.list_schemas()?;
+        if !schemas.contains(benchmark.get_schema()) {
+            schemas.push(benchmark.get_schema().clone());
+            write_value(&self.directory.join(SCHEMAS_FILE), schemas)?;
+        }
+        self.insert_benchmark(format!("benchmark {digest}"), benchmark)?;
+        self.create_marker(EXCLUDED_DIRECTORY, digest)
+    }
+
+    /// Returns for each row of `benchmark` whether an earlier row had the same features.
+    pub(crate) fn find_repeated_rows(&self, benchmark: &Benchmark) -> Result<Vec<bool>, FileError> {
+        let hashes = hash_rows(benchmark);
+        let mut sets = vec![self.row_hashes.find_hashes(&sort_hashes(hashes.clone()))?];
+        sets.extend(self.read_pending()?.into_values().map(|entry| entry.sorted_hashes));
+        let is_repeated = |hash| sets.iter().any(|set| set.binary_search(hash).is_ok());
+        Ok(hashes.iter().map(is_repeated).collect())
+    }
+
+    /// Describes an earlier benchmark of which `benchmark` has many rows with small changes.
+    pub(crate) fn find_similar_benchmark(
+        &self,
+        benchmark: &Benchmark,
+    ) -> Result<Option<String>, FileError> {
+        let schemas = self.list_schemas()?;
+        let matchers = schemas
+            .iter()
+            .map(|schema| (schema.get_digest(), SampleMatcher::new(schema, benchmark)));
+        let matchers = BTreeMap::from_iter(matchers);
+        let describe_match = |sample: &Sample| {
+            let share = matchers.get(&sample.schema_digest)?.match_sample(sample)?;
+            let (count, total, name) = (share.count, share.total, &sample.name);
+            Some(format!("it nearly repeats {count} of {total} sampled rows of {name:?}"))
+        };
+        let directory = self.directory.join(SAMPLES_DIRECTORY);
+        for name in list_names(&directory)? {
+            let samples: Vec<Sample> = read_value(&directory.join(name))?;
+            if let Some(description) = samples.iter().find_map(describe_match) {
+                return Ok(Some(description));
+            }
+        }
+        Ok(self.read_pending()?.values().find_map(|entry| describe_match(&entry.sample)))
+    }
+
+    pub(crate) fn insert_pending(
+        &self,
+        name: &str,
+        benchmark: &Benchmark,
+    ) -> Result<(), FileError> {
+        let path = self.get_path(PENDING_DIRECTORY, benchmark.get_digest().into());
+        write_value(&path, Fingerprint::new(name.to_owned(), benchmark))
+    }
+
+    /// Removes all pending holdouts except those with `digests`.
+    pub(crate) fn retain_pending(&self, digests: &[BenchmarkDigest]) -> Result<(), FileError> {
+        for subdirectory in [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY] {
+            let directory = self.directory.join(subdirectory);
+            for name in list_names(&directory)? {
+                if digests.iter().all(|digest| digest.to_string() != name) {
+                    remove_file(&directory.join(name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ensures that a holdout is never released. `name` is its digest, or the name of its file
+    /// before or after the intake.
+    pub fn withdraw_holdout(&self, name: &str) -> Result<Event, CuratorError> {
+        let mut matches = self.read_pending()?;
+        matches.retain(|digest, Fingerprint { sample, .. }| {
+            let original_name = sample.name.split_once('-').unwrap_or_default().1;
+            [&digest.to_string(), &sample.name, original_name].contains(&name)
+        });
+        let (match_count, name) = (matches.len(), name.to_owned());
+        let Some((digest, entry)) = matches.pop_first() else {
+            return Err(CuratorError::UnknownHoldout(name));
+        };
+        if match_count > 1 {
+            return Err(CuratorError::AmbiguousHoldout { name, match_count });
+        }
+        if self.get_path(RELEASING_DIRECTORY, digest).exists() {
+            return Err(CuratorError::AlreadyReleased(name));
+        }
+        self.create_marker(WITHDRAWN_DIRECTORY, digest)?;
+        Ok(Event::Withdrawn { file_name: entry.sample.name, digest })
+    }
+
+    pub(crate) fn is_withdrawn(&self, digest: BenchmarkDigest) -> bool {
+        self.get_path(WITHDRAWN_DIRECTORY, digest).exists()
+    }
+
+    /// Returns whether the holdout may be released. If so, it can no longer be withdrawn.
+    pub(crate) fn begin_release(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
+        if self.is_withdrawn(digest) {
+            return Ok(false);
+        }
+        self.create_marker(RELEASING_DIRECTORY, digest).map(|()| true)
+    }
+
+    /// Keeps the rows of `benchmark` for ever.
+    pub(crate) fn insert_benchmark(
+        &self,
+        name: String,
+        benchmark: &Benchmark,
+    ) -> Result<(), FileError> {
+        let fingerprint = Fingerprint::new(name, benchmark);
+        self.row_hashes.insert_hashes(&fingerprint.sorted_hashes)?;
+        let directory = self.directory.join(SAMPLES_DIRECTORY);
+        let get_path = |index: u32| directory.join(format!("{index:010}"));
+        let last_index = list_names(&directory)?.last().and_then(|name| name.parse().ok());
+        let (mut index, mut samples): (_, Vec<Sample>) = match last_index {
+            Some(index) => (index, read_value(&get_path(index))?),
+            None => (0, Vec::new()),
+        };
+        if samples.len() >= SAMPLE_BATCH_SIZE {
+            (index, samples) = (index + 1, Vec::new());
+        }
+        samples.push(fingerprint.sample);
+        write_value(&get_path(index), samples)
+    }
+
+    fn read_pending(&self) -> Result<BTreeMap<BenchmarkDigest, Fingerprint>, FileError> {
+        let names = list_names(&self.directory.join(PENDING_DIRECTORY))?;
+        let read_entry =
+            |digest| Ok((digest, read_value(&self.get_path(PENDING_DIRECTORY, digest))?));
+        names.iter().filter_map(|name| name.parse().ok()).map(read_entry).collect()
+    }
+
+    fn create_marker(&self, subdirectory: &str, digest: BenchmarkDigest) -> Result<(), FileError> {
+        write_atomically(
+            &self.get_path(subdirectory, digest),
+            &[],
+            Access::OwnerOnly,
+            IfExists::Replace,
+        )
+    }
+
+    fn get_path(&self, subdirectory: &str, digest: BenchmarkDigest) -> PathBuf {
+        self.directory.join(format!("{subdirectory}/{digest}"))
+    }
+}
+
+/// A collision only leaves one new row out.
+fn hash_rows(benchmark: &Benchmark) -> Vec<u64> {
+    let hash_row = |row: &[i16]| {
+        let hash = Sha256::digest(Vec::from_iter(row.iter().flat_map(|value| value.to_le_bytes())));
+        u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
+    };
+    benchmark.iter_rows().map(hash_row).collect()
+}
+
+fn read_value<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<T, FileError> {
+    Ok(HistoryFile::read_file(path)?.0)
+}
+
+fn write_value(
+    path: &Path,
+    value: impl BorshSerialize + BorshDeserialize,
+) -> Result<(), FileError> {
+    HistoryFile(value).write_file(path, IfExists::Replace)
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), FileError> {
+    attach_path(path, || Ok(create_directory(path, Access::OwnerOnly)?))
+}
+
+fn remove_file(path: &Path) -> Result<(), FileError> {
+    attach_path(path, || Ok(fs::remove_file(path)?))
+}
+
+/// Returns the sorted names in `directory`, without the hidden ones of interrupted writes.
+pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>, FileError> {
+    attach_path(directory, || {
+        let names = fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| !name.starts_with('.'));
+        names.sort();
+        Ok(names)
+    })
+}

@@ -1,0 +1,116 @@
+//! What keeps a curator's files from scoring the wrong rounds.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use zkpot_devnet::PortLease;
+use zkpot_ledger::Round;
+
+use crate::cluster::{Cluster, Process, select_bank, wait_until};
+use crate::holdout::CURATOR;
+use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster, write_files};
+use crate::stored_formats::extract_archive;
+
+fn spawn_agent(cluster: &Cluster) -> Process {
+    cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)))
+}
+
+/// Returns the first round of each released holdout, once there are at least `count`.
+fn wait_for_releases(curator: &Process, count: usize) -> Vec<Round> {
+    wait_until("the files are released", || list_events(curator, "released").len() >= count);
+    let releases = list_events(curator, "released");
+    let mut rounds =
+        Vec::from_iter(releases.iter().filter_map(|event| event["first_round"].as_u64()));
+    rounds.sort();
+    rounds
+}
+
+fn fetch_metrics(port: u16) -> String {
+    let (mut stream, mut text) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut text).unwrap();
+    text
+}
+
+#[test]
+fn a_late_bank_loses_no_holdout_and_an_outage_at_most_the_two_that_were_fixed() {
+    const FILE_COUNT: usize = 6;
+    let cluster = start_cluster(1, 3000, FILE_COUNT as u64);
+    let curator = spawn_curator(&cluster, "");
+    cluster.read_record(cluster.get_open_round() + 1);
+    let agent = spawn_agent(&cluster);
+    let first_round = wait_for_releases(&curator, 1)[0];
+    assert!(is_ranked(&cluster.read_record(first_round), 0), "{:#?}", curator.read_lines());
+
+    drop(agent);
+    cluster.read_record(first_round + 4);
+    let _agent = spawn_agent(&cluster);
+    let mut first_rounds = wait_for_releases(&curator, FILE_COUNT);
+    first_rounds.push(first_rounds[FILE_COUNT - 1] + 1);
+    let unused = first_rounds.array_windows().filter(|[first, next]| {
+        !(*first..*next).any(|round| is_ranked(&cluster.read_record(round), 0))
+    });
+    assert!(unused.count() <= 2, "{:#?}", curator.read_lines());
+    assert!(list_events(&curator, "waiting").len() >= 2);
+}
+
+#[test]
+fn a_broken_file_is_refused_until_it_is_approved_and_a_withdrawn_one_scores_no_round() {
+    let cluster = start_cluster(1, 3000, 1);
+    fs::rename(cluster.get_path("incoming/rows-0000.csv"), cluster.get_path("good.csv")).unwrap();
+    let text = fs::read_to_string(cluster.get_path("good.csv")).unwrap();
+    let inverted = text.replace(",0\n", ",true\n").replace(",1\n", ",false\n");
+    cluster.write_text("incoming/inverted.csv", inverted);
+    let (_agent, lease) = (spawn_agent(&cluster), PortLease::acquire_any().unwrap());
+    let port = lease.get_port();
+    let curator = spawn_curator(&cluster, &format!("--metrics-address 127.0.0.1:{port}"));
+    let wait_for_event = |name| {
+        wait_until(name, || !list_events(&curator, name).is_empty());
+        list_events(&curator, name)[0]["file_name"].as_str().unwrap().to_owned()
+    };
+    let refused_path = format!("incoming/refused/{}", wait_for_event("refused"));
+    assert!(fetch_metrics(port).contains("zkpot_curator_refused_files 1"));
+    let check = |path: &str| format!("curator check {path} {CURATOR} --schema-from public");
+    let message = cluster.get_failure(check(&refused_path));
+    assert!(message.contains("95.00% of its labels are positive, and 5.00%"), "{message}");
+    let create =
+        format!("benchmark create {refused_path} --schema-from public --holdout --output new");
+    assert!(cluster.get_failure(&create).contains("95.00% of its labels are positive"));
+    cluster.run_command(format!("{create} --approve")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(cluster.run_command(check("good.csv")).unwrap()["row_count"], 1000);
+    }
+
+    fs::rename(cluster.get_path(&refused_path), cluster.get_path("incoming/approved/a.csv"))
+        .unwrap();
+    let withdraw = |name: &str| format!("curator withdraw {name} {CURATOR}");
+    let name = wait_for_event("announced");
+    let withdrawn = cluster.run_command(withdraw(&format!("incoming/accepted/{name}"))).unwrap();
+    assert_eq!(wait_for_event("withdrawn"), name);
+    assert!(fetch_metrics(port).contains("zkpot_curator_refused_files 0"));
+    write_files(&cluster, "rows", 1..2);
+    let first_round = wait_for_releases(&curator, 1)[0];
+    assert!(cluster.get_failure(withdraw("rows-0001.csv")).contains("no unreleased holdout"));
+    assert!(is_ranked(&cluster.read_record(first_round), 0));
+    for round in 1..=first_round {
+        assert_ne!(cluster.read_record(round)["benchmark"]["digest"], withdrawn["digest"]);
+    }
+}
+
+/// Release 0.2 has released the files 100 and 101, uploaded 102, and only announced 103.
+#[test]
+fn a_curator_s_database_of_format_2_keeps_its_rows_and_its_unreleased_holdouts() {
+    let workspace = extract_archive("format-2.tar.gz");
+    let options = "--config curator.toml --schema-from public.zkb --schema-from next.zkb";
+    let entries = Vec::from_iter(fs::read_dir(workspace.get_path("incoming/accepted")).unwrap());
+    assert_eq!(entries.len(), 4);
+    for path in entries.into_iter().map(|entry| entry.unwrap().path()) {
+        let message = workspace.get_failure(format!("curator check {} {options}", path.display()));
+        assert!(message.contains("200 of its 200 rows were in earlier"), "{message}");
+    }
+    let withdraw = |name| format!("curator withdraw {name} --config curator.toml");
+    assert!(workspace.get_failure(withdraw("rows-102.csv")).contains("cannot be withdrawn"));
+    let withdrawn = workspace.run_command(withdraw("rows-103.csv")).unwrap();
+    assert!(withdrawn["digest"].as_str().unwrap().starts_with("87755814"), "{withdrawn}");
+}
