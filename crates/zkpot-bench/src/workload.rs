@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use zkpot_consensus::Parameters;
 use zkpot_ledger::{ACTIVATION_DELAY, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
 use zkpot_model::MAX_ROW_COUNT;
 
@@ -55,6 +56,9 @@ pub struct Workload {
     pub connect_ahead_seconds: f64,
     #[serde(default)]
     pub loss_percent: f64,
+    /// The validators' `[parameters]`.
+    #[serde(default)]
+    pub parameters: Parameters,
     pub models: Vec<ModelShare>,
     pub arrivals: Vec<Arrival>,
     #[serde(default)]

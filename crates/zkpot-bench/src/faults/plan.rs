@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex};
 
 use rand::seq::SliceRandom;
@@ -156,10 +157,16 @@ impl<'a> FaultPlan<'a> {
     pub fn compute_conditions(&self, process_index: usize) -> Conditions {
         let peers = self.validator_keys.iter().enumerate();
         let links = peers.map(|(sender, key)| (*key, self.compute_link(sender, process_index)));
-        let has_single_core =
-            self.scenario.workload.single_core_validators.contains(&process_index);
-        let mut conditions =
-            Conditions { inbound_links: links.collect(), has_single_core, ..Conditions::default() };
+        let workload = &self.scenario.workload;
+        let mut conditions = Conditions {
+            inbound_links: links.collect(),
+            has_single_core: workload.single_core_validators.contains(&process_index),
+            uplink_mbit_s: workload
+                .validator_link_mbit_s
+                .and_then(|rate| NonZeroU32::new(rate.ceil() as u32)),
+            parameters: workload.parameters.clone(),
+            ..Conditions::default()
+        };
         for PlannedFault { spec, targets, .. } in self.iterate_active_faults() {
             let Some(position) = targets.iter().flatten().position(|index| *index == process_index)
             else {

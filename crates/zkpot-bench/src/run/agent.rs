@@ -13,9 +13,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Reads the result of a saved transaction, from its round's deadline on.
 pub async fn read_result(client: &Client, header: &Header) -> anyhow::Result<()> {
-    client.wait_for_round(header.round).await?;
-    let entry = client.fetch_inclusion_proof(header.round, header.compute_id()).await?;
-    anyhow::ensure!(entry.is_some(), "the record lacks the transaction");
+    // The deadline opens the next round, so the agent also looks for a new configuration.
+    let (_, entry) = tokio::join!(client.synchronize(), client.wait_for_result(header));
+    anyhow::ensure!(entry?.is_some(), "the record lacks the transaction");
     Ok(())
 }
 
@@ -26,7 +26,8 @@ pub async fn download_holdout(
     first_round: Round,
     digest: BenchmarkDigest,
 ) -> anyhow::Result<()> {
-    session.sleep_until(first_round - 1, 0.0).await;
+    session.sleep_until(first_round - 2, 0.0).await;
+    tokio::join!(client.synchronize(), client.wait_for_download_time(first_round)).1?;
     client.fetch_benchmark(digest).await?;
     Ok(())
 }

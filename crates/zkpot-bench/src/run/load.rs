@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{try_join_all, try_join3};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
@@ -141,12 +140,20 @@ async fn send_requests(
             // Like the agent, a bank completes its connections when a round opens.
             let (client, round) = (sender.client.clone(), scheduled.round);
             let workload = &session.scenario.workload;
+            let should_read_results = workload.should_read_results();
             let offset_us = match round {
                 1 => rand::random_range(get_connection_offsets_us(workload)),
                 _ => workload.get_offset_us(round - 1, 0.0),
             };
             let start = tokio::time::sleep(get_duration_until(session.get_time_us(offset_us)));
-            connections.spawn(start.map(move |()| client.open_connections(round)));
+            connections.spawn(async move {
+                start.await;
+                client.open_connections(round);
+                // Later rounds open at a deadline, where the read of the result does this.
+                if round == 1 && should_read_results {
+                    let _ = client.synchronize().await;
+                }
+            });
         }
     }
     let (session, runtime) = (Arc::clone(session), Handle::current());

@@ -8,6 +8,7 @@ mod client_streams;
 mod false_responses;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -16,6 +17,7 @@ use std::{io, thread};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use zkpot_consensus::Parameters;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Configuration, PublicKey, SecretKey};
 use zkpot_node::{Environment, LogFormat, ValidatorConfig, WallClock};
@@ -31,8 +33,10 @@ use crate::workload::{Behavior, ClientBehavior};
 pub struct Conditions {
     /// The conditions of the bytes that arrive from each peer.
     pub inbound_links: BTreeMap<PublicKey, LinkConditions>,
-    /// It applies only when the process starts.
+    /// Like the next two fields, it applies only when the process starts.
     pub has_single_core: bool,
+    pub uplink_mbit_s: Option<NonZeroU32>,
+    pub parameters: Parameters,
     pub clock_offset_ms: i64,
     pub behavior: Option<Behavior>,
     pub client_behavior: Option<ClientBehavior>,
@@ -101,6 +105,8 @@ pub fn run_validator(
     if conditions.has_single_core {
         restrict_to_current_core()?;
     }
+    let (uplink_mbit_s, parameters) = (conditions.uplink_mbit_s, conditions.parameters.clone());
+    let config = ValidatorConfig { uplink_mbit_s, parameters, ..config };
     apply_conditions(conditions);
     thread::spawn(move || updates.map_while(Result::ok).for_each(apply_conditions));
     Ok(zkpot_node::run_validator(&config, environment)?)
