@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use mimalloc::{MiMalloc, sys};
 
+/// Longer blocks come from the system, which grows them without a copy and takes their pages back.
+const MAX_MIMALLOC_BLOCK_LENGTH: usize = 32 << 20;
 const PREFAULT_CHUNK_LENGTH: usize = 1 << 20;
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
@@ -38,6 +40,10 @@ impl BurstAllocator {
         IS_ENABLED.load(Ordering::Relaxed)
     }
 
+    fn is_for_mimalloc(length: usize) -> bool {
+        Self::is_enabled() && length <= MAX_MIMALLOC_BLOCK_LENGTH
+    }
+
     /// The store of the flag happens before any use of a block from mimalloc, on any thread.
     fn is_from_mimalloc(block: *mut u8) -> bool {
         // SAFETY: this looks the address up in mimalloc's page map, and accepts any address.
@@ -50,15 +56,28 @@ impl BurstAllocator {
 unsafe impl GlobalAlloc for BurstAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: see above.
-        unsafe { select_allocator(Self::is_enabled()).alloc(layout) }
+        unsafe { select_allocator(Self::is_for_mimalloc(layout.size())).alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: see above.
-        unsafe { select_allocator(Self::is_enabled()).alloc_zeroed(layout) }
+        unsafe { select_allocator(Self::is_for_mimalloc(layout.size())).alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        if new_size > MAX_MIMALLOC_BLOCK_LENGTH && Self::is_from_mimalloc(block) {
+            // SAFETY: the caller guarantees that the new layout is valid, and a block from mimalloc is
+            // shorter than `new_size`.
+            return unsafe {
+                let new_block =
+                    System.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !new_block.is_null() {
+                    new_block.copy_from_nonoverlapping(block, layout.size());
+                    MiMalloc.dealloc(block, layout);
+                }
+                new_block
+            };
+        }
         // SAFETY: see above.
         unsafe { select_allocator(Self::is_from_mimalloc(block)).realloc(block, layout, new_size) }
     }
@@ -80,13 +99,14 @@ mod tests {
 
     #[test]
     fn resizes_and_frees_a_block_in_the_allocator_that_made_it() {
-        for size in [24, 100 << 10, 64 << 20] {
+        for size in [24, 100 << 10, 20 << 20, 64 << 20] {
             let [layout, new_layout] = [size, 2 * size].map(|n| Layout::array::<u8>(n).unwrap());
             // SAFETY: each block is used within its layout, and freed once.
             unsafe {
                 let system_block = System.alloc_zeroed(layout);
                 BurstAllocator::enable();
-                let blocks = [(system_block, false), (BurstAllocator.alloc_zeroed(layout), true)];
+                let blocks =
+                    [(system_block, false), (BurstAllocator.alloc_zeroed(layout), size < 20 << 20)];
                 for (block, expected) in blocks {
                     block.write(7);
                     let block = BurstAllocator.realloc(block, layout, 2 * size);

@@ -195,9 +195,13 @@ impl Driver {
                 self.run_for_peer(peer, |replica| replica.handle_event(arrival_time, event));
             }
             Input::Event(event) => {
-                let Services { tables, workers, .. } = &self.services;
+                let Services { benchmarks, tables, workers, .. } = &self.services;
                 match event {
-                    Event::BenchmarkAvailable(digest) => tables.prepare_benchmark(digest),
+                    Event::BenchmarkAvailable(digest)
+                        if benchmarks.list_open().contains(&digest) =>
+                    {
+                        tables.prepare_benchmark(digest)
+                    }
                     Event::WriteCompleted => {
                         workers.add_candidates(mem::take(&mut self.candidates))
                     }
@@ -258,6 +262,11 @@ impl Driver {
                 self.reported_round = round;
                 self.log_unconfirmed_reports();
                 self.publish_state();
+                let Services { benchmarks, tables, .. } = &self.services;
+                benchmarks
+                    .list_open()
+                    .into_iter()
+                    .for_each(|digest| tables.prepare_benchmark(digest));
             }
             Effect::SetPeers(validators) => self.set_peers(validators),
         }
@@ -347,8 +356,13 @@ impl Driver {
         view.ledger.send_if_modified(|view| {
             if view.ledger.get_round() != ledger.get_round() {
                 view.ledger = Arc::new(ledger.clone());
-                let digests = benchmarks.follow_schedule(ledger);
-                digests.into_iter().for_each(|digest| tables.prepare_benchmark(digest));
+                benchmarks.follow_schedule(ledger);
+                // The later round's benchmark could evict one that the report still needs.
+                benchmarks
+                    .list_open()
+                    .into_iter()
+                    .take(1)
+                    .for_each(|digest| tables.prepare_benchmark(digest));
             }
             let is_reported = |(round, _): &mut (Round, _)| Some(*round) <= reported_round;
             while let Some(balances) = self.unreported_balances.pop_front_if(is_reported) {

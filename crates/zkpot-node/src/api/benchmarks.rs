@@ -217,8 +217,14 @@ pub(super) async fn put_benchmark(
                 check_schema_benchmark(bytes, configuration.get_schema_digest(round), next)
             }
         };
-        let result =
-            api.benchmarks.import_upload(digest, select_schema, file.into_std().await).await;
+        let result = api
+            .benchmarks
+            .import_upload(
+                digest,
+                move |bytes| select_schema(bytes).map(Some),
+                file.into_std().await,
+            )
+            .await;
         drop(blocks);
         result.map_err(|error| {
             let code = match error {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,16 +46,12 @@ struct Download {
     offers: BTreeSet<PublicKey>,
     /// Those that have not failed. The first one is the current source.
     sources: VecDeque<PublicKey>,
-    bytes: Vec<u8>,
+    /// The chunks so far, in a temporary file.
+    file: Option<File>,
+    chunk_count: u32,
     /// When the requested chunk times out or, without a source, when the next query is due.
     due_time: Instant,
     query_interval: Duration,
-}
-
-impl Download {
-    fn get_chunk_index(&self) -> u32 {
-        (self.bytes.len() / CHUNK_LENGTH) as u32
-    }
 }
 
 struct Exchange {
@@ -105,7 +101,8 @@ impl Exchange {
             self.downloads.entry(digest).or_insert_with(|| Download {
                 offers: BTreeSet::new(),
                 sources: VecDeque::new(),
-                bytes: Vec::new(),
+                file: None,
+                chunk_count: 0,
                 due_time: Instant::now(),
                 query_interval: MIN_QUERY_INTERVAL,
             });
@@ -143,7 +140,7 @@ impl Exchange {
                 }
             }
             BenchmarkMessage::Chunk(digest, index, chunk) => {
-                self.handle_chunk(peer, digest, index, &chunk).await;
+                self.handle_chunk(peer, digest, index, chunk).await;
             }
         }
     }
@@ -153,22 +150,35 @@ impl Exchange {
         peer: PublicKey,
         digest: BenchmarkDigest,
         index: u32,
-        chunk: &[u8],
+        chunk: Bytes,
     ) {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
-        if download.sources.front() != Some(&peer) || index != download.get_chunk_index() {
+        if download.sources.front() != Some(&peer) || index != download.chunk_count {
             return;
         }
-        if (download.bytes.len() + chunk.len()) as u64 > Benchmark::MAX_LENGTH {
+        if (index as usize * CHUNK_LENGTH + chunk.len()) as u64 > Benchmark::MAX_LENGTH {
             return self.abandon_source(digest);
         }
-        download.bytes.extend_from_slice(chunk);
-        if chunk.len() == CHUNK_LENGTH {
+        let (store, file, is_last) =
+            (Arc::clone(&self.store), download.file.take(), chunk.len() != CHUNK_LENGTH);
+        let append_chunk = move || {
+            let mut file = file.map_or_else(|| store.create_upload_file(), Ok)?;
+            file.write_all(&chunk).map(|()| file)
+        };
+        let file =
+            match spawn_blocking(append_chunk).await.unwrap_or_else(|error| Err(error.into())) {
+                Ok(file) => file,
+                Err(error) => {
+                    tracing::error!(%digest, %error, "cannot write a benchmark's download");
+                    return self.abandon_source(digest);
+                }
+            };
+        if !is_last {
+            (download.file, download.chunk_count) = (Some(file), index + 1);
             return self.request_chunk(digest);
         }
-        let (store, bytes) = (Arc::clone(&self.store), std::mem::take(&mut download.bytes));
-        match spawn_blocking(move || store.import_bytes(digest, None, &bytes)).await {
-            Ok(Ok(())) => drop(self.downloads.remove(&digest)),
+        match self.store.import_upload(digest, |_| Ok(None), file).await {
+            Ok(()) => drop(self.downloads.remove(&digest)),
             result => {
                 tracing::warn!(%peer, %digest, ?result, "cannot use a peer's benchmark");
                 self.abandon_source(digest);
@@ -190,7 +200,7 @@ impl Exchange {
     fn abandon_source(&mut self, digest: BenchmarkDigest) {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
         download.sources.pop_front();
-        download.bytes = Vec::new();
+        (download.file, download.chunk_count) = (None, 0);
         download.due_time = Instant::now() + download.query_interval;
         self.request_chunk(digest);
     }
@@ -200,7 +210,7 @@ impl Exchange {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
         let Some(&source) = download.sources.front() else { return };
         download.due_time = Instant::now() + CHUNK_TIMEOUT;
-        let request = BenchmarkMessage::ChunkRequest(digest, download.get_chunk_index());
+        let request = BenchmarkMessage::ChunkRequest(digest, download.chunk_count);
         self.send_message(source, request);
     }
 

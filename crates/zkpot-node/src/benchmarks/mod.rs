@@ -1,9 +1,10 @@
 //! The benchmarks that this validator holds durably, and their verifiers.
 
+mod cache;
 mod exchange;
 mod schemas;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,19 +13,20 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::{Event, Verdict};
-use zkpot_files::{Access, FileErrorKind, FileFormat, IfExists, create_directory};
+use zkpot_files::{
+    Access, ChecksumStream, FileErrorKind, FileFormat, IfExists, create_directory, write_atomically,
+};
 use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, TransactionId};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
+use self::cache::VerifierCache;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
 pub(crate) use self::schemas::check_schema_benchmark;
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
 use crate::{NodeError, StorageError};
 
-/// Two open rounds, the last final one and one that is being backfilled.
-const CACHE_CAPACITY: usize = 4;
 /// Holds the files that are being written, so that a start need not list the stored benchmarks.
 const STAGING_DIRECTORY: &str = "staging";
 
@@ -71,13 +73,12 @@ impl Inventory {
 pub(crate) struct BenchmarkStore {
     staging_directory: PathBuf,
     inventory: watch::Sender<Inventory>,
-    /// The most recently used verifier is last.
-    cache: Mutex<VecDeque<Verifier>>,
+    cache: Mutex<VerifierCache<Verifier>>,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
     /// Keeps an upload and a download from both storing one benchmark.
     import_lock: Mutex<()>,
-    /// Held while an upload is in memory.
+    /// Held while an upload or a download is in memory.
     upload_lock: Arc<tokio::sync::Mutex<()>>,
     inbox: Inbox,
     supervisor: Supervisor,
@@ -93,7 +94,7 @@ impl BenchmarkStore {
         Ok(Self {
             staging_directory,
             inventory: watch::Sender::new(inventory),
-            cache: Mutex::default(),
+            cache: Mutex::new(VerifierCache::new()),
             load_lock: Mutex::default(),
             import_lock: Mutex::default(),
             upload_lock: Arc::default(),
@@ -119,7 +120,7 @@ impl BenchmarkStore {
         }
         let digest = BenchmarkDigest(benchmark.get_digest());
         if self.load_verifier(digest).is_none() {
-            self.write_benchmark(benchmark)?;
+            self.write_benchmark(&benchmark, &benchmark.encode_file())?;
         }
         Ok(self.index_by_schema(digest)?)
     }
@@ -140,19 +141,22 @@ impl BenchmarkStore {
     }
 
     /// Stores the benchmark in `file` if it has the `expected` digest, and the schema that
-    /// `select_schema` returns for its bytes.
+    /// `select_schema` returns for its bytes, or else that of its round.
     pub async fn import_upload(
         self: &Arc<Self>,
         expected: BenchmarkDigest,
-        select_schema: impl FnOnce(&[u8]) -> Result<Digest, ImportError> + Send + 'static,
+        select_schema: impl FnOnce(&[u8]) -> Result<Option<Digest>, ImportError> + Send + 'static,
         mut file: fs::File,
     ) -> Result<(), ImportError> {
         let (store, guard) = (Arc::clone(self), Arc::clone(&self.upload_lock).lock_owned().await);
         let import = tokio::task::spawn_blocking(move || {
             let (_guard, mut bytes) = (guard, Vec::new());
+            let length = file.metadata().map_err(|_| ImportError::WriteFailed)?.len();
+            let evicted = store.cache.lock().evict_entries(length, ACTIVATION_DELAY as usize);
+            drop(evicted);
             let read = file.rewind().and_then(|()| file.read_to_end(&mut bytes));
             read.map_err(|_| ImportError::WriteFailed)?;
-            store.import_bytes(expected, Some(select_schema(&bytes)?), &bytes)
+            store.import_bytes(expected, select_schema(&bytes)?, &bytes)
         });
         import.await.unwrap_or(Err(ImportError::WriteFailed))
     }
@@ -174,7 +178,7 @@ impl BenchmarkStore {
         if self.contains_benchmark(expected) && self.load_verifier(expected).is_some() {
             return Ok(());
         }
-        self.write_benchmark(benchmark).map_err(|error| {
+        self.write_benchmark(&benchmark, bytes).map_err(|error| {
             self.supervisor.report_failure(error);
             ImportError::WriteFailed
         })
@@ -199,7 +203,7 @@ impl BenchmarkStore {
         let actual = Digest(benchmark.get_schema().get_digest());
         let Some(expected) = expected.filter(|expected| *expected != actual) else { return Ok(()) };
         tracing::error!(%digest, %expected, %actual, "refused a benchmark with another schema");
-        self.cache.lock().retain(|verifier| verifier.get_benchmark().get_digest() != digest.0);
+        self.cache.lock().remove_entry(digest);
         self.inventory.send_modify(|inventory| {
             inventory.unavailable.insert(digest);
             inventory.refused.insert(digest);
@@ -208,33 +212,39 @@ impl BenchmarkStore {
     }
 
     fn read_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
-        if let Some(verifier) = self.find_cached_verifier(digest) {
+        if let Some(verifier) = self.cache.lock().use_entry(digest) {
             return Some(verifier);
         }
         let _guard = self.load_lock.lock();
-        if let Some(verifier) = self.find_cached_verifier(digest) {
+        if let Some(verifier) = self.cache.lock().use_entry(digest) {
             return Some(verifier);
         }
-        self.find_path(digest)?;
-        self.read_or_fetch(digest).map(|benchmark| self.cache_verifier(benchmark))
+        let file_length =
+            fs::metadata(self.find_path(digest)?).map_or(0, |metadata| metadata.len());
+        let evicted = self.cache.lock().evict_entries(file_length, 1);
+        drop(evicted);
+        let verifier = Verifier::new(Arc::new(self.read_or_fetch(digest)?));
+        self.cache.lock().insert_entry(digest, file_length, verifier.clone());
+        Some(verifier)
     }
 
-    /// Reads the file of `digest` even if it is cached, and returns its length if it is intact.
+    /// Reads the file of `digest` even if it is cached, and returns its length if its checksum is right.
     /// Otherwise the benchmark is fetched again.
     pub fn verify_file(&self, digest: BenchmarkDigest) -> Option<u64> {
         if self.inventory.borrow().unavailable.contains(&digest) {
             return None;
         }
-        self.read_or_fetch(digest)?;
-        fs::metadata(self.get_path(digest)).ok().map(|metadata| metadata.len())
+        let result = verify_checksum(&self.get_path(digest)).inspect_err(|error| {
+            tracing::error!(%digest, %error, "cannot read a stored benchmark");
+            self.refetch_benchmark(digest);
+        });
+        result.ok()
     }
 
     /// Returns the benchmarks of the next rounds whose file exists or is in use.
     pub fn list_scheduled(&self) -> Vec<BenchmarkDigest> {
         let scheduled: Vec<_> = self.inventory.borrow().scheduled.keys().copied().collect();
-        let is_cached = |digest: BenchmarkDigest| {
-            self.cache.lock().iter().any(|v| v.get_benchmark().get_digest() == digest.0)
-        };
+        let is_cached = |digest| self.cache.lock().contains_entry(digest);
         scheduled.into_iter().filter(|d| self.contains_benchmark(*d) || is_cached(*d)).collect()
     }
 
@@ -256,9 +266,13 @@ impl BenchmarkStore {
         });
     }
 
-    /// Starts to fetch the benchmarks of the rounds after `ledger`, and returns the digests of those
-    /// that the two open rounds use.
-    pub fn follow_schedule(&self, ledger: &LedgerState) -> BTreeSet<BenchmarkDigest> {
+    /// Returns the benchmarks of the two open rounds, the earlier round's first.
+    pub fn list_open(&self) -> Vec<BenchmarkDigest> {
+        self.cache.lock().open_digests.clone()
+    }
+
+    /// Starts to fetch the benchmarks of the rounds after `ledger`.
+    pub fn follow_schedule(&self, ledger: &LedgerState) {
         let (round, newest) = (ledger.get_round(), ledger.get_newest_configuration());
         let open = (round + 1..=round + ACTIVATION_DELAY)
             .filter_map(|round| Some(ledger.get_benchmark(round)?.scheduled));
@@ -272,7 +286,7 @@ impl BenchmarkStore {
             inventory.refused.retain(|digest| scheduled.contains_key(digest));
             std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
         });
-        open.map(|entry| entry.digest).collect()
+        self.cache.lock().open_digests = open.map(|entry| entry.digest).collect();
     }
 
     /// Tells the replica whether it may vote for the release `id` of the benchmark `digest`.
@@ -307,18 +321,19 @@ impl BenchmarkStore {
         self.inventory.borrow().get_path(digest)
     }
 
-    fn write_benchmark(&self, benchmark: Benchmark) -> Result<(), NodeError> {
+    /// Stores `bytes`, which are the file of `benchmark`.
+    fn write_benchmark(&self, benchmark: &Benchmark, bytes: &[u8]) -> Result<(), NodeError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
         // The file's name is visible before it is durable.
         self.inventory.send_if_modified(|inventory| inventory.unavailable.insert(digest));
         let staged_path = self.staging_directory.join(digest.to_string());
-        benchmark.write_file(&staged_path, IfExists::Replace).map_err(StorageError::File)?;
+        write_atomically(&staged_path, bytes, Benchmark::ACCESS, IfExists::Replace)
+            .map_err(StorageError::File)?;
         let directory = self.inventory.borrow().directory.clone();
         fs::rename(staged_path, self.get_path(digest))
             .and_then(|()| fs::File::open(directory)?.sync_all())
             .map_err(StorageError::Io)?;
         tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
-        self.cache_verifier(benchmark);
         self.inventory.send_modify(|inventory| {
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);
@@ -326,23 +341,19 @@ impl BenchmarkStore {
         self.inbox.send_event(Event::BenchmarkAvailable(digest));
         Ok(())
     }
+}
 
-    fn find_cached_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
-        let mut cache = self.cache.lock();
-        let index = cache.iter().position(|v| v.get_benchmark().get_digest() == digest.0)?;
-        let verifier = cache.remove(index)?;
-        cache.push_back(verifier.clone());
-        Some(verifier)
-    }
-
-    fn cache_verifier(&self, benchmark: Benchmark) -> Verifier {
-        let verifier = Verifier::new(Arc::new(benchmark));
-        let mut cache = self.cache.lock();
-        if cache.len() == CACHE_CAPACITY {
-            cache.pop_front();
+/// Returns the length of the file, which it never holds in memory.
+fn verify_checksum(path: &Path) -> io::Result<u64> {
+    let mut file = fs::File::open(path)?;
+    let length = file.metadata()?.len();
+    let (mut checksum, mut buffer) = (ChecksumStream::new(length), vec![0; 1 << 16]);
+    loop {
+        let read_length = file.read(&mut buffer)?;
+        checksum.add_bytes(&buffer[..read_length])?;
+        if read_length == 0 {
+            return Ok(length);
         }
-        cache.push_back(verifier.clone());
-        verifier
     }
 }
 

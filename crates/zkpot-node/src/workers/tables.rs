@@ -44,7 +44,8 @@ impl TableService {
         renewal_counter: Counter,
         supervisor: &Supervisor,
     ) -> Result<Self, NodeError> {
-        let first_digests = benchmarks.follow_schedule(&view.get_ledger_view().ledger);
+        benchmarks.follow_schedule(&view.get_ledger_view().ledger);
+        let first_digests = benchmarks.list_open();
         let background_pool = create_pool(WorkerSettings {
             thread_count: 1,
             niceness: BACKGROUND_NICENESS,

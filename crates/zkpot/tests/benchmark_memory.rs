@@ -1,0 +1,58 @@
+//! The memory of one validator process that gets a new benchmark of the largest size in every round.
+
+#![cfg(target_os = "linux")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zkpot_api::{BenchmarkRelease, ErrorCode};
+use zkpot_client::{Endpoint, RoundSelector};
+use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout, map_on_each_core};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{Evaluation, ScheduledBenchmark};
+use zkpot_proof::testing::{ValueDistribution, generate_table};
+
+const ROUND_DURATION: Duration = Duration::from_secs(45);
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+#[ignore = "takes 4 minutes and 8 GiB"]
+async fn stays_under_4_gib_on_benchmarks_of_500_000_rows_and_512_features() {
+    let generate = |row_count, seed| generate_table(row_count, 512, ValueDistribution::Uniform, seed);
+    let mut files = map_on_each_core(2..=5, |first_round| {
+        let (benchmark, evaluation) = (generate(500_000, first_round), Evaluation::Public);
+        let digest = benchmark.get_digest().into();
+        (ScheduledBenchmark { first_round, digest, evaluation }, benchmark.encode_file())
+    });
+    files.sort_by_key(|(entry, _)| entry.first_round);
+    let mut consortium = Consortium::generate(KeySource::Seed(1), 1, 600, ROUND_DURATION, Arc::new(generate(100, 1)));
+    consortium.settings.schedule.extend(files.iter().map(|(entry, _)| *entry));
+    let directory = tempfile::tempdir().unwrap();
+    let (layout, launcher) = (Layout::new(directory.path()), Launcher::new(env!("CARGO_BIN_EXE_zkpot")));
+    let mut devnet = Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher).unwrap();
+    devnet.start_validators().unwrap();
+    devnet.wait_until_ready([0], TIMEOUT).await.unwrap();
+
+    let endpoint = Endpoint::new(devnet.get_validators()[0].clone(), None);
+    let wait_for_report = async |round| {
+        while let Err(error) = endpoint.fetch_header(RoundSelector::Number(round), TIMEOUT).await {
+            assert_eq!(error.get_code(), Some(ErrorCode::NotFinal), "{error}");
+        }
+    };
+    for (ScheduledBenchmark { first_round, digest, .. }, file) in files {
+        // A rolling holdout is released once the round before its predecessor is final.
+        if first_round > 2 {
+            wait_for_report(first_round - 2).await;
+        }
+        endpoint.store_benchmark(digest, BenchmarkRelease { signature: None }, file.into()).await.unwrap();
+    }
+    wait_for_report(4).await;
+
+    let process_id = devnet.supervisor.get_process_id(0).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_mib = value.trim_end_matches("kB").trim().parse::<usize>().unwrap() / 1024;
+    println!("peak memory: {peak_mib} MiB");
+    // Less than the lower bound would mean that the tables were not built.
+    assert!((2_048..4_096).contains(&peak_mib));
+}
