@@ -59,6 +59,10 @@ impl<R> Dispatcher<R> {
         self.workers.len()
     }
 
+    pub fn has_idle_worker(&self) -> bool {
+        self.workers.iter().any(|worker| worker.is_idle.load(Ordering::Relaxed))
+    }
+
     /// Applies `edit` at once. Only a worker may call it, from its `run_batch`.
     pub fn apply_edit(&self, edit: impl FnOnce(&mut JobQueue<R>)) {
         if let Some(state) = &mut *self.state.lock() {

@@ -15,7 +15,7 @@ mod signatures;
 mod tables;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Checker, Event, Priority, VerificationJob};
 use zkpot_ledger::{FinalRecord, Round, TransactionId};
@@ -38,6 +38,10 @@ use crate::threads::{CorePinning, lower_thread_priority, measure_cpu_time};
 
 /// What a background thread adds to the nice value of a foreground one. It has a seventh of its weight.
 const BACKGROUND_NICENESS_OFFSET: u8 = 9;
+/// That weight would still take a fifth of the verifiers' time in a burst. So a batch for which no client
+/// waits is also postponed while every foreground worker is busy, in steps and up to a limit.
+const POSTPONEMENT_STEP: Duration = Duration::from_millis(10);
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WorkerSettings {
@@ -95,6 +99,9 @@ impl WorkerPool {
                     pinning.pin_current_thread();
                     let is_background = Arc::ptr_eq(&dispatcher, &pool.background);
                     dispatcher.run_worker(index, |batch| {
+                        if is_background && !batch.is_demoted() {
+                            pool.wait_for_idle_foreground();
+                        }
                         let ((), cpu_time) = measure_cpu_time(|| pool.run_batch(batch, &context));
                         if is_background {
                             context
@@ -161,6 +168,13 @@ impl WorkerPool {
                 inbox.send_event(Event::RewardsConfirmed(record.record.header.round));
             }
         });
+    }
+
+    fn wait_for_idle_foreground(&self) {
+        let start_time = Instant::now();
+        while !self.foreground.has_idle_worker() && start_time.elapsed() < MAX_POSTPONEMENT {
+            std::thread::sleep(POSTPONEMENT_STEP);
+        }
     }
 
     fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {

@@ -35,6 +35,16 @@ pub(super) enum Batch<R> {
     Confirmations(Vec<ConfirmationJob>),
 }
 
+impl<R> Batch<R> {
+    pub fn is_demoted(&self) -> bool {
+        match self {
+            Self::Requests(_) => true,
+            Self::Proofs(proofs) => proofs[0].job.priority == Priority::Demoted,
+            Self::Confirmations(_) => false,
+        }
+    }
+}
+
 /// A class of jobs. The classes take turns, because some have no bound on their arrivals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
 pub(super) enum JobClass {
