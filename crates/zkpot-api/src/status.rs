@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_ledger::{BootId, ChainId, ConfigurationHash, FinalHeader, PublicKey, Round};
 
-/// Whether a validator can act as a gateway.
+/// Whether a validator admits transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -23,19 +23,19 @@ pub enum Availability {
     NoBenchmark,
 }
 
-/// What a client needs to choose a gateway and to sign an attempt.
+/// What a validator tells every client about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct GatewayStatus {
     /// The validator's key.
     pub public_key: PublicKey,
-    /// The boot id that attempts must name.
+    /// Changes with each start of the process.
     pub boot_id: BootId,
     /// Whether it admits transactions.
     pub availability: Availability,
     /// Whether it cannot count on a quorum at present.
     pub is_quorum_overdue: bool,
-    /// Whether many proofs await verification, so that a receipt is slow at any gateway.
+    /// Whether many proofs await verification.
     pub has_backlog: bool,
     /// The round that is open by its clock, or 0 before the first one.
     pub open_round: Round,
@@ -83,7 +83,7 @@ pub struct Status {
     pub time_ms: u64,
     /// The open round's deadline, in Unix milliseconds.
     pub deadline_ms: u64,
-    /// Its state as a gateway.
+    /// What it tells every client.
     pub gateway: GatewayStatus,
     /// What the oldest unreported round waits for, if its deadline has passed.
     pub stall_reason: Option<String>,

@@ -13,9 +13,9 @@ use zkpot_consensus::{
 };
 use zkpot_ledger::{Balances, Outcome, PublicKey, Round, UnsupportedRules, Validator};
 
+use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
-use crate::intake::IntakeWatermark;
 use crate::metrics::Metrics;
 use crate::requests::{ClientRequest, RequestBacklog, RequestLabel, ResponseSender};
 use crate::storage::StorageService;
@@ -42,7 +42,7 @@ pub(crate) struct Services {
     pub tables: TableService,
     pub benchmarks: Arc<BenchmarkStore>,
     pub requests: RequestBacklog,
-    pub watermark: IntakeWatermark,
+    pub watermark: ArrivalWatermark,
     pub view: Arc<ReplicaView>,
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
@@ -97,7 +97,7 @@ impl Driver {
             if let Err(error) = self.check_rules_supported() {
                 return supervisor.report_failure(error.into());
             }
-            if self.is_awaiting_intake() {
+            if self.is_awaiting_watermark() {
                 self.has_new_watermark |= self.services.watermark.try_advance();
             }
             // The two queues take turns, so that neither peers nor clients can starve the others.
@@ -133,14 +133,14 @@ impl Driver {
         envelope
     }
 
-    fn is_awaiting_intake(&self) -> bool {
+    fn is_awaiting_watermark(&self) -> bool {
         self.replica.is_awaiting_request(self.services.watermark.get_time())
     }
 
     fn get_wake_time(&self) -> Duration {
         if self.has_new_watermark {
             Duration::ZERO
-        } else if self.is_awaiting_intake() {
+        } else if self.is_awaiting_watermark() {
             self.replica.poll_timeout().min(self.services.watermark.get_next_pass_time())
         } else {
             self.replica.poll_timeout()

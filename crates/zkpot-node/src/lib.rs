@@ -15,15 +15,15 @@
 
 mod allocator;
 mod api;
+mod arrival;
 mod benchmarks;
+mod budget;
 mod config;
 mod driver;
 mod environment;
 mod error;
 mod fair_queue;
 mod inbox;
-mod intake;
-mod lease;
 mod listener;
 mod logging;
 mod metrics;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::intake::{ClientSocket, Intake};
+use crate::arrival::{ClientSocket, SocketTable};
 
 /// Every bank may connect at the same moment. Linux lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -36,17 +36,17 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
 
 /// Like [`accept_connection`], but it blocks, and returns `None` once `stop_pipe` is closed.
 pub(crate) fn accept_until_stopped(
-    intake: &Intake,
+    socket_table: &SocketTable,
     stop_pipe: &io::PipeReader,
 ) -> Option<(Arc<ClientSocket>, SocketAddr)> {
-    let listener = intake.get_listener();
+    let listener = socket_table.get_listener();
     loop {
         let mut descriptors =
             [PollFd::new(stop_pipe, PollFlags::IN), PollFd::new(listener, PollFlags::IN)];
         if poll(&mut descriptors, None).is_ok() && !descriptors[0].revents().is_empty() {
             return None;
         }
-        match intake.accept_socket() {
+        match socket_table.accept_socket() {
             Ok(connection) => return Some(connection),
             Err(error)
                 if matches!(

@@ -14,10 +14,10 @@ use zkpot_ledger::{BootId, Configuration, Round, SecretKey, Signer};
 
 use crate::allocator::BurstAllocator;
 use crate::api::{self, ApiSettings};
+use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
 use crate::inbox::{Clock, Inbox, Input};
-use crate::intake::IntakeWatermark;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::origin::OriginTracker;
@@ -201,7 +201,7 @@ impl Node {
             config.api_listen_address,
             |address| api::ApiListener::bind(address, inbox.get_clock().clone()),
         )?;
-        let watermark = IntakeWatermark::new(Arc::clone(&api_listener.intake));
+        let watermark = ArrivalWatermark::new(Arc::clone(&api_listener.socket_table));
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
         let settings = TransportSettings {

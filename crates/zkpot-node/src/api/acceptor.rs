@@ -27,8 +27,8 @@ use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::quota::Quota;
 use super::request::STEP_TIMEOUT;
 use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_connection};
-use crate::intake::{ClientSocket, ClientStream, Intake};
-use crate::lease::{Holder, Lease, Owner};
+use crate::arrival::{ClientSocket, ClientStream, SocketTable};
+use crate::budget::{Holder, Owner, Reservation};
 use crate::listener::accept_until_stopped;
 use crate::{ApiAccess, ByteStream, ClientProtocol};
 
@@ -69,7 +69,7 @@ struct Acceptor {
     api: Arc<Api>,
     router: Router,
     tls_configs: Option<TlsConfigs>,
-    intake: Arc<Intake>,
+    socket_table: Arc<SocketTable>,
     foreground_runtime: Handle,
     queue: Mutex<HandshakeQueue<Incoming>>,
     /// Indexed by [`Priority`].
@@ -81,20 +81,22 @@ struct Acceptor {
 /// Accepts on a thread of its own, so that a backlog of handshakes cannot fill the listen queue, and
 /// a connection that is refused costs no thread that serves requests any time.
 pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiListener) {
-    let ApiListener { intake, sampler_poll, stop_reader, stop_writer: _closed_on_drop } = listener;
-    let acceptor = Arc::new(Acceptor::new(api, router, Arc::clone(&intake)));
+    let ApiListener { socket_table, sampler_poll, stop_reader, stop_writer: _closed_on_drop } =
+        listener;
+    let acceptor = Arc::new(Acceptor::new(api, router, Arc::clone(&socket_table)));
     for priority in [Priority::Foreground, Priority::Background] {
         acceptor.get_runtime(priority).spawn(Arc::clone(&acceptor).serve_queue(priority));
     }
     let stop_pipe = Arc::new(stop_reader);
     let sampler_stop_pipe = Arc::clone(&stop_pipe);
     let sampling = spawn_blocking(move || {
-        intake
+        socket_table
             .run_sampler(sampler_poll, &sampler_stop_pipe)
             .expect("the sampler's descriptors are valid");
     });
     let accepting = spawn_blocking(move || {
-        while let Some((socket, address)) = accept_until_stopped(&acceptor.intake, &stop_pipe) {
+        while let Some((socket, address)) = accept_until_stopped(&acceptor.socket_table, &stop_pipe)
+        {
             acceptor.place_connection((socket, Holder::compute_source(address.ip())));
         }
     });
@@ -106,7 +108,7 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
 }
 
 impl Acceptor {
-    fn new(api: Arc<Api>, router: Router, intake: Arc<Intake>) -> Self {
+    fn new(api: Arc<Api>, router: Router, socket_table: Arc<SocketTable>) -> Self {
         let tls_configs =
             (api.access != ApiAccess::Plaintext).then(|| TlsConfigs::new(&api.identity));
         let limit = api.file_descriptor_limit;
@@ -116,7 +118,7 @@ impl Acceptor {
             api,
             router,
             tls_configs,
-            intake,
+            socket_table,
             foreground_runtime: Handle::current(),
             queue: Mutex::new(HandshakeQueue::new(0)),
             connection_queued: Default::default(),
@@ -198,10 +200,15 @@ impl Acceptor {
     }
 
     /// Returns a slot for a connection that is open, or else for its handshake.
-    fn acquire_lease(&self, holder: &Holder, priority: Priority, is_open: bool) -> Lease {
+    fn acquire_reservation(
+        &self,
+        holder: &Holder,
+        priority: Priority,
+        is_open: bool,
+    ) -> Reservation {
         let api = &self.api;
         if priority == Priority::Background {
-            return api.background_connections.acquire_lease(holder, 1);
+            return api.background_connections.acquire_reservation(holder, 1);
         }
         let (pool, mut capacity) =
             (if is_open { &api.connections } else { &api.handshakes }, self.compute_capacities().0);
@@ -210,7 +217,7 @@ impl Acceptor {
                 capacity.saturating_sub(api.connections.get_total_cost()).max(MIN_HANDSHAKE_LIMIT);
         }
         pool.set_capacity(capacity);
-        pool.acquire_lease(holder, 1)
+        pool.acquire_reservation(holder, 1)
     }
 
     fn start_task(self: &Arc<Self>, incoming: Incoming) {
@@ -223,9 +230,10 @@ impl Acceptor {
         priority: Priority,
     ) -> impl Future<Output = ()> + use<> {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
-        let (lease, queue_time) = (self.acquire_lease(&holder, priority, false), Instant::now());
+        let (reservation, queue_time) =
+            (self.acquire_reservation(&holder, priority, false), Instant::now());
         if priority == Priority::Foreground {
-            self.intake.start_sampling(&socket);
+            self.socket_table.start_sampling(&socket);
         }
         async move {
             let metrics = &acceptor.api.metrics;
@@ -237,8 +245,12 @@ impl Acceptor {
             }
             let evicted = holder.evicted.clone();
             let client = Client { public_key: None, holder, quota: Arc::default(), socket };
-            let opening = Arc::clone(&client.socket)
-                .observe_future(acceptor.open_connection(client, source, lease, priority));
+            let opening = Arc::clone(&client.socket).observe_future(acceptor.open_connection(
+                client,
+                source,
+                reservation,
+                priority,
+            ));
             if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
                 tracing::debug!(%source, %error, "a client's handshake failed");
             }
@@ -250,7 +262,7 @@ impl Acceptor {
         self: &Arc<Self>,
         mut client: Client,
         source: IpAddr,
-        handshake_lease: Lease,
+        handshake_reservation: Reservation,
         handshake_priority: Priority,
     ) -> io::Result<()> {
         let Some(tls_configs) = &self.tls_configs else {
@@ -264,7 +276,7 @@ impl Acceptor {
         };
         let handshake = accept_unless_closed(tls_configs, &client.socket);
         let mut stream = timeout(STEP_TIMEOUT, handshake).await??;
-        drop(handshake_lease);
+        drop(handshake_reservation);
         let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
         let protocol =
@@ -281,7 +293,7 @@ impl Acceptor {
             let _guard = self.get_runtime(priority).enter();
             *transport = ClientStream::new(Arc::clone(&client.socket))?;
             if priority == Priority::Foreground {
-                self.intake.start_sampling(&client.socket);
+                self.socket_table.start_sampling(&client.socket);
             }
         }
         self.start_serving((Box::new(stream), protocol), client, priority);
@@ -308,14 +320,14 @@ impl Acceptor {
         priority: Priority,
     ) {
         let (api, router) = (Arc::clone(&self.api), self.router.clone());
-        let lease = self.acquire_lease(&client.holder, priority, true);
+        let reservation = self.acquire_reservation(&client.holder, priority, true);
         let Holder { owner, evicted } = client.holder.clone();
         let demoted = client.socket.demoted.clone();
         if priority == Priority::Background {
             demoted.cancel();
         }
         let serving = Arc::clone(&client.socket).observe_future(async move {
-            if let Err(error) = serve_connection(stream, router, client, lease, &api).await {
+            if let Err(error) = serve_connection(stream, router, client, reservation, &api).await {
                 tracing::debug!(?owner, %error, "a client's connection failed");
             }
         });
@@ -369,8 +381,9 @@ mod tests {
     async fn starts_no_handshake_with_a_client_that_has_closed() {
         let configs = TlsConfigs::new(&Identity::from_seed(&[1; 32]));
         let clock = Clock::new(Arc::new(crate::SystemClock));
-        let (intake, _) = Intake::new(TcpListener::bind("127.0.0.1:0").unwrap(), clock).unwrap();
-        let listener = intake.get_listener();
+        let (socket_table, _) =
+            SocketTable::new(TcpListener::bind("127.0.0.1:0").unwrap(), clock).unwrap();
+        let listener = socket_table.get_listener();
         // A handshake reads the bytes, and finds that they are not TLS.
         for (is_closed, expected) in
             [(false, ErrorKind::InvalidData), (true, ErrorKind::ConnectionAborted)]
@@ -378,7 +391,7 @@ mod tests {
             let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             client.write_all(b"not a handshake").unwrap();
             let _open_client = (!is_closed).then_some(client);
-            let (socket, _) = intake.accept_socket().unwrap();
+            let (socket, _) = socket_table.accept_socket().unwrap();
             let error = accept_unless_closed(&configs, &socket).await.err().unwrap();
             assert_eq!(error.kind(), expected);
         }

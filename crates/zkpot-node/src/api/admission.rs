@@ -14,7 +14,7 @@ use super::request::{STEP_TIMEOUT, decode_bytes, read_body};
 use super::response::{ApiResult, Responder};
 use super::server::Client;
 use super::{Api, ApiState, MEMORY_BUDGET};
-use crate::lease::{Lease, LeasePool};
+use crate::budget::{EvictingBudget, Reservation};
 use crate::requests::{ClientRequest, RequestLabel, ResponseSender};
 
 pub(super) type DirectResult = Result<DirectResponse, ApiError>;
@@ -22,9 +22,9 @@ pub(super) type DirectResult = Result<DirectResponse, ApiError>;
 /// A request that has just been read.
 pub(super) struct ReceivedRequest {
     pub request: DirectRequest,
-    /// The length of its encoding, for which it holds `lease`.
+    /// The length of its encoding, for which it holds `reservation`.
     pub length: usize,
-    pub lease: Lease,
+    pub reservation: Reservation,
     /// The stream that carried it, and its number there.
     pub origin: Option<(StreamId, u32)>,
 }
@@ -48,19 +48,23 @@ pub(super) async fn post_direct(
         _ => error,
     })?;
     let budget = api.get_reception_budget(&client);
-    let (bytes, lease) =
+    let (bytes, reservation) =
         read_body(body, DirectRequest::MAX_ENCODED_LENGTH, budget, &client).await?;
     let (length, request) = (bytes.len(), decode_bytes(bytes)?);
     let (sender, mut responses) = mpsc::unbounded_channel();
-    api.submit_request(&client, ReceivedRequest { request, length, lease, origin: None }, sender)
-        .await?;
+    api.submit_request(
+        &client,
+        ReceivedRequest { request, length, reservation, origin: None },
+        sender,
+    )
+    .await?;
     let (label, response) = *responses.recv().await.ok_or_else(describe_unknown_outcome)?;
     Ok(responder.build_response(&api.convert_response(&client, label, response).await?))
 }
 
 impl Api {
     /// Returns the budget for the bytes of a request of `client` that is being received.
-    pub(super) fn get_reception_budget(&self, client: &Client) -> &LeasePool {
+    pub(super) fn get_reception_budget(&self, client: &Client) -> &EvictingBudget {
         let [foreground, background] = &self.received_request_bytes;
         if client.socket.demoted.is_cancelled() {
             return background;
@@ -74,7 +78,7 @@ impl Api {
     pub(super) async fn submit_request(
         &self,
         client: &Client,
-        ReceivedRequest { request, length, lease, origin }: ReceivedRequest,
+        ReceivedRequest { request, length, reservation, origin }: ReceivedRequest,
         sender: ResponseSender,
     ) -> Result<(), ApiError> {
         let attempt = match &request {
@@ -103,7 +107,7 @@ impl Api {
         };
         let _permits = client.socket.pause_reading(acquire_permits).await;
         // Until here, an eviction of the connection frees the request.
-        drop(lease);
+        drop(reservation);
         let (stream_id, number) = origin.unzip();
         let label = RequestLabel {
             number: number.unwrap_or_default(),

@@ -100,12 +100,12 @@ pub(super) async fn get_benchmark(
     api.check_read(file.seek(SeekFrom::Start(part.range.start)).await.map_err(StorageError::Io))?;
     client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
     // The file and the stream each buffer one frame.
-    let lease = api.response_bytes.acquire_lease(&client.holder, 2 * FRAME_LENGTH);
+    let reservation = api.response_bytes.acquire_reservation(&client.holder, 2 * FRAME_LENGTH);
     let mut checksum = (length == file_length).then(|| ChecksumStream::new(length));
     let pacer = api.download_pacer.clone();
     // The error replaces the last frame, so no client receives a whole damaged file.
     let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
-        let _ = &lease;
+        let _ = &reservation;
         let result = frame.and_then(|frame| {
             checksum.as_mut().map_or(Ok(()), |checksum| checksum.add_bytes(&frame)).map(|()| frame)
         });

@@ -2,7 +2,7 @@
 //!
 //! Such a handshake costs its source address one credit. A member that authenticates within its
 //! quota earns its address two, so any number of banks can share one. Every other connection waits
-//! for its address's turn on one core: at normal priority while a shared overdraft lasts, and then
+//! for its address's turn on one core: at normal priority up to a shared limit, and then
 //! in the background. See `journal/connection-floods.md`.
 
 use std::collections::HashMap;
@@ -15,7 +15,7 @@ const CREDITS_PER_AUTHENTICATION: usize = 2;
 const MAX_CREDIT_COUNT: usize = 4_096;
 /// Covers the banks behind one new address that connect before the first of them has authenticated.
 /// A flood can spend it once, in about 0.1 CPU-seconds.
-const MAX_OVERDRAFT: usize = 512;
+const MAX_UNCREDITED_HANDSHAKE_COUNT: usize = 512;
 /// A balance is forgotten after between one and two times this many other addresses have connected.
 const GENERATION_LENGTH: usize = 1 << 16;
 
@@ -33,7 +33,7 @@ pub(super) struct HandshakeQueue<T> {
     /// Pays for the first connection of each address. Every authentication adds to it.
     shared_balance: usize,
     /// Pays for an address without credit. Every authentication restores one.
-    remaining_overdraft: usize,
+    remaining_uncredited_count: usize,
     waiting_connections: FairQueue<IpAddr, T>,
     capacity: usize,
 }
@@ -56,7 +56,7 @@ impl<T> HandshakeQueue<T> {
             balances,
             previous_balances,
             shared_balance,
-            remaining_overdraft: MAX_OVERDRAFT,
+            remaining_uncredited_count: MAX_UNCREDITED_HANDSHAKE_COUNT,
             waiting_connections,
             capacity,
         }
@@ -81,15 +81,18 @@ impl<T> HandshakeQueue<T> {
 
     /// Returns the priority of the next waiting connection's handshake, if one waits.
     pub fn get_next_priority(&self) -> Option<Priority> {
-        let priority =
-            if self.remaining_overdraft > 0 { Priority::Foreground } else { Priority::Background };
+        let priority = if self.remaining_uncredited_count > 0 {
+            Priority::Foreground
+        } else {
+            Priority::Background
+        };
         (self.waiting_connections.len() > 0).then_some(priority)
     }
 
     /// Returns the next waiting connection if its handshake has `priority`.
     pub fn pop_connection(&mut self, priority: Priority) -> Option<T> {
         self.get_next_priority().filter(|next| *next == priority)?;
-        self.remaining_overdraft = self.remaining_overdraft.saturating_sub(1);
+        self.remaining_uncredited_count = self.remaining_uncredited_count.saturating_sub(1);
         self.waiting_connections.pop_in_turn()
     }
 
@@ -101,7 +104,8 @@ impl<T> HandshakeQueue<T> {
         *balance = MAX_CREDIT_COUNT.min(*balance + CREDITS_PER_AUTHENTICATION - connections.len());
         self.shared_balance =
             MAX_CREDIT_COUNT.min(self.shared_balance + CREDITS_PER_AUTHENTICATION);
-        self.remaining_overdraft = MAX_OVERDRAFT.min(self.remaining_overdraft + 1);
+        self.remaining_uncredited_count =
+            MAX_UNCREDITED_HANDSHAKE_COUNT.min(self.remaining_uncredited_count + 1);
         connections
     }
 
@@ -159,12 +163,12 @@ mod tests {
     }
 
     #[test]
-    fn serves_waiting_connections_in_the_background_once_the_overdraft_is_spent() {
+    fn serves_waiting_connections_in_the_background_beyond_the_limit_of_uncredited_handshakes() {
         let mut queue = HandshakeQueue::new(1_000);
         push_connections(&mut queue, [1; 1_000]);
         assert_eq!(queue.pop_connection(Priority::Background), None);
         let connections = std::iter::from_fn(|| queue.pop_connection(Priority::Foreground));
-        assert_eq!(connections.count(), MAX_OVERDRAFT);
+        assert_eq!(connections.count(), MAX_UNCREDITED_HANDSHAKE_COUNT);
         assert_eq!(queue.pop_connection(Priority::Background), Some(1));
         queue.record_authentication(get_address(2));
         assert_eq!(queue.get_next_priority(), Some(Priority::Foreground));

@@ -46,8 +46,8 @@ pub(crate) use self::server::ApiListener;
 use self::server::Client;
 use self::upload::UploadBudgets;
 use crate::benchmarks::BenchmarkStore;
+use crate::budget::EvictingBudget;
 use crate::inbox::Inbox;
-use crate::lease::LeasePool;
 use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
 use crate::storage::{Store, report_damage};
@@ -89,17 +89,17 @@ struct Api {
     settings: ApiSettings,
     public_key: PublicKey,
     /// The members' connections, or all of them without TLS.
-    connections: LeasePool,
+    connections: EvictingBudget,
     /// Those whose handshake runs in the foreground. They cannot evict a member's.
-    handshakes: LeasePool,
+    handshakes: EvictingBudget,
     /// Those whose handshake runs in the background, or has proved no member within its quota.
-    background_connections: LeasePool,
+    background_connections: EvictingBudget,
     /// The bytes of the ordinary and of the demoted requests that are being received.
-    received_request_bytes: [LeasePool; 2],
+    received_request_bytes: [EvictingBudget; 2],
     /// The bytes of the ordinary and of the demoted requests between the API and the replica.
     queued_request_bytes: [Arc<Semaphore>; 2],
     upload_budgets: UploadBudgets,
-    response_bytes: LeasePool,
+    response_bytes: EvictingBudget,
     read_slots: Arc<Semaphore>,
     background_read_slots: Arc<Semaphore>,
     member_quotas: MemberQuotas,
@@ -125,13 +125,13 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         download_pacer: DownloadPacer::new(settings.uplink_mbit_s),
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
-        connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
-        background_connections: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
-        handshakes: LeasePool::new(acceptor::MIN_CONNECTION_LIMIT),
-        received_request_bytes: [(); 2].map(|()| LeasePool::new(MEMORY_BUDGET)),
+        connections: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
+        background_connections: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
+        handshakes: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
+        received_request_bytes: [(); 2].map(|()| EvictingBudget::new(MEMORY_BUDGET)),
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         upload_budgets: UploadBudgets::default(),
-        response_bytes: LeasePool::new(MEMORY_BUDGET),
+        response_bytes: EvictingBudget::new(MEMORY_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: MemberQuotas::default(),
@@ -240,7 +240,7 @@ impl Api {
         }
         // A recovering validator may not have seen the change that added the key.
         check_recovered(view.reported_round)?;
-        // Nor may one that lags. With f liars, its answer would be a false proof of refusal (rule B3).
+        // Nor may one that lags. With f Byzantine validators, its answer would prove a false refusal.
         let (timing, final_round) =
             (view.ledger.get_configuration().timing, view.ledger.get_round());
         let open_round = timing.get_round_at(self.inbox.get_clock().get_timestamp().wall_ms);

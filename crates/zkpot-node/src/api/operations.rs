@@ -1,4 +1,4 @@
-//! What a validator says about itself: to clients that choose a gateway, and to its operator.
+//! What a validator says about itself: to clients and to its operator.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -91,7 +91,7 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
     Some(format!("round {}: {}", oldest.round, oldest.phase))
 }
 
-/// Returns what a client needs to choose a gateway and to sign an attempt.
+/// Returns whether the validator admits transactions, its rounds and its newest configuration.
 #[utoipa::path(get, path = paths::GATEWAY, responses((status = 200, body = GatewayStatus)))]
 pub(super) async fn get_gateway(State(api): ApiState, responder: Responder) -> Response {
     responder.build_response(&api.build_gateway_status(&api.view.get_status()))

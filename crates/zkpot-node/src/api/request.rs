@@ -12,7 +12,7 @@ use zkpot_api::{ApiError, ErrorCode};
 
 use super::response::{ApiResult, Failure};
 use super::server::Client;
-use crate::lease::{Lease, LeasePool};
+use crate::budget::{EvictingBudget, Reservation};
 
 /// The limit on each step of an exchange: a TLS handshake, a short body, a pause within a long one,
 /// the wait for a final round's report, and the close.
@@ -75,20 +75,20 @@ pub(super) fn get_body_timeout(length: usize) -> Duration {
     STEP_TIMEOUT + Duration::from_secs((length / MIN_BODY_RATE) as u64)
 }
 
-/// Reads a body of at most `max_length` bytes, which count against `budget` until the lease is
+/// Reads a body of at most `max_length` bytes, which count against `budget` until the reservation is
 /// dropped. A declared length over the limit is refused before any byte is read.
 pub(super) async fn read_body(
     body: Body,
     max_length: usize,
-    budget: &LeasePool,
+    budget: &EvictingBudget,
     client: &Client,
-) -> ApiResult<(Vec<u8>, Lease)> {
+) -> ApiResult<(Vec<u8>, Reservation)> {
     let declared_length = body.size_hint().exact();
     if declared_length.is_some_and(|length| length > max_length as u64) {
         return Err(refuse_length(max_length).into());
     }
     let capacity = declared_length.map_or(max_length, |length| length as usize);
-    let lease = budget.acquire_lease(&client.holder, capacity);
+    let reservation = budget.acquire_reservation(&client.holder, capacity);
     let read = async {
         let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(capacity));
         while let Some(chunk) = chunks.next().await {
@@ -98,7 +98,7 @@ pub(super) async fn read_body(
             }
             bytes.extend_from_slice(&chunk);
         }
-        Ok((bytes, lease))
+        Ok((bytes, reservation))
     };
     let timeout = get_body_timeout(capacity);
     tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {

@@ -16,7 +16,7 @@ use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, ErrorCode};
 use super::Api;
 use super::request::get_body_timeout;
 use super::server::Client;
-use crate::lease::{Holder, Lease, LeasePool};
+use crate::budget::{EvictingBudget, Holder, Reservation};
 
 /// A shorter response is covered by the limit on connections.
 const MIN_GUARDED_LENGTH: usize = 8 << 10;
@@ -65,7 +65,7 @@ impl Encoding {
 pub(super) struct Responder {
     pub encoding: Encoding,
     holder: Holder,
-    budget: LeasePool,
+    budget: EvictingBudget,
 }
 
 impl FromRequestParts<Arc<Api>> for Responder {
@@ -89,25 +89,32 @@ impl Responder {
 
     /// Returns a response whose memory counts against the budget until it is written.
     pub fn wrap_bytes(&self, encoding: Encoding, bytes: Vec<u8>) -> Response {
-        let is_leased = bytes.len() >= MIN_GUARDED_LENGTH;
-        let lease = is_leased.then(|| self.budget.acquire_lease(&self.holder, bytes.len()));
-        self.guard_bytes(encoding, bytes.into(), lease)
+        let is_reserved = bytes.len() >= MIN_GUARDED_LENGTH;
+        let reservation =
+            is_reserved.then(|| self.budget.acquire_reservation(&self.holder, bytes.len()));
+        self.guard_bytes(encoding, bytes.into(), reservation)
     }
 
-    /// Returns a response with bytes that other responses share, which need no lease.
+    /// Returns a response with bytes that other responses share, which need no reservation.
     pub fn wrap_shared_bytes(&self, bytes: Bytes) -> Response {
         self.guard_bytes(self.encoding, bytes, None)
     }
 
     /// Closes the connection if the client reads too slowly, so that it cannot pin the memory.
-    fn guard_bytes(&self, encoding: Encoding, mut bytes: Bytes, lease: Option<Lease>) -> Response {
+    fn guard_bytes(
+        &self,
+        encoding: Encoding,
+        mut bytes: Bytes,
+        reservation: Option<Reservation>,
+    ) -> Response {
         if bytes.len() >= MIN_GUARDED_LENGTH {
             let (evicted, timeout) = (self.holder.evicted.clone(), get_body_timeout(bytes.len()));
             let timer = AbortOnDropHandle::new(tokio::spawn(async move {
                 tokio::time::sleep(timeout).await;
                 evicted.cancel();
             }));
-            bytes = Bytes::from_owner(GuardedBytes { bytes, _lease: lease, _timer: timer });
+            bytes =
+                Bytes::from_owner(GuardedBytes { bytes, _reservation: reservation, _timer: timer });
         }
         let media_type = match encoding {
             Encoding::Json => "application/json",
@@ -122,7 +129,7 @@ impl Responder {
 /// A response body that hyper drops once it is written.
 struct GuardedBytes {
     bytes: Bytes,
-    _lease: Option<Lease>,
+    _reservation: Option<Reservation>,
     _timer: AbortOnDropHandle<()>,
 }
 

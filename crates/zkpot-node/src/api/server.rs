@@ -23,9 +23,9 @@ use super::request::STEP_TIMEOUT;
 use super::short_reads::ShortReads;
 use super::stream::serve_frames;
 use super::{Api, MEMORY_BUDGET};
+use crate::arrival::{ClientSocket, SocketTable};
+use crate::budget::{Holder, Reservation};
 use crate::inbox::Clock;
-use crate::intake::{ClientSocket, Intake};
-use crate::lease::{Holder, Lease};
 use crate::listener::bind_listener;
 use crate::{ByteStream, ClientProtocol};
 
@@ -65,7 +65,7 @@ impl Client {
 
 /// A non-blocking listener, with the pipe whose closing stops its threads.
 pub(crate) struct ApiListener {
-    pub intake: Arc<Intake>,
+    pub socket_table: Arc<SocketTable>,
     pub sampler_poll: mio::Poll,
     pub stop_reader: PipeReader,
     pub stop_writer: PipeWriter,
@@ -88,8 +88,8 @@ impl ApiListener {
         #[cfg(target_os = "linux")]
         options.set_tcp_quickack(false)?;
         let (stop_reader, stop_writer) = std::io::pipe()?;
-        let (intake, sampler_poll) = Intake::new(socket, clock)?;
-        Ok(Self { intake: Arc::new(intake), sampler_poll, stop_reader, stop_writer })
+        let (socket_table, sampler_poll) = SocketTable::new(socket, clock)?;
+        Ok(Self { socket_table: Arc::new(socket_table), sampler_poll, stop_reader, stop_writer })
     }
 }
 
@@ -98,15 +98,17 @@ pub(super) async fn serve_connection(
     (mut stream, protocol): (Box<dyn ByteStream>, ClientProtocol),
     router: Router,
     client: Client,
-    mut lease: Lease,
+    mut reservation: Reservation,
     api: &Arc<Api>,
 ) -> std::io::Result<()> {
     if let Some((decorator, key)) = api.client_stream_decorator.as_ref().zip(client.public_key) {
         stream = decorator.decorate_client_stream(key, protocol, stream);
     }
     let result = match protocol {
-        ClientProtocol::Http => serve_requests(&mut stream, router, client, &mut lease, api).await,
-        ClientProtocol::Frames => serve_frames(&mut *stream, &client, &mut lease, api).await,
+        ClientProtocol::Http => {
+            serve_requests(&mut stream, router, client, &mut reservation, api).await
+        }
+        ClientProtocol::Frames => serve_frames(&mut *stream, &client, &mut reservation, api).await,
     };
     // A client that has closed needs no TLS alert, which would cost a packet and a reset.
     if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
@@ -125,15 +127,15 @@ async fn serve_requests(
     stream: &mut Box<dyn ByteStream>,
     router: Router,
     client: Client,
-    lease: &mut Lease,
+    reservation: &mut Reservation,
     api: &Api,
 ) -> std::io::Result<()> {
-    let (router, lease) = (TowerToHyperService::new(router), &Mutex::new(lease));
+    let (router, reservation) = (TowerToHyperService::new(router), &Mutex::new(reservation));
     let service = service_fn(move |mut request: hyper::Request<_>| {
         client.charge_request(api);
         client.record_notice(&request);
         // Idle connections are evicted before those that wait for a receipt.
-        lease.lock().renew();
+        reservation.lock().renew();
         request.extensions_mut().insert(client.clone());
         router.call(request).map_ok(|mut response| {
             let hash = api.view.get_newest_configuration_hash();
@@ -149,7 +151,7 @@ async fn serve_requests(
         .half_close(true)
         .max_buf_size(BUFFER_LENGTH)
         .max_header_size(BUFFER_LENGTH)
-        // hyper then holds a response's bytes, and so its lease, until they are written.
+        // hyper then holds a response's bytes, and so its reservation, until they are written.
         .writev(true)
         .serve_connection(TokioIo::new(ShortReads(stream)), service)
         .without_shutdown()

@@ -19,7 +19,7 @@ use super::admission::{DirectResult, ReceivedRequest};
 use super::request::{decode_bytes, get_body_timeout, refuse_length};
 use super::server::{Client, IDLE_TIMEOUT};
 use crate::ByteStream;
-use crate::lease::Lease;
+use crate::budget::Reservation;
 use crate::requests::{RequestLabel, ResponseSender};
 
 /// A request follows the frame's variant and its number.
@@ -31,8 +31,8 @@ const UNKNOWN_REQUEST_NUMBER: u32 = 0;
 
 static NEXT_STREAM_ID: AtomicU64 = AtomicU64::new(0);
 
-/// A frame, with the length of its encoding and the lease of that many bytes.
-type ReceivedFrame = (ClientFrame, usize, Lease);
+/// A frame, with the length of its encoding and the reservation of that many bytes.
+type ReceivedFrame = (ClientFrame, usize, Reservation);
 
 struct Session<'a> {
     api: &'a Arc<Api>,
@@ -50,7 +50,7 @@ struct Session<'a> {
 pub(super) async fn serve_frames(
     stream: &mut dyn ByteStream,
     client: &Client,
-    connection_lease: &mut Lease,
+    connection_reservation: &mut Reservation,
     api: &Arc<Api>,
 ) -> io::Result<()> {
     let ((reader, mut writer), (response_sender, mut responses)) =
@@ -79,7 +79,7 @@ pub(super) async fn serve_frames(
             }
             Some(frame) = frames.next() => match frame? {
                 Ok(frame) => {
-                    connection_lease.renew();
+                    connection_reservation.renew();
                     // A request's state would otherwise enlarge the task of every idle stream.
                     is_open = Box::pin(session.handle_frame(frame)).await;
                 }
@@ -104,16 +104,16 @@ async fn read_frame(
     if length > MAX_FRAME_LENGTH {
         return Ok(Err(refuse_length(MAX_FRAME_LENGTH)));
     }
-    let lease = api.get_reception_budget(client).acquire_lease(&client.holder, length);
+    let reservation = api.get_reception_budget(client).acquire_reservation(&client.holder, length);
     let mut bytes = vec![0; length];
     timeout(get_body_timeout(length), reader.read_exact(&mut bytes)).await??;
-    Ok(decode_bytes(bytes).map(|frame| Box::new((frame, length, lease))))
+    Ok(decode_bytes(bytes).map(|frame| Box::new((frame, length, reservation))))
 }
 
 impl Session<'_> {
     /// Returns whether the stream stays open.
     async fn handle_frame(&mut self, received: Box<ReceivedFrame>) -> bool {
-        let ((frame, length, lease), Self { api, client, .. }) = (*received, &*self);
+        let ((frame, length, reservation), Self { api, client, .. }) = (*received, &*self);
         client.charge_request(api);
         match frame {
             ClientFrame::Notice(notice) => client.socket.set_notice(Some(notice)),
@@ -126,8 +126,9 @@ impl Session<'_> {
             ClientFrame::Request(number, request) => {
                 let origin = Some((self.stream_id, number));
                 self.open_request_count += 1;
-                if let Err(error) =
-                    self.submit_request(ReceivedRequest { request, length, lease, origin }).await
+                if let Err(error) = self
+                    .submit_request(ReceivedRequest { request, length, reservation, origin })
+                    .await
                 {
                     self.client.socket.set_notice(None);
                     self.end_request(number, Err(error));

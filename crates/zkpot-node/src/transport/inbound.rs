@@ -24,8 +24,8 @@ use super::wire::{
 };
 use super::{Context, Peer};
 use crate::ByteStream;
+use crate::budget::{EvictingBudget, Holder};
 use crate::inbox::{Envelope, Input};
-use crate::lease::{Holder, LeasePool};
 use crate::listener::accept_connection;
 use crate::threads::measure_cpu_time;
 
@@ -50,17 +50,17 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let mut tls_config = zkpot_tls::create_server_config(&context.identity, policy);
     tls_config.alpn_protocols = list_alpn_protocols();
     let acceptor = TlsAcceptor::from(Arc::new(tls_config));
-    let handshakes = LeasePool::new(MAX_HANDSHAKE_COUNT);
+    let handshakes = EvictingBudget::new(MAX_HANDSHAKE_COUNT);
     loop {
         let (stream, address) = accept_connection(&listener).await;
         let holder = Holder::new(address.ip());
-        let lease = handshakes.acquire_lease(&holder, 1);
+        let reservation = handshakes.acquire_reservation(&holder, 1);
         let (context, acceptor) = (Arc::clone(&context), acceptor.clone());
         tokio::spawn(async move {
             let handshake = accept_handshake(&context, &acceptor, stream);
             let handshake = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake);
             let result = holder.evicted.run_until_cancelled(handshake).await;
-            drop(lease);
+            drop(reservation);
             match result {
                 Some(Ok((peer, hello, connection))) => {
                     let serve = serve_connection(&context, &peer, &holder, hello, connection);
@@ -252,7 +252,7 @@ async fn read_frame(
     let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
     let permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
     let is_large = length > RECEIVE_WINDOW;
-    let _lease = is_large.then(|| context.large_frames.acquire_lease(holder, length));
+    let _reservation = is_large.then(|| context.large_frames.acquire_reservation(holder, length));
     let mut frame = vec![0; length];
     connection.read_exact(&mut frame).await?;
     let arrival_time = context.inbox.get_clock().get_timestamp();

@@ -35,8 +35,8 @@ use self::queue::SendQueue;
 use self::wire::ConnectionError;
 pub(crate) use self::wire::PeerMessage;
 use crate::benchmarks::BenchmarkMessage;
+use crate::budget::EvictingBudget;
 use crate::inbox::Inbox;
-use crate::lease::LeasePool;
 use crate::metrics::Metrics;
 use crate::repair::RepairMailbox;
 use crate::supervisor::Supervisor;
@@ -82,7 +82,7 @@ struct Context {
     settings: TransportSettings,
     public_key: PublicKey,
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
-    large_frames: LeasePool,
+    large_frames: EvictingBudget,
     last_refusal_log: Mutex<Option<Instant>>,
 }
 
@@ -117,7 +117,7 @@ impl Transport {
             public_key: PublicKey(settings.identity.get_public_key()),
             settings,
             peers: RwLock::default(),
-            large_frames: LeasePool::new(inbound::LARGE_FRAME_BUDGET),
+            large_frames: EvictingBudget::new(inbound::LARGE_FRAME_BUDGET),
             last_refusal_log: Mutex::default(),
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 
-use super::{ClientSocket, Intake};
+use super::{ClientSocket, SocketTable};
 
 /// The pause between two samples, and so the most by which later input delays a stamp. Input that the
 /// API reads within a pause costs nothing here.
@@ -15,7 +15,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_EVENT_COUNT: usize = 16_384;
 const STOP_TOKEN: Token = Token(usize::MAX);
 
-impl Intake {
+impl SocketTable {
     /// Samples the input of `socket` until it closes.
     pub fn start_sampling(&self, socket: &ClientSocket) {
         let descriptor = socket.as_raw_fd();

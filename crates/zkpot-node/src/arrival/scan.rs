@@ -6,7 +6,7 @@ use std::time::Duration;
 use zkpot_consensus::Timestamp;
 
 use super::socket::PendingInput;
-use super::{ClientSocket, Intake};
+use super::{ClientSocket, SocketTable};
 
 /// A scan pauses for this long between two passes, and as long again for each 100 sockets that
 /// remain, so that it takes about a tenth of its thread.
@@ -17,14 +17,14 @@ const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A time before which no further request can be stamped, except on a demoted connection, or after a
 /// notice whose client has exceeded [`NOTICE_TIMEOUT`].
-pub(crate) struct IntakeWatermark {
-    intake: Arc<Intake>,
+pub(crate) struct ArrivalWatermark {
+    socket_table: Arc<SocketTable>,
     time: Timestamp,
-    scan: Option<IntakeScan>,
+    scan: Option<SocketScan>,
 }
 
 /// Ends when no socket has pending input from before `start_time`.
-struct IntakeScan {
+struct SocketScan {
     start_time: Timestamp,
     /// The connections that the kernel had completed by then.
     connection_count: u64,
@@ -34,9 +34,9 @@ struct IntakeScan {
     next_pass_at: Duration,
 }
 
-impl IntakeWatermark {
-    pub fn new(intake: Arc<Intake>) -> Self {
-        Self { time: intake.clock.get_timestamp(), intake, scan: None }
+impl ArrivalWatermark {
+    pub fn new(socket_table: Arc<SocketTable>) -> Self {
+        Self { time: socket_table.clock.get_timestamp(), socket_table, scan: None }
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -45,7 +45,7 @@ impl IntakeWatermark {
 
     /// Follows a correction of the wall clock, so that a round that reopens gets another scan.
     pub fn clamp_to_clock(&mut self) {
-        self.time.wall_ms = self.time.wall_ms.min(self.intake.clock.get_timestamp().wall_ms);
+        self.time.wall_ms = self.time.wall_ms.min(self.socket_table.clock.get_timestamp().wall_ms);
     }
 
     /// Returns the monotonic time at which [`Self::try_advance`] can continue its scan.
@@ -55,15 +55,15 @@ impl IntakeWatermark {
 
     /// Starts or continues a scan, and returns whether that has moved the watermark to its start.
     pub fn try_advance(&mut self) -> bool {
-        let now = self.intake.clock.get_timestamp();
-        let scan = self.scan.get_or_insert_with(|| IntakeScan {
+        let now = self.socket_table.clock.get_timestamp();
+        let scan = self.scan.get_or_insert_with(|| SocketScan {
             start_time: now,
-            connection_count: self.intake.count_connections(),
+            connection_count: self.socket_table.count_connections(),
             sockets: None,
             last_pass_at: Duration::ZERO,
             next_pass_at: Duration::ZERO,
         });
-        let is_complete = now.monotonic >= scan.next_pass_at && scan.run_pass(&self.intake);
+        let is_complete = now.monotonic >= scan.next_pass_at && scan.run_pass(&self.socket_table);
         if is_complete {
             (self.time, self.scan) = (scan.start_time, None);
         }
@@ -71,13 +71,13 @@ impl IntakeWatermark {
     }
 }
 
-impl IntakeScan {
+impl SocketScan {
     /// Removes the sockets that have no pending input, and returns whether none is left.
-    fn run_pass(&mut self, intake: &Intake) -> bool {
-        let now = intake.clock.get_timestamp().monotonic;
+    fn run_pass(&mut self, socket_table: &SocketTable) -> bool {
+        let now = socket_table.clock.get_timestamp().monotonic;
         self.next_pass_at = now + PASS_INTERVAL;
         if self.sockets.is_none() {
-            let sockets = intake.list_sockets(self.connection_count);
+            let sockets = socket_table.list_sockets(self.connection_count);
             self.sockets =
                 sockets.map(|list| list.into_iter().map(|s| (s, Duration::ZERO)).collect());
         }

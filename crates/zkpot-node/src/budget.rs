@@ -2,7 +2,7 @@
 //!
 //! Queueing new requests would let a few slow clients occupy the budget. Instead every request is
 //! granted, and the budget is restored by closing connections: among the owners the one
-//! that holds the most, and among its leases the largest and then the oldest.
+//! that holds the most, and among its reservations the largest and then the oldest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ pub(crate) enum Owner {
     Address(IpAddr),
 }
 
-/// A remote end that can hold leases.
+/// A remote end that can hold reservations.
 #[derive(Clone, Debug)]
 pub(crate) struct Holder {
     pub owner: Owner,
@@ -46,18 +46,18 @@ impl Holder {
     }
 }
 
-/// An owner, and the order of eviction among its leases.
-type LeaseKey = (Owner, Reverse<usize>, u64);
+/// An owner, and the order of eviction among its reservations.
+type ReservationKey = (Owner, Reverse<usize>, u64);
 
 #[derive(Clone, Debug)]
-pub(crate) struct LeasePool {
+pub(crate) struct EvictingBudget {
     state: Arc<Mutex<State>>,
 }
 
 #[derive(Debug, Default)]
 struct State {
     capacity: usize,
-    leases: BTreeMap<LeaseKey, CancellationToken>,
+    reservations: BTreeMap<ReservationKey, CancellationToken>,
     cost_by_owner: BTreeMap<Owner, usize>,
     owners_by_cost: BTreeSet<(usize, Owner)>,
     total_cost: usize,
@@ -66,36 +66,37 @@ struct State {
 
 /// A share of the budget, returned on drop.
 #[derive(Debug)]
-pub(crate) struct Lease {
-    key: LeaseKey,
+pub(crate) struct Reservation {
+    key: ReservationKey,
     state: Arc<Mutex<State>>,
 }
 
-impl LeasePool {
+impl EvictingBudget {
     pub fn new(capacity: usize) -> Self {
         Self { state: Arc::new(Mutex::new(State { capacity, ..State::default() })) }
     }
 
-    /// Changes the capacity for the next lease.
+    /// Changes the capacity for the next reservation.
     pub fn set_capacity(&self, capacity: usize) {
         self.state.lock().capacity = capacity;
     }
 
-    /// Grants `cost`, and evicts holders until the rest fits. A lease alone always fits.
-    pub fn acquire_lease(&self, holder: &Holder, cost: usize) -> Lease {
+    /// Grants `cost`, and evicts holders until the rest fits. A reservation alone always fits.
+    pub fn acquire_reservation(&self, holder: &Holder, cost: usize) -> Reservation {
         let mut state = self.state.lock();
         let cost = cost.clamp(1, state.capacity);
-        let key = state.insert_lease(holder.owner, cost, holder.evicted.clone());
+        let key = state.insert_reservation(holder.owner, cost, holder.evicted.clone());
         while state.total_cost > state.capacity {
             let (_, owner) = *state.owners_by_cost.last().expect("some owner holds the cost");
             let first_key = (owner, Reverse(usize::MAX), 0);
-            let (&evicted_key, _) = state.leases.range(first_key..).next().expect("it has a lease");
-            state.remove_lease(evicted_key).inspect(|evicted| evicted.cancel());
+            let (&evicted_key, _) =
+                state.reservations.range(first_key..).next().expect("it has a reservation");
+            state.remove_reservation(evicted_key).inspect(|evicted| evicted.cancel());
         }
-        Lease { key, state: Arc::clone(&self.state) }
+        Reservation { key, state: Arc::clone(&self.state) }
     }
 
-    /// Returns whether another lease of `owner` would evict one of its own.
+    /// Returns whether another reservation of `owner` would evict one of its own.
     pub fn is_share_exhausted(&self, owner: Owner) -> bool {
         let state = self.state.lock();
         let max_cost = state.owners_by_cost.last().map(|(cost, _)| cost);
@@ -108,16 +109,21 @@ impl LeasePool {
 }
 
 impl State {
-    fn insert_lease(&mut self, owner: Owner, cost: usize, evicted: CancellationToken) -> LeaseKey {
+    fn insert_reservation(
+        &mut self,
+        owner: Owner,
+        cost: usize,
+        evicted: CancellationToken,
+    ) -> ReservationKey {
         let key = (owner, Reverse(cost), self.next_sequence_number);
         self.next_sequence_number += 1;
-        self.leases.insert(key, evicted);
+        self.reservations.insert(key, evicted);
         self.change_cost(owner, |owner_cost| owner_cost + cost);
         key
     }
 
-    fn remove_lease(&mut self, key: LeaseKey) -> Option<CancellationToken> {
-        let (evicted, (owner, Reverse(cost), _)) = (self.leases.remove(&key)?, key);
+    fn remove_reservation(&mut self, key: ReservationKey) -> Option<CancellationToken> {
+        let (evicted, (owner, Reverse(cost), _)) = (self.reservations.remove(&key)?, key);
         self.change_cost(owner, |owner_cost| owner_cost - cost);
         Some(evicted)
     }
@@ -134,19 +140,19 @@ impl State {
     }
 }
 
-impl Lease {
-    /// Makes this the newest lease of its owner, unless it has been evicted.
+impl Reservation {
+    /// Makes this the newest reservation of its owner, unless it has been evicted.
     pub fn renew(&mut self) {
         let (mut state, (owner, Reverse(cost), _)) = (self.state.lock(), self.key);
-        if let Some(evicted) = state.remove_lease(self.key) {
-            self.key = state.insert_lease(owner, cost, evicted);
+        if let Some(evicted) = state.remove_reservation(self.key) {
+            self.key = state.insert_reservation(owner, cost, evicted);
         }
     }
 }
 
-impl Drop for Lease {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        self.state.lock().remove_lease(self.key);
+        self.state.lock().remove_reservation(self.key);
     }
 }
 
@@ -154,29 +160,30 @@ impl Drop for Lease {
 mod tests {
     use super::*;
 
-    /// Acquires a lease for each address and cost, and returns which holders were evicted.
+    /// Acquires a reservation for each address and cost, and returns which holders were evicted.
     fn find_evicted(capacity: usize, requests: &[(&str, usize)]) -> Vec<bool> {
-        let pool = LeasePool::new(capacity);
+        let pool = EvictingBudget::new(capacity);
         let acquire = |&(address, cost): &(&str, usize)| {
             let holder = Holder::new(address.parse().unwrap());
-            (pool.acquire_lease(&holder, cost), holder)
+            (pool.acquire_reservation(&holder, cost), holder)
         };
-        let leases: Vec<_> = requests.iter().map(acquire).collect();
+        let reservations: Vec<_> = requests.iter().map(acquire).collect();
         assert!(pool.get_total_cost() <= capacity);
-        let evicted = leases.iter().map(|(_, holder)| holder.evicted.is_cancelled()).collect();
-        drop(leases);
+        let evicted =
+            reservations.iter().map(|(_, holder)| holder.evicted.is_cancelled()).collect();
+        drop(reservations);
         assert_eq!(pool.get_total_cost(), 0);
         evicted
     }
 
     #[test]
-    fn evicts_the_oldest_lease_of_the_heaviest_owner() {
+    fn evicts_the_oldest_reservation_of_the_heaviest_owner() {
         let requests = [("192.0.2.1", 1), ("192.0.2.2", 1), ("192.0.2.2", 1), ("192.0.2.3", 1)];
         assert_eq!(find_evicted(3, &requests), [false, true, false, false]);
     }
 
     #[test]
-    fn evicts_the_largest_lease_of_one_owner() {
+    fn evicts_the_largest_reservation_of_one_owner() {
         let requests = [("192.0.2.1", 2), ("192.0.2.1", 7), ("192.0.2.1", 2)];
         assert_eq!(find_evicted(10, &requests), [false, true, false]);
     }
@@ -188,18 +195,18 @@ mod tests {
     }
 
     #[test]
-    fn evicts_a_renewed_lease_last() {
-        let pool = LeasePool::new(2);
+    fn evicts_a_renewed_reservation_last() {
+        let pool = EvictingBudget::new(2);
         let holders = [(); 3].map(|()| Holder::new([192, 0, 2, 1].into()));
-        let mut first = pool.acquire_lease(&holders[0], 1);
-        let _second = pool.acquire_lease(&holders[1], 1);
+        let mut first = pool.acquire_reservation(&holders[0], 1);
+        let _second = pool.acquire_reservation(&holders[1], 1);
         first.renew();
-        let _third = pool.acquire_lease(&holders[2], 1);
+        let _third = pool.acquire_reservation(&holders[2], 1);
         assert_eq!(holders.map(|holder| holder.evicted.is_cancelled()), [false, true, false]);
     }
 
     #[test]
-    fn grants_a_single_lease_above_the_capacity() {
+    fn grants_a_single_reservation_above_the_capacity() {
         assert_eq!(find_evicted(4, &[("192.0.2.1", 9)]), [false]);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A request is stamped with the time at which the kernel received it or its [`Notice`], so a
 //! saturated API makes nothing late. Such a stamp lies in the past, so the replica must not close a
-//! round before the [`IntakeWatermark`] has passed its deadline. That takes one pass
+//! round before the [`ArrivalWatermark`] has passed its deadline. That takes one pass
 //! over the sockets per round. See `journal/arrival-stamps.md`.
 //!
 //! [`Notice`]: zkpot_ledger::Notice
@@ -21,13 +21,13 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-pub(crate) use self::scan::IntakeWatermark;
+pub(crate) use self::scan::ArrivalWatermark;
 pub(crate) use self::socket::ClientSocket;
 pub(crate) use self::stream::ClientStream;
 use crate::inbox::Clock;
 
 /// The API's non-blocking listener, and the sockets that it has accepted.
-pub(crate) struct Intake {
+pub(crate) struct SocketTable {
     listener: TcpListener,
     /// Held during each `accept`, so that a connection is always in the listen queue or in here.
     accepted: Mutex<AcceptedSockets>,
@@ -43,7 +43,7 @@ struct AcceptedSockets {
     total_count: u64,
 }
 
-impl Intake {
+impl SocketTable {
     /// The second result is for [`Self::run_sampler`].
     pub fn new(listener: TcpListener, clock: Clock) -> io::Result<(Self, mio::Poll)> {
         let poll = mio::Poll::new()?;
