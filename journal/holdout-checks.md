@@ -40,7 +40,7 @@ the new file has in that column.
 | --- | --- |
 | Rounded to 0, 1, 2, 3 and 4 decimals, and shuffled | 64, 64, 63, 64 and 62 |
 | With shifted times; and also rounded | 64 and 62 |
-| Half of it, rounded | 36 |
+| A random half of it, rounded | 35 |
 | 30% or 10% of it, rounded | too few: **accepted** |
 | 70,000 other rows of the same two days | too few: accepted |
 
@@ -69,6 +69,7 @@ price is one round at a launch, whose first cut-off is now round 2. An outage of
 
 Each new figure is the maximum for a lookup and an insertion of 50,000 hashes over a whole merge cycle, in one run of `measure_a_full_cycle_at_several_ages`
 on a busy machine with a warm page cache. A holdout's pending copy adds 0.4 MB, and its batch of samples at most 0.13 MB with 30 columns.
+A whole curator process on a devnet, with 72 million stored hashes, wrote 75 MB to disk for four holdouts of 50,000 x 30: 18.8 MB each, including the holdout's 3 MB.
 
 Deleting old hashes, or keeping one in 256, would weaken the recognition. One append-only file would be simplest, but after five years each round would scan
 105 GB. Tiered merges write rarely but without bound. So each insertion rewrites the next 32 times its own size of sorted shards, and a lookup

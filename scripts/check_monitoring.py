@@ -153,13 +153,17 @@ def check_monitoring(consortium: LocalConsortium, program: Path) -> None:
     wait_for_series(consortium, "increase(zkpot_agent_submissions_total[1m])")
     wait_for_series(consortium, "zkpot_reported_round > 0")
     wait_for_alerts(consortium, set())
+    # A step's error counter exists only after its first failure.
+    (consortium.directory / "model").unlink()
+    alerts = {"ZkpotAgentErrors"}
+    wait_for_alerts(consortium, alerts)
     check_rules(consortium)
     check_dashboard(consortium)
 
     (consortium.directory / "validator-0/log/000000.log").write_bytes(b"")
     consortium.stop_process("validator-3", signal.SIGKILL)
     shutil.copy(consortium.directory / "rows.csv", consortium.directory / "incoming")
-    alerts = {"ZkpotCuratorRefusedFile", "ZkpotDamageFound", "ZkpotValidatorDown"}
+    alerts |= {"ZkpotCuratorRefusedFile", "ZkpotDamageFound", "ZkpotValidatorDown"}
     wait_for_series(consortium, "zkpot_repairs_total > 0")
     wait_for_alerts(consortium, alerts | {"ZkpotQuorumAtRisk"})
 

@@ -89,7 +89,10 @@ groups:
           summary: Over 1% of the votes take more than a second. The dashboard shows the slow stage.
 
       - alert: ZkpotNoBenchmark
-        expr: zkpot_has_benchmark == 0 and zkpot_recovering == 0
+        # With curators, a stalled ledger has not yet determined the open round's benchmark.
+        expr: >-
+          zkpot_has_benchmark == 0 and zkpot_recovering == 0
+          unless zkpot_open_round > zkpot_reported_round + 2
         for: 1m
         labels: {severity: critical}
         annotations:
