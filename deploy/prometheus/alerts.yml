@@ -157,7 +157,7 @@ groups:
         annotations:
           summary: A round closed without the bank's submission. The agent's error events give the cause.
 
-      # A step's series appears with its first error, which `increase` does not count.
+      # `increase` does not count an error that precedes the first scrape.
       - alert: ZkpotAgentErrors
         expr: >-
           increase(zkpot_agent_errors_total[30m]) > 0

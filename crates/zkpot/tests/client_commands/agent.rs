@@ -8,6 +8,7 @@ use zkpot_train::SyntheticPopulation;
 
 use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
 use crate::holdout::CURATOR;
+use crate::metered_proxy::MeteredProxy;
 use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
 
 fn find_event(agent: &Process, event: &str, min_round: u64) -> Option<Value> {
@@ -20,7 +21,9 @@ fn find_event(agent: &Process, event: &str, min_round: u64) -> Option<Value> {
 }
 
 fn get_commitment(report: &Value) -> Option<String> {
-    report["receipt"]["header"]["body"]["registration"]["commitment"].as_str().map(str::to_owned)
+    // The receipt is an inclusion proof if the round became final first.
+    let receipt = report["receipt"].get("entry").unwrap_or(&report["receipt"]);
+    receipt["header"]["body"]["registration"]["commitment"].as_str().map(str::to_owned)
 }
 
 pub fn wait_for_event(agent: &Process, event: &str, min_round: u64) -> Value {
@@ -65,6 +68,17 @@ fn survives_a_restart_and_proves_the_registered_model_in_a_holdout_round() {
     cluster.assert_score(&result, "model-0", "holdout");
     cluster.assert_score(&cluster.read_record(6)["entries"][0], "model-1", "public");
     assert_eq!(find_event(&agent, "registration", 1), None);
+}
+
+#[test]
+fn keeps_one_connection_to_each_validator_for_all_rounds() {
+    let cluster = Cluster::start();
+    let proxy = MeteredProxy::start(&cluster, 1e9);
+    let options = format!("--model model-0 --last-round {}", cluster.get_open_round() + 3);
+    let mut agent = cluster.spawn_command(format!("agent {} {options}", select_bank(0)));
+    assert_eq!(agent.wait_for_result().unwrap()["status"], "included");
+    assert!(list_events(&agent, "submission").len() >= 2);
+    assert_eq!(proxy.get_stream_count(), 4);
 }
 
 #[test]

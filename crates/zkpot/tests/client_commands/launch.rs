@@ -64,6 +64,14 @@ fn agents_and_a_curator_that_start_long_before_round_1_use_every_holdout() {
 }
 
 #[test]
+fn an_agent_that_starts_after_the_curator_uses_every_holdout() {
+    let cluster = start_consortium(0);
+    let curator = spawn_curator(&cluster, "");
+    cluster.wait_until_open(FILE_COUNT + 1);
+    assert_every_holdout_scores(&curator, &[spawn_agent(&cluster, 0)]);
+}
+
+#[test]
 fn a_bank_fetches_the_schemas_benchmark_before_round_1() {
     let cluster = start_consortium(3_600_000);
     let fetch = format!("benchmark fetch {} --output fetched", select_bank(0));

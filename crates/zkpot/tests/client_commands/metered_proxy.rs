@@ -8,6 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use zkpot_api::STREAM_PROTOCOL;
+
 use crate::cluster::Cluster;
 
 /// The bytes of a connection that even the trickling validator sends at once.
@@ -24,6 +26,7 @@ pub struct MeteredProxy {
     /// Indexed by the validator's address.
     links: BTreeMap<String, Link>,
     received_length: AtomicUsize,
+    stream_count: AtomicUsize,
 }
 
 impl MeteredProxy {
@@ -34,7 +37,12 @@ impl MeteredProxy {
             let link = Link { is_trickling: index == 0, idle_time: Instant::now().into() };
             (validator.api_url.replace("https://", ""), link)
         }));
-        let proxy = Arc::new(Self { bytes_per_second, links, received_length: 0.into() });
+        let proxy = Arc::new(Self {
+            bytes_per_second,
+            links,
+            received_length: 0.into(),
+            stream_count: 0.into(),
+        });
         let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::clone(&proxy));
         let config = fs::read_to_string(cluster.get_path("bank-0/bank.toml")).unwrap();
         let address = listener.local_addr().unwrap();
@@ -53,6 +61,11 @@ impl MeteredProxy {
         self.received_length.swap(0, Ordering::SeqCst)
     }
 
+    /// Returns how many connections for submissions have been opened.
+    pub fn get_stream_count(&self) -> usize {
+        self.stream_count.load(Ordering::SeqCst)
+    }
+
     fn serve_tunnel(&self, bank: TcpStream) -> io::Result<()> {
         let lines = BufReader::new(&bank).lines().map_while(Result::ok);
         let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
@@ -61,6 +74,10 @@ impl MeteredProxy {
         let validator = TcpStream::connect(address)?;
         bank.set_nodelay(true).and(validator.set_nodelay(true))?;
         (&bank).write_all(b"HTTP/1.1 200 OK\r\n\r\n")?;
+        let mut client_hello = [0; 4 << 10];
+        bank.peek(&mut client_hello)?;
+        let is_stream = client_hello.windows(STREAM_PROTOCOL.len()).any(|w| w == STREAM_PROTOCOL);
+        self.stream_count.fetch_add(is_stream.into(), Ordering::SeqCst);
         thread::scope(|scope| {
             scope.spawn(|| {
                 io::copy(&mut &bank, &mut &validator).and(validator.shutdown(Shutdown::Both))

@@ -6,7 +6,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use zkpot_bank::{Event, OutcomeName};
+use strum::VariantArray;
+use zkpot_bank::{Event, OutcomeName, Step};
 use zkpot_ledger::Round;
 
 use crate::metrics_server::start_metrics_server;
@@ -57,6 +58,9 @@ impl AgentMetrics {
 
     fn build_registry(&self) -> Registry {
         let mut registry = Registry::with_prefix("zkpot_agent");
+        for step in Step::VARIANTS {
+            drop(self.errors.get_or_create(&[("step", step.to_string())]));
+        }
         for (name, help, counter) in [
             ("submissions", "The sent submissions, by outcome", &self.submissions),
             ("registrations", "The sent registrations, by outcome", &self.registrations),
