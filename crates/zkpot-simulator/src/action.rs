@@ -97,8 +97,10 @@ pub enum DiskFault {
     None,
     /// The disk is empty.
     Wipe,
-    /// The disk returns to its last snapshot.
+    /// The disk returns to its last snapshot, and the host cannot tell.
     RollBack,
+    /// The files of the last snapshot are copied back, which the host detects.
+    RestoreFiles,
 }
 
 /// One transaction, and the bank process that sends it.

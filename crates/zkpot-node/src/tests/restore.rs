@@ -56,7 +56,7 @@ fn assert_blocked(cluster: &mut TestCluster, indexes: Range<usize>) {
     indexes.for_each(|index| cluster.start_node(index));
     std::thread::sleep(OBSERVATION_TIME);
     assert_eq!(cluster.fetch_json("/v1/records/2").1["code"], "recovering");
-    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_rollback_suspected 1"));
+    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_rollback_suspected 1\n"));
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_validator_that_kept_a_round_shows_the_evidence_when_a_quorum_replaces_it() 
     cluster.start_nodes(1..4);
     let next = cluster.finalize_round(3);
     cluster.start_node(0);
-    wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1"));
+    wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1\n"));
     let status = cluster.runtime.block_on(cluster.connect_to(0).fetch_status()).unwrap();
     let headers: Vec<_> = status.conflicting_headers.into_iter().map(|each| each.header).collect();
     assert_eq!(headers, [record.record.header, next.record.header]);

@@ -1,7 +1,7 @@
 //! The execution of a scenario's actions.
 
 use rand::RngExt;
-use zkpot_consensus::{Event, MemoryStorage, Parameters};
+use zkpot_consensus::{DataOrigin, Event, MemoryStorage, Parameters};
 
 use super::{Cluster, Input};
 use crate::consortium::HOLDOUT_DIGEST;
@@ -147,6 +147,9 @@ impl Cluster {
         } else {
             host.disk = host.snapshot.clone();
             self.monitor.coverage.increment(Counter::DiskRolledBack);
+        }
+        if fault != DiskFault::RollBack {
+            host.disk_origin = DataOrigin::Restored;
         }
         host.is_rebuilding = !host.is_byzantine;
         self.monitor.observe_disk_loss(index, host.disk.load_state().ledger.get_round());

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zkpot_consensus::{
-    CheckedEvent, Effect, Event, History, Identity, JournalEntry, MemoryStorage, Message, Replica,
-    RequestId, Timestamp, Write,
+    CheckedEvent, DataOrigin, DurableState, Effect, Event, History, Identity, JournalEntry,
+    MemoryStorage, Message, Replica, RequestId, Timestamp, Write,
 };
 use zkpot_ledger::{BootId, Configuration, Round, Signer};
 
@@ -36,6 +36,7 @@ pub(super) struct Host {
     pub is_decommissioned: bool,
     pub disk: MemoryStorage,
     pub snapshot: MemoryStorage,
+    pub disk_origin: DataOrigin,
     pub has_holdout_rows: bool,
     /// It has lost its disk, and has not yet made up for that.
     pub is_rebuilding: bool,
@@ -99,6 +100,7 @@ impl Host {
             is_decommissioned: false,
             snapshot: disk.clone(),
             disk,
+            disk_origin: DataOrigin::Original,
             has_holdout_rows: false,
             is_rebuilding: false,
             max_disk_delay_ms: setup.max_disk_delay_ms,
@@ -160,8 +162,9 @@ impl Cluster {
         let identity = Identity { signer, scheme: &PlainScheme, boot_id };
         let now = host.read_clocks(now_ms);
         let parameters = self.setup.parameters.clone();
+        let state = DurableState { origin: host.disk_origin, ..host.disk.load_state() };
         host.process = Some(Process {
-            replica: Replica::new(identity, parameters, host.disk.load_state(), now),
+            replica: Replica::new(identity, parameters, state, now),
             started_at_ms: now_ms,
             stamped_at_ms: now_ms,
             recovered_at_ms: None,
@@ -302,6 +305,7 @@ impl Cluster {
         }
         if !status.is_recovering {
             process.recovered_at_ms = Some(self.queue.get_time_ms());
+            host.disk_origin = DataOrigin::Original;
             self.monitor.coverage.increment(Counter::RecoveryCompleted);
             self.monitor.observe_serving(index, status.reported_round)?;
         }

@@ -202,13 +202,17 @@ impl Generator {
                 FaultKind::DiskLoss => {
                     let snapshot_time_ms = time_ms.saturating_sub(self.draw_duration());
                     self.add_action(snapshot_time_ms, Action::SnapshotDisks(targets));
-                    let disk_fault =
-                        draw_one(&mut self.random, &[DiskFault::Wipe, DiskFault::RollBack]);
+                    let disk_fault = draw_one(
+                        &mut self.random,
+                        &[DiskFault::Wipe, DiskFault::RollBack, DiskFault::RestoreFiles],
+                    );
                     self.draw_crash(targets, disk_fault)
                 }
                 FaultKind::Pause => Action::Pause(hosts, duration_ms),
                 FaultKind::VerifierFailure => Action::FailVerifiers(hosts, true),
-                FaultKind::SlowDisk => Action::SlowDisks(hosts, magnitude_ms / 8),
+                FaultKind::SlowDisk => {
+                    Action::SlowDisks(hosts, magnitude_ms / draw_one(&mut self.random, &[1, 8]))
+                }
                 FaultKind::TransientClockJump => {
                     // Adjacent jumps would add up to a lasting one.
                     let time_ms = time_ms - time_ms % MAX_TRANSIENT_JUMP_MS;

@@ -11,5 +11,7 @@ mod model;
 mod outages;
 mod overload;
 mod recovery;
+mod rollback;
 mod sealing;
+mod slow_disks;
 mod support;

@@ -1,0 +1,78 @@
+//! A quorum or more loses reported rounds at once (rules R8 and R9). The monitor detects a fork.
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use zkpot_ledger::get_quorum_size;
+use zkpot_simulator::{Action, Crash, DiskFault, HostSet, Setup};
+
+use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
+
+const SEED_COUNT: u64 = 50;
+const LAST_ROUND: u64 = 3;
+
+/// Crashes all of 4 to 10 validators after `LAST_ROUND`. `draw_faults` gets their number, and returns
+/// the faults of those that start after `downtime_ms`. The intact ones start `delay_ms` later.
+fn roll_back_quorum(
+    seed: u64,
+    [downtime_ms, delay_ms]: [u64; 2],
+    draw_faults: impl Fn(usize, &mut SmallRng) -> Vec<DiskFault>,
+) -> TestResult {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let count = random.random_range(4..=10);
+    let mut faults = draw_faults(count, &mut random);
+    faults.resize(count, DiskFault::None);
+    faults.shuffle(&mut random);
+    println!("seed {seed}: {faults:?}");
+
+    let mut cluster = start_cluster(Setup { seed, ..Setup::new(count) })?;
+    for host in 0..count {
+        let time_ms = random.random_range(1_000..(LAST_ROUND - 1) * ROUND_MS);
+        cluster.schedule_action(time_ms, Action::SnapshotDisks(select_host(host)));
+    }
+    for round in 1..=LAST_ROUND {
+        cluster.save_submission(0)?;
+        cluster.wait_until_reported(round)?;
+    }
+    for (host, fault) in faults.into_iter().enumerate() {
+        let extra_ms = if fault == DiskFault::None { delay_ms } else { 0 };
+        let crash = Crash::from_downtime(downtime_ms + extra_ms + random.random_range(0..2_000));
+        cluster.apply_action(Action::Crash(select_host(host), crash.with_disk_fault(fault)))?;
+    }
+    cluster.run_for(downtime_ms + delay_ms + 2_000)?;
+    cluster.finish_without(HostSet::EMPTY)
+}
+
+fn draw_detected_faults(count: usize, random: &mut SmallRng) -> Vec<DiskFault> {
+    let draw_fault = |_| if random.random() { DiskFault::Wipe } else { DiskFault::RestoreFiles };
+    (0..count).map(draw_fault).collect()
+}
+
+/// Returns faults of a quorum or more but not all, of which at most a quorum are detected.
+fn draw_mixed_faults(validator_count: usize, random: &mut SmallRng) -> Vec<DiskFault> {
+    let quorum_size = get_quorum_size(validator_count);
+    let mut faults = draw_detected_faults(random.random_range(0..=quorum_size), random);
+    faults.resize(random.random_range(quorum_size..validator_count), DiskFault::RollBack);
+    faults
+}
+
+#[test]
+fn a_quorum_on_copied_and_empty_disks_waits_for_longer_than_it_lags() -> TestResult {
+    (0..SEED_COUNT).try_for_each(|seed| {
+        roll_back_quorum(seed, [0, 90_000], |count, random| {
+            draw_detected_faults(get_quorum_size(count), random)
+        })
+    })
+}
+
+#[test]
+fn a_quorum_with_undetected_snapshots_waits_for_as_long_as_a_short_outage() -> TestResult {
+    (0..SEED_COUNT).try_for_each(|seed| roll_back_quorum(seed, [30_000, 25_000], draw_mixed_faults))
+}
+
+#[test]
+fn undetected_snapshots_wait_for_the_last_validator_after_a_long_outage() -> TestResult {
+    (0..3).try_for_each(|seed| {
+        roll_back_quorum(seed, [610_000, 700_000], |count, _| vec![DiskFault::RollBack; count - 1])
+    })
+}
