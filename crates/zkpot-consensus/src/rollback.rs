@@ -91,7 +91,12 @@ impl RollbackGuard {
         }
 
         // Rule R9 [M]: a snapshot of a whole disk looks like an outage that began when it was taken.
-        let has_recovered = |key: &PublicKey| has_answered(key) && !peers.is_suspected(key);
+        let has_recovered = |key: &PublicKey| {
+            // Its answer may precede the records that it obtained in its own recovery.
+            let is_ahead =
+                peers.get(key).is_some_and(|peer| peer.get_final_round() >= scope.get_round());
+            has_answered(key) && !peers.is_suspected(key) && !is_ahead
+        };
         clock.set_timer(Timer::Recovery, self.peers_settled_at);
         clock.set_timer(Timer::Recovery, self.started_at + lag);
         let is_outage_accepted = self.origin == DataOrigin::Confirmed

@@ -66,7 +66,7 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
     }
     if let Some(suspicion) = status.rollback_suspicion {
         let round = status.final_round;
-        let launch_hint = "; to launch a new ledger after round 1, set allow_late_start = true";
+        let launch_hint = "; a new ledger that starts late needs `--last-round 0`";
         return Some(format!(
             "recovering after round {round}: {suspicion}; start all validators that have kept \
              their data, or else run `zkpot validator confirm`{}",
