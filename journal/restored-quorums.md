@@ -19,7 +19,8 @@ A quorum stores each reported round, so any f + 1 validators that have forgotten
 | A file that contains its own creation time, and is replaced as the log grows | Chosen. |
 
 No program can set a creation time, so a copy of `origin` does not match its content. An old version that is written in place does not match either, because the file has been replaced
-since. The file also has the log's length, which exposes a restore that skips it. A test covers 12 ways of copying or damaging files, and 5 harmless operations. The cost is two `fsync` calls at most once a second
+since. The file also has the log's length, which exposes a restore that skips it. A directory of release 0.2 has no `origin`, and we first trusted every directory without one. A trial with backups that list only the older files then forked the
+ledger, so a byte after the watermark now shows that the file once existed. A test covers 13 ways of copying or damaging files, and 5 harmless operations. The cost is two `fsync` calls at most once a second
 while the log grows, on a thread for which no receipt waits.
 
 ## Snapshots of disks and machines
@@ -39,6 +40,7 @@ a judgment, not a measurement. The rule gives up one liveness property of 0.2: a
 outage, which restarts 3 of 4 validators, now confirms them and keeps its time limit. [The security model](../docs/security.md#restored-validators) lists what stays undetected.
 
 A machine that is resumed with its memory sees no start, only a leap of its clock, and so recovers again. Peers that were resumed with it adopt the leap up to 5 s later, and do not count until then.
+At first that recovery also excused the last round from rule P2's verification, as a start does. The simulator caught it in 5 of 46,682 seeds.
 
 ## Other decisions
 

@@ -31,7 +31,9 @@ pub(crate) struct Reporter {
     current: ReportingState,
     /// The committee of the last round that became final since the start.
     last_committee: Option<Committee>,
-    /// The last final round when recovery ended. It and all earlier rounds count as missed.
+    /// The last final round when the first recovery ended. It and all earlier rounds count as missed.
+    missed_round: Option<Round>,
+    /// The last final round when the latest recovery ended.
     recovered_round: Option<Round>,
 }
 
@@ -59,6 +61,7 @@ impl Reporter {
             written: reporting_state.clone(),
             current: reporting_state,
             last_committee: None,
+            missed_round: None,
             recovered_round: None,
         }
     }
@@ -140,6 +143,7 @@ impl Reporter {
     }
 
     pub fn handle_recovery_ended(&mut self, final_round: Round) {
+        self.missed_round.get_or_insert(final_round);
         self.recovered_round = Some(final_round);
     }
 
@@ -212,7 +216,7 @@ impl Reporter {
             ))
         });
         // Rule P2: it has verified the proofs itself, unless it missed the round.
-        let is_missed = Some(round) <= self.recovered_round || round + 1 < next.get_round();
+        let is_missed = Some(round) <= self.missed_round || round + 1 < next.get_round();
         let round = if is_missed || backfill.is_verified(round) { round } else { round - 1 };
         // Rule P4: likewise, its second verifier has confirmed the rewarded proofs.
         let is_unconfirmed = self.unconfirmed_round.as_ref().is_some_and(|(r, _)| *r == round);

@@ -18,18 +18,27 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 #[tokio::test]
 #[ignore = "takes 4 minutes and 8 GiB"]
 async fn stays_under_4_gib_on_benchmarks_of_500_000_rows_and_512_features() {
-    let generate = |row_count, seed| generate_table(row_count, 512, ValueDistribution::Uniform, seed);
+    let generate =
+        |row_count, seed| generate_table(row_count, 512, ValueDistribution::Uniform, seed);
     let mut files = map_on_each_core(2..=5, |first_round| {
         let (benchmark, evaluation) = (generate(500_000, first_round), Evaluation::Public);
         let digest = benchmark.get_digest().into();
         (ScheduledBenchmark { first_round, digest, evaluation }, benchmark.encode_file())
     });
     files.sort_by_key(|(entry, _)| entry.first_round);
-    let mut consortium = Consortium::generate(KeySource::Seed(1), 1, 600, ROUND_DURATION, Arc::new(generate(100, 1)));
+    let mut consortium = Consortium::generate(
+        KeySource::Seed(1),
+        1,
+        600,
+        ROUND_DURATION,
+        Arc::new(generate(100, 1)),
+    );
     consortium.settings.schedule.extend(files.iter().map(|(entry, _)| *entry));
     let directory = tempfile::tempdir().unwrap();
-    let (layout, launcher) = (Layout::new(directory.path()), Launcher::new(env!("CARGO_BIN_EXE_zkpot")));
-    let mut devnet = Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher).unwrap();
+    let (layout, launcher) =
+        (Layout::new(directory.path()), Launcher::new(env!("CARGO_BIN_EXE_zkpot")));
+    let mut devnet =
+        Devnet::create_without_clients(layout, &consortium, ApiScheme::Https, launcher).unwrap();
     devnet.start_validators().unwrap();
     devnet.wait_until_ready([0], TIMEOUT).await.unwrap();
 
@@ -44,7 +53,10 @@ async fn stays_under_4_gib_on_benchmarks_of_500_000_rows_and_512_features() {
         if first_round > 2 {
             wait_for_report(first_round - 2).await;
         }
-        endpoint.store_benchmark(digest, BenchmarkRelease { signature: None }, file.into()).await.unwrap();
+        endpoint
+            .store_benchmark(digest, BenchmarkRelease { signature: None }, file.into())
+            .await
+            .unwrap();
     }
     wait_for_report(4).await;
 

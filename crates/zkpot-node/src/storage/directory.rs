@@ -15,6 +15,7 @@ use super::origin::{ORIGIN_FILE, Origin, OriginFile};
 
 const SEGMENT_LENGTH: u64 = 1 << 30;
 const LOG_DIRECTORY: &str = "log";
+pub(super) const WATERMARK_FILE: &str = "watermark";
 const BENCHMARK_DIRECTORY: &str = "benchmarks";
 
 /// The owner of a data directory. Its `VERSION` is that of the whole storage format.
@@ -79,7 +80,7 @@ impl DataDirectory {
     pub fn open_store_files(&self) -> Result<StoreFiles, StorageError> {
         Ok(StoreFiles {
             log: Arc::new(SegmentedFile::open(self.path.join(LOG_DIRECTORY), SEGMENT_LENGTH)?),
-            watermark: Arc::new(open_file(&self.path.join("watermark"))?),
+            watermark: Arc::new(open_file(&self.path.join(WATERMARK_FILE))?),
             index: Arc::new(open_file(&self.path.join("index.redb"))?),
         })
     }

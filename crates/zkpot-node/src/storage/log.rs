@@ -25,7 +25,7 @@ use super::StorageError;
 use super::disk::DiskFile;
 
 const FRAME_HEADER_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
-const WATERMARK_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
+pub(super) const WATERMARK_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
 const MAX_ITEM_HEADER_LENGTH: usize = 1 + size_of::<(Round, TransactionId)>() + size_of::<u32>();
 /// The bytes that the search for a frame reads at once, and skips if they are unreadable.
 const SEARCH_CHUNK_LENGTH: u64 = 64 << 10;

@@ -53,6 +53,7 @@ fn detects_each_way_of_copying_files_back() {
         "cp -p snapshot/origin data; cp -p snapshot/log/* data/log",
         "cp snapshot/origin data; cp snapshot/log/* data/log",
         "cp snapshot/log/* data/log",
+        "rm -r data snapshot/origin; mv snapshot data",
         "rm data/log/*",
         "echo damage > data/origin",
     ] {
@@ -67,7 +68,7 @@ fn accepts_a_directory_whose_content_is_unchanged_or_that_an_older_release_wrote
         "cp -al data links",
         "mv data other; mv other data",
         "chmod -R g+rw data; chown -R $(id -u) data; touch data/*",
-        "rm data/origin",
+        "rm data/origin; truncate -s 12 data/watermark",
     ] {
         assert_eq!(detect_after_script(script), Origin::Original, "{script}");
     }
