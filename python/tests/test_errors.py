@@ -148,6 +148,8 @@ def test_promise_is_broken_if_all_validators_lose_the_submission(benchmark, tmp_
     shutil.copytree(tmp_path / "first", tmp_path / "backup")
     with run_devnet(tmp_path / "first", benchmark, 3):
         receipt = Bank(config).submit(create_model(benchmark))
+    for validator_config in tmp_path.glob("backup/devnet/validator-*/validator.toml"):
+        run_command("validator", "confirm", "--config", validator_config, "--last-round", 0)
     with (
         run_devnet(tmp_path / "backup", benchmark, 3) as devnet,
         pytest.raises(zkpot.BrokenPromiseError, match="broke its promise"),

@@ -44,7 +44,7 @@ pub(crate) struct StoreFiles {
 pub(crate) struct DataDirectory {
     path: PathBuf,
     identity: DirectoryIdentity,
-    _locks: [File; 2],
+    _locks: [FileLock; 2],
 }
 
 impl DataDirectory {
@@ -119,9 +119,20 @@ impl IdentityFile {
     }
 }
 
-fn lock_file(file: File) -> Result<File, StorageError> {
+/// Unlocks its file explicitly, because a child process shares the descriptor between fork and exec.
+#[derive(Debug)]
+struct FileLock(File);
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        // After a failure, closing the last descriptor releases the lock.
+        let _ = self.0.unlock();
+    }
+}
+
+fn lock_file(file: File) -> Result<FileLock, StorageError> {
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(FileLock(file)),
         Err(TryLockError::WouldBlock) => Err(StorageError::Locked),
         Err(TryLockError::Error(error)) => Err(error.into()),
     }
