@@ -18,7 +18,7 @@ use zkpot_proof::Prover;
 use super::cluster::{TestCluster, assert_recorded};
 use super::{TIMEOUT, wait_until};
 use crate::ApiAccess;
-use crate::storage::{DataDirectory, DirectoryIdentity, StoreWriter};
+use crate::storage::{DataDirectory, DirectoryIdentity, Origin, StoreWriter};
 
 #[global_allocator]
 pub(super) static HEAP: PeakAlloc = PeakAlloc;
@@ -58,8 +58,10 @@ pub(super) fn start_on_history(
     let open_writer = |index: usize| {
         let public_key = cluster.validators[index].public_key;
         let identity = DirectoryIdentity { genesis_hash: genesis.get_hash(), public_key };
-        let directory = DataDirectory::open(&cluster.configs[index].data_directory, identity);
-        StoreWriter::open(directory.unwrap().open_store_files().unwrap(), genesis.clone()).unwrap()
+        let directory =
+            DataDirectory::open(&cluster.configs[index].data_directory, identity).unwrap();
+        directory.get_origin_file().write_origin(Origin::Original, 0).unwrap();
+        StoreWriter::open(directory.open_store_files().unwrap(), genesis.clone()).unwrap()
     };
     let mut writers: Vec<_> = (0..EMPTY_INDEX).map(open_writer).collect();
     let mut state = LedgerState::from_genesis(genesis.clone());
