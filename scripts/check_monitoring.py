@@ -153,7 +153,6 @@ def check_monitoring(consortium: LocalConsortium, program: Path) -> None:
     wait_for_series(consortium, "increase(zkpot_agent_submissions_total[1m])")
     wait_for_series(consortium, "zkpot_reported_round > 0")
     wait_for_alerts(consortium, set())
-    # A step's error counter exists only after its first failure.
     (consortium.directory / "model").unlink()
     alerts = {"ZkpotAgentErrors"}
     wait_for_alerts(consortium, alerts)

@@ -329,3 +329,16 @@ fn a_validator_whose_ledger_lags_refuses_a_later_round_by_its_clock() {
     let expected = [late, Refusal::Recovering, Refusal::RoundNotOpen { round: 5 }];
     assert_eq!(actual, expected.map(Response::Refused));
 }
+
+#[test]
+fn invalid_proofs_exhaust_a_banks_limit_and_do_not_delay_the_round() {
+    let mut cluster = Cluster::start(4);
+    for (index, score) in (1..3).flat_map(|index| (0..8).map(move |score| (index, score))) {
+        cluster
+            .request_vote(index, &cluster.consortium.sign_submission(0, 1, score, INVALID_PROOF));
+    }
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    let response = cluster.request_vote(1, &cluster.sign_submission(0, 1));
+    assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
+    assert_eq!(cluster.wait_for_report(1, milliseconds(50)), []);
+}

@@ -158,3 +158,18 @@ fn ends_at_the_timeout_whatever_the_validators_do() {
         assert_eq!((run.get_outcome_name(), run.exit_time), (expected, Duration::from_secs(3)));
     }
 }
+
+#[test]
+fn a_bank_over_its_limit_is_told_so_while_only_a_quorum_is_up() {
+    // One refusal may be false, so the bank retries until the deadline.
+    for (refusal_count, expected) in
+        [(1, "no_quorum"), (11, "submission_limit"), (20, "submission_limit")]
+    {
+        let run = Network::new(3).run_submission(|call| match call.index {
+            0..10 => refuse_connection(),
+            index if index < 10 + refusal_count => call.return_error(ErrorCode::SubmissionLimit),
+            _ => call.answer_correctly(),
+        });
+        assert_eq!(run.get_outcome_name(), expected);
+    }
+}
