@@ -1,12 +1,13 @@
 //! An Ed25519 key that stays in a PKCS #11 token. The vendor's module is loaded at run time.
 
+mod module;
 mod uri;
 
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
@@ -17,6 +18,7 @@ use cryptoki::types::AuthPin;
 use zkpot_files::FileError;
 use zkpot_ledger::{Digest, Ed25519, PublicKey, Signature, SignatureScheme};
 
+use self::module::Module;
 use self::uri::TokenUri;
 pub(crate) use self::uri::is_uri;
 use crate::source;
@@ -69,7 +71,7 @@ pub(crate) struct TokenKey {
 }
 
 struct Connector {
-    module: Pkcs11,
+    module: Module,
     uri: TokenUri,
     pin: Option<AuthPin>,
     /// A token locks itself after a few wrong PINs.
@@ -79,14 +81,16 @@ struct Connector {
 struct Login {
     session: Session,
     private_key: ObjectHandle,
+    /// The key has `CKA_ALWAYS_AUTHENTICATE`.
+    needs_pin_per_signature: bool,
     public_key: PublicKey,
 }
 
 impl TokenKey {
     pub(crate) fn open(uri: &str, may_prompt: bool) -> Result<Self, TokenError> {
         let uri = TokenUri::parse(uri)?;
-        let module = load_module(&uri)?;
-        let (_, token) = find_token(&module, &uri)?;
+        let module = Module::load(&uri)?;
+        let (_, token) = find_token(&module.context, &uri)?;
         let pin = obtain_pin(&uri, &token, may_prompt)?;
         let mut connector = Connector { module, uri, pin, is_pin_refused: false };
         let login = connector.log_in()?;
@@ -100,7 +104,9 @@ impl TokenKey {
     pub(crate) fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
         let mut state = self.state.lock().expect("the lock is never held across a panic");
         let (connector, login) = &mut *state;
-        if let Some(Ok(signature)) = login.as_ref().map(|login| login.sign_message(message)) {
+        if let Some(Ok(signature)) =
+            login.as_ref().map(|login| connector.sign_message(login, message))
+        {
             return Ok(signature);
         }
         *login = None;
@@ -108,7 +114,7 @@ impl TokenKey {
         if new_login.public_key != self.public_key {
             return Err(TokenError::Operation("it now holds another key".into()));
         }
-        login.insert(new_login).sign_message(message)
+        connector.sign_message(login.insert(new_login), message)
     }
 }
 
@@ -123,19 +129,42 @@ impl Connector {
         if self.is_pin_refused {
             return Err(TokenError::WrongPin);
         }
-        let (slot, token) = find_token(&self.module, &self.uri)?;
-        let session = self.module.open_ro_session(slot)?;
+        let (slot, token) = find_token(&self.module.context, &self.uri)?;
+        let session = self.module.context.open_ro_session(slot)?;
         if token.login_required() {
-            match session.login(UserType::User, self.pin.as_ref()) {
-                Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
-                Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinLenRange, _)) => {
-                    self.is_pin_refused = true;
-                    return Err(TokenError::WrongPin);
-                }
-                Err(error) => return Err(error.into()),
-            }
+            self.send_pin(&session, UserType::User)?;
         }
-        Login::new(session, &self.uri)
+        let login = Login::new(session, &self.uri)?;
+        // No hash of the ledger has this value, so the signature is good for nothing else.
+        let digest = Digest([0; 32]);
+        if !Ed25519.is_valid(&digest, &login.public_key, &self.sign_message(&login, &digest.0)?) {
+            return Err(TokenError::KeyMismatch);
+        }
+        Ok(login)
+    }
+
+    fn send_pin(&mut self, session: &Session, user_type: UserType) -> Result<(), TokenError> {
+        match session.login(user_type, self.pin.as_ref()) {
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
+            Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinLenRange, _)) => {
+                self.is_pin_refused = true;
+                Err(TokenError::WrongPin)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn sign_message(&mut self, login: &Login, message: &[u8]) -> Result<Signature, TokenError> {
+        let Login { session, private_key, .. } = login;
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let signature = if login.needs_pin_per_signature {
+            session.sign_init(&mechanism, *private_key)?;
+            self.send_pin(session, UserType::ContextSpecific)?;
+            self.module.finish_signing(session, message)?
+        } else {
+            session.sign(&mechanism, *private_key, message)?
+        };
+        signature.try_into().map(Signature).map_err(|_| TokenError::KeyMismatch)
     }
 }
 
@@ -157,36 +186,10 @@ impl Login {
             Some((prefix, key)) if prefix.is_empty() || prefix == POINT_PREFIX => PublicKey(*key),
             _ => return Err(TokenError::KeyMismatch),
         };
-        let login = Self { session, private_key, public_key };
-        // No hash of the ledger has this value, so the signature is good for nothing else.
-        let digest = Digest([0; 32]);
-        if !Ed25519.is_valid(&digest, &public_key, &login.sign_message(&digest.0)?) {
-            return Err(TokenError::KeyMismatch);
-        }
-        Ok(login)
+        let flags = session.get_attributes(private_key, &[AttributeType::AlwaysAuthenticate])?;
+        let needs_pin_per_signature = matches!(flags[..], [Attribute::AlwaysAuthenticate(true)]);
+        Ok(Self { session, private_key, needs_pin_per_signature, public_key })
     }
-
-    fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
-        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let signature = self.session.sign(&mechanism, self.private_key, message)?;
-        signature.try_into().map(Signature).map_err(|_| TokenError::KeyMismatch)
-    }
-}
-
-fn load_module(uri: &TokenUri) -> Result<Pkcs11, TokenError> {
-    let report_absence = || TokenError::InvalidUri("expected `?module-path=FILE`".into());
-    let path = uri.get_text("module-path")?.ok_or_else(report_absence)?;
-    let initialize_module = |module: Pkcs11| match module
-        .initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))
-    {
-        Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => Ok(module),
-        Err(error) => Err(error),
-    };
-    let module = Pkcs11::new(path).and_then(initialize_module);
-    let module = module.map_err(|cause| TokenError::Module { path: path.to_owned(), cause })?;
-    // Other keys may share the module, so it is never finalized, and must never be unloaded.
-    std::mem::forget(module.clone());
-    Ok(module)
 }
 
 fn find_token(module: &Pkcs11, uri: &TokenUri) -> Result<(Slot, TokenInfo), TokenError> {
@@ -194,12 +197,22 @@ fn find_token(module: &Pkcs11, uri: &TokenUri) -> Result<(Slot, TokenInfo), Toke
     let tokens = slots.filter_map(|slot| Some((slot, module.get_token_info(slot).ok()?)));
     let mut tokens: Vec<_> = tokens.filter(|(_, token)| token.token_initialized()).collect();
     let labels = tokens.iter().map(|(_, token)| token.label().to_owned()).collect();
+    let library = module.get_library_info()?;
+    let version = library.library_version();
+    let is_library_allowed = uri.allows_library_version(version.major(), version.minor())?
+        && uri.allows_value("library-manufacturer", library.manufacturer_id())
+        && uri.allows_value("library-description", library.library_description());
     tokens.retain(|(slot, token)| {
-        uri.allows_value("token", token.label())
+        is_library_allowed
+            && uri.allows_value("token", token.label())
             && uri.allows_value("manufacturer", token.manufacturer_id())
             && uri.allows_value("model", token.model())
             && uri.allows_value("serial", token.serial_number())
             && uri.allows_value("slot-id", &slot.id().to_string())
+            && module.get_slot_info(*slot).is_ok_and(|slot| {
+                uri.allows_value("slot-description", slot.slot_description())
+                    && uri.allows_value("slot-manufacturer", slot.manufacturer_id())
+            })
     });
     match tokens.len() {
         1 => Ok(tokens.remove(0)),

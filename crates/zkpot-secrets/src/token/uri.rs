@@ -8,9 +8,22 @@ use zeroize::Zeroizing;
 use super::TokenError;
 
 const SCHEME: &str = "pkcs11:";
-const PATH_ATTRIBUTES: [&str; 8] =
-    ["token", "manufacturer", "model", "serial", "slot-id", "object", "id", "type"];
-const QUERY_ATTRIBUTES: [&str; 3] = ["module-path", "pin-source", "pin-value"];
+const PATH_ATTRIBUTES: [&str; 13] = [
+    "token",
+    "manufacturer",
+    "model",
+    "serial",
+    "library-manufacturer",
+    "library-description",
+    "library-version",
+    "slot-manufacturer",
+    "slot-description",
+    "slot-id",
+    "object",
+    "id",
+    "type",
+];
+const QUERY_ATTRIBUTES: [&str; 4] = ["module-name", "module-path", "pin-source", "pin-value"];
 
 pub(crate) fn is_uri(text: &str) -> bool {
     text.get(..SCHEME.len()).is_some_and(|scheme| scheme.eq_ignore_ascii_case(SCHEME))
@@ -58,6 +71,16 @@ impl TokenUri {
         text.map_err(|_| TokenError::InvalidUri(format!("`{name}` is not UTF-8")))
     }
 
+    /// Returns whether `library-version` is absent or equals `major.minor`. Its minor defaults to 0.
+    pub(super) fn allows_library_version(&self, major: u8, minor: u8) -> Result<bool, TokenError> {
+        let Some(text) = self.get_text("library-version")? else { return Ok(true) };
+        let (major_text, minor_text) = text.split_once('.').unwrap_or((text, "0"));
+        let expected = major_text.parse().ok().zip(minor_text.parse().ok());
+        expected
+            .map(|expected| (major, minor) == expected)
+            .ok_or_else(|| TokenError::InvalidUri("`library-version` is not MAJOR[.MINOR]".into()))
+    }
+
     /// Returns whether the attribute `name` is absent or equals `actual`.
     pub(super) fn allows_value(&self, name: &str, actual: &str) -> bool {
         self.get_bytes(name).is_none_or(|expected| expected == actual.as_bytes())
@@ -75,6 +98,9 @@ mod tests {
         assert!(uri.allows_value("serial", "1"));
         assert_eq!(uri.get_bytes("id").unwrap(), [1, 255]);
         assert_eq!(uri.get_text("module-path").unwrap(), Some("/a;b.so"));
+        let uri = TokenUri::parse("pkcs11:library-version=2").unwrap();
+        assert!(uri.allows_library_version(2, 0).unwrap());
+        assert!(!uri.allows_library_version(2, 6).unwrap());
     }
 
     #[test]

@@ -15,6 +15,7 @@ const IMPORT_CURATOR_KEY: &str =
     "softhsm2-util --import curator.pem --token zkpot --pin 123456 --label curator --id 02";
 
 /// Creates the token `zkpot` with the PIN in the file `pin`, and a generated and an imported key.
+/// The generated key has `CKA_ALWAYS_AUTHENTICATE`.
 fn create_token(workspace: &Workspace) {
     fs::create_dir(workspace.get_path("tokens")).unwrap();
     workspace.write_text(VARIABLE.1, "directories.tokendir = tokens\n");
@@ -25,7 +26,10 @@ fn create_token(workspace: &Workspace) {
         workspace,
         "softhsm2-util --init-token --free --label zkpot --pin 123456 --so-pin 654321",
     );
-    run_tool(workspace, "--keypairgen --key-type EC:edwards25519 --label operator --id 01");
+    run_tool(
+        workspace,
+        "--keypairgen --key-type EC:edwards25519 --label operator --id 01 --always-auth",
+    );
     run_script(workspace, IMPORT_CURATOR_KEY);
 }
 
@@ -107,10 +111,16 @@ fn takes_the_pin_from_each_source_and_names_each_failure() {
     create_token(&workspace);
     let uri = format_uri("operator");
     let expected = run_command(&workspace, format!("key show {uri}")).unwrap();
-    let show_key =
-        |old, new| run_command(&workspace, format!("key show {}", uri.replace(old, new)));
+    let show_key = |old: &str, new: &str| {
+        run_command(&workspace, format!("key show {}", uri.replace(old, new)))
+    };
     assert_eq!(show_key("object=operator", "id=%01;type=private").unwrap(), expected);
     assert_eq!(show_key("pin-source=file:pin", "pin-value=123456").unwrap(), expected);
+    let module_path = format!("module-path={MODULE}");
+    assert_eq!(show_key(&module_path, "module-name=softhsm2").unwrap(), expected);
+    let attributes = "library-manufacturer=SoftHSM;slot-manufacturer=SoftHSM%20project;\
+                      library-description=Implementation%20of%20PKCS11";
+    assert_eq!(show_key("token=zkpot", attributes).unwrap(), expected);
     let short_uri = uri.replace("&pin-source=file:pin", "");
     let command = format!("{}={} {PROGRAM} key show '{short_uri}'", VARIABLE.0, VARIABLE.1);
     let output = run_on_terminal(&workspace, &command, &["123456"]).unwrap();
@@ -123,6 +133,10 @@ fn takes_the_pin_from_each_source_and_names_each_failure() {
     for (old, new, cause) in [
         ("pin-source=file:pin", "pin-value=999999", "wrong PIN"),
         ("token=zkpot", "token=other", "0 PKCS #11 tokens match the URI, expected 1"),
+        ("token=zkpot", "library-version=1", "0 PKCS #11 tokens"),
+        ("token=zkpot", "library-manufacturer=other", "0 PKCS #11 tokens"),
+        ("token=zkpot", "slot-description=other", "0 PKCS #11 tokens"),
+        ("token=zkpot", "library-version=x", "MAJOR[.MINOR]"),
         ("object=operator", "object=other", "0 Ed25519 private keys"),
         (";object=operator", "", "2 Ed25519 private keys"),
         ("libsofthsm2", "absent", "cannot load the PKCS #11 module"),
