@@ -30,6 +30,7 @@ pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;
 pub use self::proxy::ProxyUrl;
+pub(crate) use self::proxy::normalize_host;
 pub(crate) use self::transport::post_request;
 use crate::RequestError;
 

@@ -14,6 +14,7 @@ use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
+use tokio_rustls::rustls::pki_types::DnsName;
 use zkpot_ledger::Validator;
 use zkpot_tls::connect_tcp;
 
@@ -63,12 +64,55 @@ impl fmt::Debug for ProxyUrl {
     }
 }
 
+/// An entry of `no_proxy`.
+#[derive(Debug)]
+struct Exemption {
+    /// A domain, IP address, CIDR block or `*`, as [`Matcher`] takes it.
+    hosts: String,
+    port: Option<u16>,
+}
+
+impl Exemption {
+    fn parse_list(text: &str) -> impl Iterator<Item = Result<Self, String>> {
+        text.split([',', ';']).flat_map(str::split_whitespace).map(|entry| {
+            Self::parse_entry(entry).ok_or_else(|| {
+                format!("no_proxy has {entry:?}, expected HOST[:PORT], a CIDR block or *")
+            })
+        })
+    }
+
+    fn parse_entry(entry: &str) -> Option<Self> {
+        if entry == "*" || entry.parse::<ipnet::IpNet>().is_ok() || entry.parse::<IpAddr>().is_ok()
+        {
+            return Some(Self { hosts: entry.into(), port: None });
+        }
+        let address = entry.split_once("://").map_or(entry, |(_, address)| address);
+        let address = address.trim_start_matches("*.").trim_start_matches('.');
+        // The scheme `tcp` has no default port, which the parser would drop.
+        let url = url::Url::parse(&format!("tcp://{address}")).ok()?;
+        let hosts = normalize_host(url.host_str()?)?;
+        matches!(url.path(), "" | "/").then_some(Self { hosts, port: url.port() })
+    }
+}
+
+/// Returns the canonical form of `host`, or `None` if it is no DNS name or IP address.
+pub(crate) fn normalize_host(host: &str) -> Option<String> {
+    match url::Host::parse(host).ok()? {
+        url::Host::Domain(name) => {
+            DnsName::try_from(name.as_str()).is_ok().then(|| name.trim_end_matches('.').into())
+        }
+        url::Host::Ipv4(address) => Some(address.to_string()),
+        url::Host::Ipv6(address) => Some(address.to_canonical().to_string()),
+    }
+}
+
 /// Connects through a proxy, and directly to the hosts that are exempt from it.
 #[derive(Debug)]
 pub(crate) struct ProxyConnector {
-    matcher: Matcher,
-    /// An invalid `HTTPS_PROXY` fails only the connections that `matcher` selects.
-    url_error: Option<String>,
+    proxy: ProxyUrl,
+    exemptions: Vec<Exemption>,
+    /// An invalid `HTTPS_PROXY` or `no_proxy` fails only the connections that would use the proxy.
+    setting_error: Option<String>,
     is_from_environment: bool,
 }
 
@@ -85,19 +129,23 @@ impl ProxyConnector {
         read_variable: impl Fn(&str) -> Option<String>,
     ) -> Self {
         let no_proxy = no_proxy.join(",");
-        if let Some(proxy) = proxy {
-            let matcher = proxy.create_matcher(&no_proxy);
-            return Self { matcher, url_error: None, is_from_environment: false };
+        let setting_error = Exemption::parse_list(&no_proxy).find_map(Result::err);
+        let mut exemptions = Vec::from_iter(Exemption::parse_list(&no_proxy).flatten());
+        if let Some(proxy) = proxy.cloned() {
+            return Self { proxy, exemptions, setting_error, is_from_environment: false };
         }
         let read_first_variable = |names: [&str; 2]| {
             let mut values = names.into_iter().filter_map(&read_variable);
             values.find(|value| !value.is_empty()).unwrap_or_default()
         };
-        let no_proxy = format!("{no_proxy},{}", read_first_variable(["NO_PROXY", "no_proxy"]));
+        // Other programs share the variable, so an entry in their syntax is no error.
+        let no_proxy = read_first_variable(["NO_PROXY", "no_proxy"]);
+        exemptions.extend(Exemption::parse_list(&no_proxy).flatten());
         let proxy = ProxyUrl::try_from(read_first_variable(["HTTPS_PROXY", "https_proxy"]));
-        let placeholder = ProxyUrl("proxy.invalid".into());
-        let matcher = proxy.as_ref().unwrap_or(&placeholder).create_matcher(&no_proxy);
-        Self { matcher, url_error: proxy.err(), is_from_environment: true }
+        let url_error = proxy.as_ref().err().map(|cause| format!("HTTPS_PROXY: {cause}"));
+        let proxy = proxy.unwrap_or_else(|_| ProxyUrl("proxy.invalid".into()));
+        let setting_error = url_error.or(setting_error);
+        Self { proxy, exemptions, setting_error, is_from_environment: true }
     }
 
     /// Returns the proxy for `api_url`, or `None` for a direct connection.
@@ -108,8 +156,12 @@ impl ProxyConnector {
         if self.is_from_environment && (url.scheme() != "https" || is_loopback(&url)) {
             return Ok(None);
         }
-        match (self.matcher.intercept(&uri), &self.url_error) {
-            (Some(_), Some(cause)) => Err(io::Error::other(format!("HTTPS_PROXY: {cause}"))),
+        let port = url.port_or_known_default();
+        let exemptions =
+            self.exemptions.iter().filter(|entry| entry.port.is_none() || entry.port == port);
+        let no_proxy = Vec::from_iter(exemptions.map(|entry| entry.hosts.as_str())).join(",");
+        match (self.proxy.create_matcher(&no_proxy).intercept(&uri), &self.setting_error) {
+            (Some(_), Some(cause)) => Err(io::Error::other(cause.clone())),
             (proxy, _) => Ok(proxy),
         }
     }
@@ -187,7 +239,7 @@ mod tests {
 
     #[test]
     fn the_environment_applies_to_https_except_for_loopback_and_exempt_hosts() {
-        let no_proxy = ("no_proxy", "bank.test, 10.0.0.0/8");
+        let no_proxy = ("no_proxy", "bank.test, 10.0.0.0/8 <local>");
         let variables = [("HTTPS_PROXY", ""), ("https_proxy", "proxy.test:3128"), no_proxy];
         let connector = create_connector(None, &variables);
         for api_url in ["https://north.test:7001", "https://otherbank.test", "https://192.0.2.1"] {
@@ -201,6 +253,34 @@ mod tests {
         assert_eq!(select_address(&connector, "http://north.test"), None);
         let error = invalid.select_proxy("https://north.test").unwrap_err();
         assert!(error.to_string().starts_with("HTTPS_PROXY: the proxy URL is invalid"), "{error}");
+    }
+
+    #[test]
+    fn a_no_proxy_entry_takes_effect_or_is_reported() {
+        let proxy = ProxyUrl("http://proxy.test".into());
+        let select_proxy = |entry: &str, host: &str| {
+            ProxyConnector::new(Some(&proxy), &[entry.into()])
+                .select_proxy(&format!("https://{host}"))
+        };
+        for entry in [
+            "a.test:443",
+            "b.test a.test",
+            "b.test;a.test",
+            "https://A.test/",
+            "*.a.test",
+            ".a.test",
+            "*",
+        ] {
+            assert!(select_proxy(entry, "api.a.test").unwrap().is_none(), "{entry}");
+        }
+        for host in ["[::1]:7001", "[::1]", "192.0.2.1:80", "bücher.test"] {
+            assert!(select_proxy(host, host).unwrap().is_none(), "{host}");
+        }
+        assert!(select_proxy("a.test:7001", "a.test:7002").unwrap().is_some());
+        for entry in ["10.*", "10.0.0.0/33", "a.test:70000", "a.test/v1", "<local>"] {
+            let error = select_proxy(entry, "a.test").expect_err(entry).to_string();
+            assert!(error.contains("no_proxy") && error.contains(entry), "{error}");
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use url::{Position, Url};
 use zkpot_ledger::{Settings, Validator};
 
 use super::GovernanceError;
+use crate::connection::normalize_host;
 
 /// Checks the members that `settings` has and `parent` lacks.
 pub(super) fn check_new_members(
@@ -18,7 +19,7 @@ pub(super) fn check_new_members(
     let is_new = |validator| parent.is_none_or(|parent| !parent.validators.contains(validator));
     for validator in &settings.validators {
         if is_new(validator) {
-            check_addresses(validator)?;
+            check_addresses(validator, &settings.validators)?;
         }
         let mut validators = settings.validators.iter();
         if let Some(holder) = validators.find(|other| other.public_key == validator.operator_key)
@@ -74,8 +75,9 @@ fn normalize_name(name: &str) -> String {
     Vec::from_iter(visible.split_whitespace()).join(" ")
 }
 
-fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
-    const CONNECTABLE: &str = "a host and port that others can connect to, not a wildcard";
+fn check_addresses(validator: &Validator, validators: &[Validator]) -> Result<(), GovernanceError> {
+    const CONNECTABLE: &str =
+        "a DNS name or unicast address and a port that others can connect to, not a wildcard";
     let Validator { name, peer_address, api_url, .. } = validator;
     let reject = |field, value: &String, expected| {
         let (name, value) = (name.clone(), value.clone());
@@ -88,17 +90,25 @@ fn check_addresses(validator: &Validator) -> Result<(), GovernanceError> {
     if api_url.contains(char::is_whitespace) || !has_served_scheme(api_url) {
         return reject("api_url", api_url, "https://host:port, or http:// on a loopback address");
     }
-    // With the scheme `http`, the parser also normalizes short forms of an address, such as `0`.
-    if is_wildcard(&format!("http://{peer_address}")) {
-        return reject("peer_address", peer_address, CONNECTABLE);
-    }
-    if is_wildcard(api_url) {
-        return reject("api_url", api_url, CONNECTABLE);
+    let [peer_endpoint, api_endpoint] = parse_endpoints(validator);
+    for (field, value, endpoint) in
+        [("peer_address", peer_address, &peer_endpoint), ("api_url", api_url, &api_endpoint)]
+    {
+        if value.contains('@') {
+            return reject(field, value, "no user name or password");
+        }
+        if endpoint.is_none() {
+            return reject(field, value, CONNECTABLE);
+        }
+        let mut others = validators.iter().filter(|other| other.name != *name);
+        if others.any(|other| parse_endpoints(other).contains(endpoint)) {
+            return reject(field, value, "a host and port that no other validator has");
+        }
     }
     if Url::parse(api_url).is_ok_and(|url| &url[Position::BeforePath..] != "/") {
         return reject("api_url", api_url, "no path, query or fragment after the port");
     }
-    if Url::parse(api_url).is_ok_and(|url| url.authority() == peer_address) {
+    if peer_endpoint == api_endpoint {
         return reject("api_url", api_url, "another port than that of peer_address");
     }
     Ok(())
@@ -108,10 +118,20 @@ fn parse_ip_address(url: &Url) -> Option<IpAddr> {
     url.host_str()?.trim_matches(['[', ']']).parse().ok()
 }
 
-fn is_wildcard(url: &str) -> bool {
-    Url::parse(url).is_ok_and(|url| {
-        url.port() == Some(0)
-            || parse_ip_address(&url).is_some_and(|address| address.to_canonical().is_unspecified())
+/// Returns the canonical host and port of `peer_address` and of `api_url`, if they are connectable.
+fn parse_endpoints(validator: &Validator) -> [Option<(String, u16)>; 2] {
+    let is_connectable = |address: IpAddr| {
+        !address.is_unspecified()
+            && !address.is_multicast()
+            && match address {
+                IpAddr::V4(address) => !address.is_broadcast(),
+                IpAddr::V6(address) => !address.is_unicast_link_local(),
+            }
+    };
+    [&format!("http://{}", validator.peer_address), &validator.api_url].map(|text| {
+        let url = Url::parse(text).ok()?;
+        let (host, port) = (normalize_host(url.host_str()?)?, url.port_or_known_default()?);
+        (port != 0 && host.parse().ok().is_none_or(is_connectable)).then_some((host, port))
     })
 }
 
