@@ -47,7 +47,26 @@ impl Devnet {
         api_scheme: ApiScheme,
         launcher: Launcher,
     ) -> Result<Self, DevnetError> {
-        Self::create_with(layout, consortium, api_scheme, launcher, Layout::write_clients)
+        Self::create_on_ports(layout, consortium, api_scheme, launcher, None)
+    }
+
+    /// Like [`Self::create`]. With `first_port`, validator i has the API port `first_port + 2 * i`,
+    /// and the next port for its peers.
+    pub fn create_on_ports(
+        layout: Layout,
+        consortium: &Consortium,
+        api_scheme: ApiScheme,
+        launcher: Launcher,
+        first_port: Option<u16>,
+    ) -> Result<Self, DevnetError> {
+        Self::create_with(
+            layout,
+            consortium,
+            api_scheme,
+            launcher,
+            first_port,
+            Layout::write_clients,
+        )
     }
 
     /// Like [`Self::create`], for a caller that keeps the clients' keys in memory.
@@ -57,7 +76,7 @@ impl Devnet {
         api_scheme: ApiScheme,
         launcher: Launcher,
     ) -> Result<Self, DevnetError> {
-        Self::create_with(layout, consortium, api_scheme, launcher, |_, _| Ok(()))
+        Self::create_with(layout, consortium, api_scheme, launcher, None, |_, _| Ok(()))
     }
 
     fn create_with(
@@ -65,12 +84,21 @@ impl Devnet {
         consortium: &Consortium,
         api_scheme: ApiScheme,
         launcher: Launcher,
+        first_port: Option<u16>,
         write_clients: fn(&Layout, &Consortium) -> Result<(), DevnetError>,
     ) -> Result<Self, DevnetError> {
         let mut settings = consortium.settings.clone();
         let mut port_leases = Vec::new();
+        let mut ports = first_port.map(|first_port| first_port..=u16::MAX);
+        let port_count = 2 * settings.validators.len();
+        let mut acquire_port = || match &mut ports {
+            Some(ports) => PortLease::acquire_port(
+                ports.next().ok_or(DevnetError::PortOverflow { port_count })?,
+            ),
+            None => PortLease::acquire_any(),
+        };
         for validator in &mut settings.validators {
-            port_leases.extend(assign_ports(validator, api_scheme)?);
+            port_leases.extend(assign_ports(validator, api_scheme, &mut acquire_port)?);
         }
         let genesis = Arc::new(Configuration::try_from(settings)?);
 
@@ -144,7 +172,11 @@ impl Devnet {
     pub fn add_validator(&mut self, keys: &ValidatorKeys) -> Result<usize, DevnetError> {
         let index = self.validators.len();
         let mut validator = keys.describe_validator(index);
-        self.port_leases.extend(assign_ports(&mut validator, self.api_scheme)?);
+        self.port_leases.extend(assign_ports(
+            &mut validator,
+            self.api_scheme,
+            PortLease::acquire_any,
+        )?);
         self.get_layout().write_validator(index, keys, &validator, Ipv4Addr::LOCALHOST.into())?;
         self.validators.push(validator);
         Ok(index)
@@ -191,8 +223,10 @@ fn lock_directory(layout: &Layout) -> Result<File, DevnetError> {
 fn assign_ports(
     validator: &mut Validator,
     api_scheme: ApiScheme,
+    mut acquire_port: impl FnMut() -> Result<PortLease, DevnetError>,
 ) -> Result<[PortLease; 2], DevnetError> {
-    let leases = [PortLease::acquire_any()?, PortLease::acquire_any()?];
+    let api_lease = acquire_port()?;
+    let leases = [acquire_port()?, api_lease];
     set_addresses(validator, api_scheme, leases.each_ref().map(PortLease::get_port));
     Ok(leases)
 }

@@ -22,7 +22,9 @@ pub enum DevnetError {
     DirectoryInUse(PathBuf),
     #[error("no free loopback port from {first_port} to {last_port}")]
     NoFreePort { first_port: u16, last_port: u16 },
-    #[error("loopback port {0}, which the genesis names, is in use by another process")]
+    #[error("the first port is too high: the validators need {port_count} ports up to 65535")]
+    PortOverflow { port_count: usize },
+    #[error("loopback port {0}, which a validator needs, is in use by another process")]
     PortInUse(u16),
     #[error("address {0:?} does not end in a port number")]
     MissingPort(String),

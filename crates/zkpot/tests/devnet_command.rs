@@ -6,8 +6,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
+use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout, PortLease};
 use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{Configuration, Metric};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
@@ -52,6 +53,40 @@ fn starts_stops_and_resumes_but_refuses_other_settings() {
     let (mut process, line) = start_devnet(directory.path(), "--json --banks 3");
     assert!(line.contains("--banks was 2"), "{line}");
     assert!(!process.wait().unwrap().success());
+}
+
+#[test]
+fn uses_the_given_ports_and_metric() {
+    let directory = tempfile::tempdir().unwrap();
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = population.generate_benchmark(0, 64, Benchmark::PUBLIC_SALT).unwrap();
+    benchmark.write_file(&directory.path().join("public"), IfExists::Fail).unwrap();
+    // These ports are below the range from which other devnets select.
+    let is_free = |port| PortLease::acquire_port(port).is_ok();
+    let port = (9200..9900).find(|port| (*port..port + 4).all(is_free)).unwrap();
+    let start_with_options = |options: &str| {
+        start_devnet(
+            directory.path(),
+            &format!("--benchmark public --validators 2 --banks 2 {options}"),
+        )
+    };
+    let assert_refusal = |options: &str, expected: &str| {
+        let (mut process, line) = start_with_options(&format!("--json {options}"));
+        assert!(line.contains(expected), "{line}");
+        assert!(!process.wait().unwrap().success());
+    };
+    assert_refusal("--first-port 65535", "the first port is too high");
+    for _ in 0..2 {
+        let (process, line) = start_with_options(&format!("--metric f1 --first-port {port}"));
+        stop_devnet(process);
+        assert!(line.starts_with("ready"), "{line}");
+    }
+    let genesis = Configuration::read_file(&directory.path().join("net/genesis.zkc")).unwrap();
+    assert_eq!(genesis.reward_rule.metric, Metric::F1);
+    assert_eq!(genesis.validators[1].api_url, format!("http://127.0.0.1:{}", port + 2));
+    assert_eq!(genesis.validators[1].peer_address, format!("127.0.0.1:{}", port + 3));
+    assert_refusal("--metric mcc", "--metric was f1");
+    assert_refusal("--first-port 9000", "--first-port differs");
 }
 
 #[test]

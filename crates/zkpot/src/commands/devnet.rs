@@ -14,7 +14,7 @@ use zkpot_client::get_time_ms;
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round,
+    ACTIVATION_DELAY, ChainId, Configuration, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Metric, Round,
 };
 use zkpot_model::Benchmark;
 use zkpot_node::run_until_signal;
@@ -54,6 +54,14 @@ pub struct Arguments {
     /// The length of a round [default: 60].
     #[arg(long, value_name = "S")]
     round_seconds: Option<u64>,
+    /// What ranks the models: accuracy, balanced_accuracy, f1, mcc or
+    /// cost:FALSE_ALARM_PRICE:MISS_PRICE [default: accuracy].
+    #[arg(long)]
+    metric: Option<Metric>,
+    /// Validator i serves its API on PORT + 2i, and its peers on the next port [default: any free
+    /// ports].
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    first_port: Option<u16>,
 }
 
 #[derive(Clone)]
@@ -88,11 +96,12 @@ impl Arguments {
         let layout = Layout::new(&self.directory);
         let launcher = Launcher::new(get_program_path()?);
         if !layout.get_genesis_path().exists() {
-            return Ok(Devnet::create(
+            return Ok(Devnet::create_on_ports(
                 layout,
                 &self.build_consortium()?,
                 ApiScheme::Http,
                 launcher,
+                self.first_port,
             )?);
         }
         let devnet = Devnet::resume(layout, launcher)?;
@@ -129,6 +138,9 @@ impl Arguments {
             );
             consortium.schedule_holdout(&benchmark, *first_round, first_round - ACTIVATION_DELAY);
         }
+        if let Some(metric) = self.metric {
+            consortium.settings.reward_rule.metric = metric;
+        }
         if self.curator {
             consortium.appoint_curator();
         }
@@ -144,6 +156,12 @@ impl Arguments {
         ] {
             ensure!(given.is_none_or(|given| given == stored), "{option} was {stored}");
         }
+        let (metric, api_url) = (genesis.reward_rule.metric, &genesis.validators[0].api_url);
+        ensure!(self.metric.is_none_or(|given| given == metric), "--metric was {metric}");
+        ensure!(
+            self.first_port.is_none_or(|port| api_url.ends_with(&format!(":{port}"))),
+            "--first-port differs from the port of {api_url}"
+        );
         ensure!(!self.curator || genesis.has_curators(), "--curator was not given");
         let holdouts = self.holdout.iter().map(|entry| (entry.first_round, &entry.path));
         for (round, path) in self.benchmark.iter().map(|path| (1, path)).chain(holdouts) {
