@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::cluster::{Cluster, PROGRAM, Process, Workspace, wait_until};
+use crate::cluster::{Cluster, PROGRAM, Process, Workspace, select_bank, wait_until};
 use crate::rolling::{list_events, write_files};
 use crate::terminal::run_on_terminal;
 
@@ -90,11 +90,17 @@ fn an_operator_appoints_a_curator_who_releases_holdouts() {
     fs::create_dir(cluster.get_path("incoming")).unwrap();
     let arguments = "curator --config curator.toml --directory incoming --schema-from public";
     let curator = spawn_command(&cluster, arguments);
+    // The curator announces a file only for a bank that would be scored on it.
+    let register_model = |index| {
+        cluster.run_command(format!("model register model-{index} {}", select_bank(index))).unwrap()
+    };
+    register_model(0);
     write_files(&cluster, "rows", 0..1);
     wait_until("the holdout is released", || list_events(&curator, "released").len() == 1);
 
     run_tool(&cluster, "--delete-object --type privkey --id 02");
     run_tool(&cluster, "--delete-object --type pubkey --id 02");
+    register_model(1);
     write_files(&cluster, "rows", 1..2);
     wait_until("the curator reports the token", || {
         list_events(&curator, "error").iter().any(|event| event.to_string().contains("PKCS #11"))
