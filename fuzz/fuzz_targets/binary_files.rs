@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use libfuzzer_sys::fuzz_target;
-use zkpot_api::{AttemptRequest, BalancesResponse, Status};
+use zkpot_api::{BalancesResponse, ClientFrame, ServerFrame, Status};
 use zkpot_client::StoredReceipt;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Configuration, FinalRecord, SecretKey, SignedChange, Transaction};
@@ -39,7 +39,8 @@ fuzz_target!(|bytes: &[u8]| {
     check_file::<SignedChange>(bytes);
     check_file::<StoredReceipt>(bytes);
     check_file::<Transaction>(bytes);
-    check_content::<AttemptRequest>(bytes);
+    check_content::<ClientFrame>(bytes);
+    check_content::<ServerFrame>(bytes);
     check_content::<BalancesResponse>(bytes);
     check_content::<FinalRecord>(bytes);
     check_content::<Status>(bytes);

@@ -33,6 +33,8 @@ pub struct BankProcess {
     pub(super) obligation: Option<Obligation>,
     /// Whether an earlier process with its transaction had crashed when it started.
     pub(super) is_restart: bool,
+    /// Whether later requests for the same transaction have displaced one of its own at a validator.
+    pub(super) is_displaced: bool,
     has_crashed: bool,
     /// Whether, at its start, it knew and reached a healthy quorum.
     pub(super) reaches_ready_quorum: bool,
@@ -87,6 +89,7 @@ impl Cluster {
                 .banks
                 .iter()
                 .any(|bank| bank.has_crashed && bank.transaction == transaction),
+            is_displaced: false,
             has_crashed: false,
             reaches_ready_quorum: !is_stale
                 && self.monitor.get_round(round).is_some_and(|log| {

@@ -1,6 +1,9 @@
 //! What a healthy quorum owes a round: every transaction of a live bank that it accepted, and a
 //! prompt seal and record.
 
+use std::time::Duration;
+
+use zkpot_consensus::Parameters;
 use zkpot_ledger::{DirectRequest, Intent, Record, Round, Threshold};
 
 use super::obligations::VOTE_TIMEOUT_MS;
@@ -44,6 +47,8 @@ impl Cluster {
         if !self.list_hosts_ready_at_deadline(round).contains(host) {
             return Ok(());
         }
+        let now_ms = self.get_time_ms();
+        self.sealing_periods_ms.entry(round).or_insert(now_ms..now_ms).end = now_ms;
         let (max_ms, counter) = self.compute_max_sealing_ms(round);
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
         self.monitor.coverage.increment(counter);
@@ -67,8 +72,12 @@ impl Cluster {
             stored_times_ms.map(|time_ms| time_ms.map_or(self.get_time_ms(), |t| *t)).max();
         let start_ms = (self.compute_max_sealing_ms(round).0)
             .max(previous_ms.unwrap_or(0).saturating_sub(deadline_ms));
-        // Rule C6. A validator that has sealed before the others can time out in one more view.
-        let view_ms = self.setup.parameters.view_timeout.as_millis() as u64 + (2 * 8 + 2) * step_ms;
+        // Rule C6. Views time out from the first seal on, so their timeout grows until the last one.
+        let Parameters { view_timeout, max_view_timeout, .. } = self.setup.parameters;
+        let spread_ms =
+            self.sealing_periods_ms.get(&round).map_or(0, |period| period.end - period.start);
+        let timeout = (view_timeout + Duration::from_millis(2 * spread_ms)).min(max_view_timeout);
+        let view_ms = timeout.as_millis() as u64 + (2 * 8 + 2) * step_ms;
         let view_count = (log.members - ready).len() as u64 + 1;
         let max_ms = start_ms + view_count * view_ms + MAX_AGREEMENT_STEP_COUNT * step_ms;
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
@@ -133,7 +142,16 @@ impl Cluster {
         let last_deadline_ms = round * self.setup.round_duration_ms + self.get_clock_error_ms();
         // A notice that precedes a time limit may belong to a request that the limit still allows.
         let add_notice_wait = |time_ms: u64| {
-            let periods = self.notice_periods_ms.iter().filter(|period| period.start < time_ms);
+            let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+            let open_periods = processes
+                .flat_map(|process| process.intake.notices.values())
+                .map(|arrival| arrival.time_ms..self.get_time_ms());
+            let periods = self
+                .notice_periods_ms
+                .iter()
+                .cloned()
+                .chain(open_periods)
+                .filter(|period| period.start < time_ms);
             periods.map(|period| period.end).fold(time_ms, u64::max)
         };
         let banks = self.banks.iter().filter(|bank| bank.submission.round == round);
@@ -152,9 +170,8 @@ impl Cluster {
             DirectRequest::Intent(signed) if signed.intent == Intent::Renew => log.passed_at_ms,
             _ => log.voted_at_ms,
         });
-        vote_times_ms
-            .map(|time_ms| add_notice_wait(time_ms + VOTE_TIMEOUT_MS))
-            .fold(add_notice_wait(last_deadline_ms) + receipt_ms.unwrap_or(0), u64::max)
+        let expiries_ms = vote_times_ms.map(|time_ms| time_ms + VOTE_TIMEOUT_MS);
+        add_notice_wait(expiries_ms.fold(last_deadline_ms, u64::max)) + receipt_ms.unwrap_or(0)
     }
 
     fn get_max_step_ms(&self) -> u64 {

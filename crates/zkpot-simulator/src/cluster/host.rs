@@ -25,6 +25,8 @@ const MAX_BUFFERED_ITEMS_PER_LINK: usize = 200;
 
 /// A smaller change of a wall clock takes effect at once.
 const MIN_CLOCK_JUMP_MS: i64 = 2_000;
+/// A larger jump makes a running validator recover again (rule R9).
+const MIN_RECOVERY_JUMP_MS: i64 = 600_000;
 
 pub(super) struct Host {
     /// The validator whose key it holds. That is its own index, unless it is a twin.
@@ -65,7 +67,7 @@ pub(super) struct Host {
 
 pub(super) struct Process {
     pub replica: Replica,
-    started_at_ms: u64,
+    pub started_at_ms: u64,
     /// The time of the last input that was not a request.
     stamped_at_ms: u64,
     pub recovered_at_ms: Option<u64>,
@@ -451,6 +453,13 @@ impl Cluster {
             return Ok(());
         }
         let recovered_at_ms = self.hosts[index].process.as_ref().and_then(|p| p.recovered_at_ms);
-        self.monitor.observe_report(index, round, recovered_at_ms)
+        let may_have_recovered_again = self.hosts[index].clock_offset_range_ms.1
+            - self.hosts[index].clock_offset_range_ms.0
+            > MIN_RECOVERY_JUMP_MS;
+        self.monitor.observe_report(
+            index,
+            round,
+            recovered_at_ms.filter(|_| !may_have_recovered_again),
+        )
     }
 }

@@ -23,6 +23,7 @@ impl Cluster {
         let is_owed = bank.obligation.is_some()
             && is_valid
             && !self.is_over_limit(header)
+            && !(bank.is_displaced && bank.submission.retry_timeout.is_some())
             && !self.is_out_of_time(bank, needs_witnesses);
         self.monitor
             .coverage
@@ -124,6 +125,7 @@ impl Cluster {
     fn is_path_clear(&self, bank: &BankProcess) -> bool {
         let Submission { reachable, knows_only_genesis, .. } = bank.submission;
         !knows_only_genesis
+            && !bank.is_displaced
             && self.get_lead_ms(bank) + self.get_clock_error_ms() <= self.setup.round_duration_ms
             && self.get_lead_ms(bank) >= self.get_on_time_margin_ms() + self.get_clock_error_ms()
             && (self.list_healthy_hosts() - reachable).is_empty()

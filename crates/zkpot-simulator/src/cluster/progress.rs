@@ -107,7 +107,9 @@ impl Cluster {
         let stalled_ms = 2 * (self.setup.round_duration_ms + interval_ms) + views_ms;
         // Faulty clocks can have closed rounds that lie in the future.
         let closed_until_ms = self.monitor.get_newest_round().get_deadline_ms();
-        let limit_ms = self.get_time_ms().max(closed_until_ms) + stalled_ms;
+        let limit_ms =
+            self.get_time_ms().max(closed_until_ms).max(self.compute_recovery_wait_end_ms())
+                + stalled_ms;
         while !condition(self) {
             if self.get_time_ms() >= limit_ms {
                 return Err(Violation::Stall { goal, stalled_ms, statuses: self.describe_hosts() });
@@ -115,6 +117,18 @@ impl Cluster {
             self.run_for(TICK_MS)?;
         }
         Ok(())
+    }
+
+    /// Returns until when rule R9 lets a recovering host wait for absent validators.
+    fn compute_recovery_wait_end_ms(&self) -> u64 {
+        let compute_end_ms = |index: HostIndex| {
+            let process =
+                self.hosts[index].process.as_ref().filter(|p| p.recovered_at_ms.is_none())?;
+            let deadline_ms =
+                (self.monitor.get_host(index).stored_round + 1) * self.setup.round_duration_ms;
+            Some(process.started_at_ms + process.started_at_ms.saturating_sub(deadline_ms))
+        };
+        self.list_healthy_hosts().iter().filter_map(compute_end_ms).max().unwrap_or(0)
     }
 
     /// Returns the hosts that are declared healthy, or else all correct ones.

@@ -130,6 +130,13 @@ impl Cluster {
         if !self.hosts[self.requests[index].host].is_byzantine {
             self.check_response(index, &response)?;
         }
+        let log = &self.requests[index];
+        if let Origin::Bank(connection) = log.origin
+            && response == Response::Refused(Refusal::Overloaded)
+            && !self.hosts[log.host].is_byzantine
+        {
+            self.banks[connection.process_index].is_displaced |= self.is_displaced(log);
+        }
         let log = &mut self.requests[index];
         // An open round owes its record even a request that found it sealed after the host's queue.
         let is_refused =

@@ -11,8 +11,8 @@ use zkpot_simulator::{
 };
 
 use crate::support::{
-    ROUND_MS, Steps, TRANSPORTS, TestResult, build_submission, select_host, start_cluster,
-    start_healthy_cluster,
+    ROUND_MS, Steps, TRANSPORTS, TestResult, build_submission, get_refusal_code, select_host,
+    start_cluster, start_healthy_cluster,
 };
 
 /// Two round trips of 20 ms, a verification of 50 ms, and two writes that each wait for another.
@@ -141,6 +141,20 @@ fn a_15_to_16_split_gives_a_receipt_before_it_is_detected_and_no_quorum_after() 
     }
     cluster.finish_without(HostSet::EMPTY)?;
     assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_bank_that_reaches_no_quorum_discloses_no_vote_and_so_gets_a_refusal() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(7))?;
+    cluster.apply_action(Action::SetClocks(select_host(0), 1_000))?;
+    cluster.run_until(ROUND_MS - 500)?;
+    cluster.stop_hosts(HostSet::of(4..7))?;
+    let process = cluster.start_bank(build_submission(0))?;
+    let (outcome, _) = cluster.wait_for_outcome(process)?;
+    assert!(get_refusal_code(&outcome).is_some(), "{outcome:?}");
+    let counts = [Counter::VerifiedVote, Counter::RefusedLate].map(|c| cluster.get_coverage()[c]);
+    assert_eq!(counts, [3, 1]);
     Ok(())
 }
 

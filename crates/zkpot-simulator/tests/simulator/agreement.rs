@@ -79,6 +79,19 @@ fn ballots_that_are_lost_without_a_reconnect_are_rebroadcast() -> TestResult {
 }
 
 #[test]
+fn a_reconnect_does_not_wait_for_the_next_rebroadcast() -> TestResult {
+    for outage_ms in [7_000, 8_000, 9_000] {
+        let mut cluster = start_cluster(Setup::new(4))?;
+        cluster.cut_links(ALL, ALL, MessageKind::Closed)?;
+        cluster.run_until(ROUND_MS + outage_ms)?;
+        cluster.apply_action(Action::RepairLinks)?;
+        cluster.run_for(300)?;
+        assert!(cluster.read_record(0, 1).is_some(), "{outage_ms} ms");
+    }
+    Ok(())
+}
+
+#[test]
 fn nobody_votes_for_a_proposal_out_of_turn() -> TestResult {
     let (byzantine, behaviors) = (select_host(3), Behavior::ProposeUnjustified.into());
     for seed in 0..8 {

@@ -1,9 +1,12 @@
 //! Wall clocks that jump ahead. The monitor limits how early any round closes.
 
+use zkpot_consensus::{Message, RoundMessage};
+use zkpot_ledger::claims::Closed;
+use zkpot_ledger::{Certificate, Signed, ValidatorSignature};
 use zkpot_simulator::{Action, Behavior, Cluster, Crash, HostSet, Setup, Violation};
 
 use crate::support::{
-    ROUND_MS, Steps, TestResult, build_submission, select_host, start_cluster,
+    ROUND_MS, Steps, TestResult, build_submission, select_host, sign_claim, start_cluster,
     start_healthy_cluster,
 };
 
@@ -63,6 +66,20 @@ fn the_closed_of_a_clock_that_was_corrected_counts_no_longer() -> TestResult {
     cluster.run_until(20_000)?;
     cluster.apply_action(Action::SetClocks(select_host(0), 0))?;
     cluster.apply_action(Action::SetClocks(select_host(2), 1_000))?;
+    cluster.run_until(60_000 - 700)?;
+    // Validator 3 has kept the withdrawn signature.
+    let committee = cluster.get_committee(1).expect("round 1 is open");
+    let signatures = [0, 2, 3].map(|host| sign_claim(committee, host, Closed));
+    let signatures = signatures
+        .map(|Signed { signer, signature, .. }| ValidatorSignature { signer, signature })
+        .to_vec();
+    let configuration_hash = committee.get_configuration_hash();
+    let certificate = Certificate { round: 1, configuration_hash, claim: Closed, signatures };
+    cluster.inject_message(
+        3,
+        HostSet::ALL,
+        Message::Round(1, RoundMessage::ClosedCertificate(certificate)),
+    );
     cluster.run_until(60_000 - 400)?;
     cluster.start_bank(build_submission(0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
@@ -89,4 +106,16 @@ fn a_bank_waits_for_its_last_witness_although_a_quorum_has_answered() -> TestRes
     cluster.start_bank(build_submission(0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
     Ok(())
+}
+
+#[test]
+fn a_quorum_of_clocks_that_are_ahead_one_after_another_closes_no_round() -> TestResult {
+    let mut cluster = start_cluster(Setup { round_duration_ms: 60_000, ..Setup::new(4) })?;
+    for host in 0..3 {
+        for offset_ms in [60_000, 0] {
+            cluster.apply_action(Action::SetClocks(select_host(host), offset_ms))?;
+            cluster.run_for(7_000)?;
+        }
+    }
+    cluster.save_submission(0).map(drop)
 }
