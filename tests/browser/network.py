@@ -116,6 +116,7 @@ class Network:
             peer_listen_address = "{peer_address}"
             api_listen_address = "{api_address}"
             benchmarks = ["benchmark"]
+            allow_late_start = true
         """)
         return f"""
             [[validators]]
