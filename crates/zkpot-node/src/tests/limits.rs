@@ -103,7 +103,11 @@ fn serves_a_bank_while_stalled_uploads_exceed_the_memory_budget() {
 #[test]
 fn serves_a_bank_while_stalled_connections_exceed_the_limit() {
     let cluster = TestCluster::start(1);
-    let streams: Vec<_> = (0..1_100).map(|_| cluster.send_raw(b"GET /hea")).collect();
+    // Connections take their slots in concurrent tasks. Only its response shows that one is the oldest.
+    let mut streams = vec![cluster.send_raw(b"GET /health HTTP/1.1\r\n\r\nGET /hea")];
+    assert!(streams[0].read(&mut [0; 1_024]).unwrap() > 0);
+    wait_until(|| is_open(&streams[0]));
+    streams.extend((1..1_100).map(|_| cluster.send_raw(b"GET /hea")));
     cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
     let limit = 1_024 + 3 * cluster.consortium.bank_keys.len();
     wait_until(|| streams.iter().filter(|stream| is_open(stream)).count() <= limit);
