@@ -1,0 +1,28 @@
+# The second verification must not block receipts
+
+## Problem
+
+Rewarded proofs are verified again on curve25519-dalek before their round is reported. That backend recomputed every input of every row for each proof, which
+takes about a second with 512 columns. A batch cannot be interrupted, so 60 tied models occupied every verifier for half a minute. A later final round then discarded
+the remaining checks without a trace, and a bank that kept improving its score caused eight of them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Smaller batches | Rejected by reasoning. One proof still holds a worker for a second. |
+| **Freivalds' check on dalek too, with its own secret** | Kept. A prototype took 15 ms instead of 1,140. The tables cost 32 bytes a row for each group of inputs. |
+| **A second pool of threads, at a lower priority** | Kept. The kernel preempts a job however long it is, which also covers forests and future models. |
+| **One early check per bank, and two more rounds to finish** | Kept. A report that precedes its check is logged, counted and alerted. |
+
+## Results
+
+One validator on two cores, 50,000 rows of 512 columns, and 61 tied networks; one run each. Only all three changes together were measured this way.
+
+| | 0.2 | Now |
+| --- | --- | --- |
+| Deadline to report, with arrivals over 30 s and over 3 s | 30.6 s, 40.8 s | 0.02 s, 0.01 s |
+| A receipt 0.3 s into the next round | `unknown` after 11 s, twice | 0.03 s, twice |
+| Deadline to report of one proof, 15 s after the validator's start | 1.9 s | 9.2 s |
+
+The last row is the price: a report waits for the new tables, which one background thread builds after a benchmark is loaded. Receipts do not wait for them.
