@@ -117,6 +117,16 @@ fn every_format_predicts_as_its_library_does() {
 }
 
 #[test]
+fn many_categories_are_refused_before_xgboost_1_7_3() {
+    let (schema, version) = (ROWS.0.get_schema(), r#""version":[3,2,0]"#);
+    let bytes = edit_fixture("xgboost.json", version, r#""version":[1,7,2]"#);
+    assert_refused(&bytes, schema, "XGBoost before 1.7.3");
+    let bytes = edit_fixture("xgboost.json", version, r#""version":[1,7,3]"#);
+    let actual = predict_labels(&bytes, &ImportOptions::default());
+    assert_eq!(actual, EXPECTATIONS["xgboost.json"].default);
+}
+
+#[test]
 fn positive_label_0_inverts_every_prediction() {
     for (name, expectation) in &*EXPECTATIONS {
         let options = ImportOptions { positive_label: Some("0".into()), ..get_options(name) };

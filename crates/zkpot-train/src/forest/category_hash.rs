@@ -4,8 +4,10 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::categories::{format_numeral, to_canonical};
 
-/// The most zeros that are tried before or after a number.
-const MAX_PADDING_LENGTH: usize = 8;
+/// The most zeros that are tried before or after a number, as in SQL's `DECIMAL(38, 18)`.
+const MAX_PADDING_LENGTH: usize = 18;
+/// The most spaces that are tried before or after a text, as in SQL's `CHAR(40)`.
+const MAX_SPACE_COUNT: usize = 40;
 
 /// Returns the low 32 bits of the CityHash64 of `text`.
 pub(crate) fn hash_category(text: &str) -> i32 {
@@ -14,10 +16,23 @@ pub(crate) fn hash_category(text: &str) -> i32 {
 
 /// Returns the texts that files and data frames have for the schema's `category`, itself first.
 pub(crate) fn list_spellings(category: &str) -> Vec<String> {
+    let mut spellings = list_trimmed_spellings(category);
+    spellings.extend(map_padded_spellings(category, str::to_owned));
+    spellings
+}
+
+/// Applies `convert` to `category` with each number of spaces before it, or after it.
+fn map_padded_spellings<T>(category: &str, convert: fn(&str) -> T) -> impl Iterator<Item = T> {
+    let padded = format!("{0}{category}{0}", " ".repeat(MAX_SPACE_COUNT));
+    let (start, end) = (MAX_SPACE_COUNT, MAX_SPACE_COUNT + category.len());
+    (1..=MAX_SPACE_COUNT)
+        .flat_map(move |count| [start..end + count, start - count..end])
+        .map(move |range| convert(&padded[range]))
+}
+
+fn list_trimmed_spellings(category: &str) -> Vec<String> {
     let canonical = to_canonical(category);
     let mut spellings = vec![category.into(), canonical.clone(), canonical.nfd().collect()];
-    // A file may have a space beside each delimiter.
-    spellings.extend([format!(" {category}"), format!("{category} ")]);
     match canonical.as_str() {
         "true" | "1" => spellings.extend(["true", "True", "TRUE", "1"].map(String::from)),
         "false" | "0" => spellings.extend(["false", "False", "FALSE", "0"].map(String::from)),
@@ -28,16 +43,18 @@ pub(crate) fn list_spellings(category: &str) -> Vec<String> {
         for zeros in (1..=MAX_PADDING_LENGTH).map(|length| "0".repeat(length)) {
             spellings.extend([format!("{zeros}{canonical}"), format!("{canonical}{point}{zeros}")]);
         }
+        spellings.push(format!("+{canonical}"));
     }
     spellings
 }
 
 /// Returns the hash among the ascending `known_hashes` of a spelling of `category`.
 pub(crate) fn find_known_hash(category: &str, known_hashes: &[i32]) -> Option<i32> {
-    let find_hash = |text: &str| {
-        Some(hash_category(text)).filter(|hash| known_hashes.binary_search(hash).is_ok())
-    };
-    find_hash(category).or_else(|| list_spellings(category).iter().find_map(|text| find_hash(text)))
+    let is_known = |hash: &i32| known_hashes.binary_search(hash).is_ok();
+    Some(hash_category(category)).filter(is_known).or_else(|| {
+        let hashes = list_trimmed_spellings(category).into_iter().map(|text| hash_category(&text));
+        hashes.chain(map_padded_spellings(category, hash_category)).find(is_known)
+    })
 }
 
 #[cfg(test)]

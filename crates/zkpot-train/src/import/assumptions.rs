@@ -37,7 +37,7 @@ pub enum UnstatedFact {
     )]
     LostCategories { name: String },
     #[error(
-        "the model's file does not name its classes, and it predicts its second class for \
+        "the model's file does not say which class is positive, and it predicts its second class for \
          {false_positive_rate:.2} of the negative rows but {recall:.2} of the positive ones; pass \
          --positive-label 0 if its first class is positive, and --positive-label 1 otherwise"
     )]

@@ -10,8 +10,9 @@ use super::decision::Decision;
 use super::error::unsupported;
 use super::json::{Label, parse_strictly, to_texts};
 use super::{ImportError, ImportOptions, ImportedModel};
+use crate::categories::to_canonical;
 use crate::categories::{MissingSupport, PLACEHOLDERS};
-use crate::forest::category_hash::{hash_category, list_spellings};
+use crate::forest::category_hash::{find_known_hash, hash_category, list_spellings};
 use crate::forest::input::{ForestInput, MISSING_ID, Operation};
 use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree, find_text_category};
 use crate::{CategoryError, InputType};
@@ -385,6 +386,29 @@ fn read_hash(
     if is_any_expected && !can_occur {
         let text = format!("hash {}", known_hashes[0]);
         return Err(CategoryError::new_foreign(column, &text).into());
+    }
+    // A hash without a text and a category without a hash may be two spellings of one category.
+    let categories = builder.get_column(column_index).get_categories().unwrap_or_default();
+    let find_hash = |category: &String| find_known_hash(category, &known_hashes);
+    let hashes = BTreeSet::from_iter(categories.iter().filter_map(find_hash).chain(missing_hash));
+    let mut unmatched = categories.iter().filter(|category| find_hash(category).is_none());
+    let match_count = hashes.len() - usize::from(missing_hash.is_some());
+    let has_few_matches =
+        known_hashes.iter().filter(|hash| !hashes.contains(hash)).count() > match_count.max(1);
+    if stated.is_some() {
+        let is_unmatched =
+            |text: &&String| is_known(text) && !hashes.contains(&hash_category(text));
+        let mut texts = texts.iter().filter(is_unmatched);
+        if let Some(text) = texts.find(|text| {
+            unmatched.clone().any(|category| to_canonical(category) == to_canonical(text))
+        }) {
+            return Err(ImportError::UnknownSpelling { name, category: text.clone() });
+        }
+    } else if has_few_matches
+        && categories.len() < MAX_CATEGORY_COUNT
+        && let Some(category) = unmatched.next()
+    {
+        return Err(ImportError::UnmatchedHashes { name, category: category.clone() });
     }
     let read_hash = Operation::ReadHash { known_hashes, missing_hash };
     match (missing_hash, builder.binder.list_missing_aliases(column_index).first()) {

@@ -31,7 +31,8 @@ impl Decision {
     ) -> Result<ImportedModel, ImportError> {
         let classes = self.classes.or_else(|| options.classes.clone());
         let stated_class = options.positive_label.as_deref().and_then(parse_binary_label);
-        let is_class_order_assumed = classes.is_none() && stated_class.is_none();
+        let is_class_order_assumed =
+            options.positive_label.is_none() || classes.is_none() && stated_class.is_none();
         let is_second_positive = match classes {
             Some(classes) => {
                 find_positive_class(&classes, options)

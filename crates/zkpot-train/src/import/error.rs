@@ -68,6 +68,17 @@ pub enum ImportError {
     )]
     UnstatedMarker { name: String, category: String },
     #[error(
+        "the model's file has only hashes for the categories of column {name:?}, and most match none \
+         of the benchmark's, so training may have had another spelling of {category:?}; list the \
+         column's categories in training with --categories"
+    )]
+    UnmatchedHashes { name: String, category: String },
+    #[error(
+        "the model has the category {category:?} in column {name:?}, which the benchmark spells \
+         differently; train with the benchmark's spelling"
+    )]
+    UnknownSpelling { name: String, category: String },
+    #[error(
         "XGBoost has not saved the categories of column {name:?}, as before release 3.1 and after \
          slicing or save_best; pass a JSON file with --categories, such as {{{name:?}: [\"a\", \"b\"]}} \
          for list(column.cat.categories), or {{{name:?}: null}} if the column had plain integers"
@@ -103,6 +114,10 @@ pub(super) mod unsupported {
 
     pub const XGBOOST_BINARY: ImportError = describe_unsupported(
         "this is one of XGBoost's binary formats; save the model with save_model(\"model.json\")",
+    );
+    pub const XGBOOST_SHORT_SETS: ImportError = describe_unsupported(
+        "XGBoost before 1.7.3 predicts categories with codes from 32 up differently from how it \
+         trained them; load, check and save the model with a later release",
     );
     pub const CATBOOST_BINARY: ImportError = describe_unsupported(
         "this is CatBoost's binary format; save the model with save_model(\"model.json\", \

@@ -18,6 +18,9 @@ use crate::{InputType, SourceModel};
 
 /// The releases whose predictions the importer is compared with. Another may change a key's meaning.
 const KNOWN_VERSIONS: std::ops::RangeInclusive<[u32; 2]> = [1, 0]..=[3, 5];
+/// Earlier versions read a code beyond the last word of a split's bit set as a missing value.
+const COMPLETE_SETS_VERSION: [u32; 3] = [1, 7, 3];
+const SET_WORD_BITS: usize = 32;
 
 /// Returns whether no prediction depends on `key` in the object `parent`.
 fn is_irrelevant(parent: &str, key: &str) -> bool {
@@ -425,6 +428,11 @@ impl TreeReader<'_> {
                             names
                         }
                     };
+                    // Without names, the codes are the column's own integers, of any size.
+                    let fits_one_word = (1..=SET_WORD_BITS).contains(&names.len());
+                    if set.is_some() && *version < COMPLETE_SETS_VERSION && !fits_one_word {
+                        return Err(unsupported::XGBOOST_SHORT_SETS);
+                    }
                     create_input(builder, column_index, &names, set.is_some())
                 })?;
             let is_default_left =

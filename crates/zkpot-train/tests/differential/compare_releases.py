@@ -38,6 +38,10 @@ class Case:
     statement: list[str] = field(default_factory=list)
     # The content of the file for --categories, which the import must ask for.
     categories: dict[str, Any] | None = None
+    # A part of the error, if the import must be refused even with the statement.
+    expected_error: str | None = None
+    # The benchmark's positive class.
+    positive_label: int = 1
 
 
 def generate_rows(codes: list[Any], sentinel: float = np.nan) -> tuple[Any, Any]:
@@ -189,6 +193,20 @@ def list_catboost_cases(catboost: Any) -> Iterator[tuple[str, Case]]:
             yield f"{loss} {policy}", create_case(model, rows, rows)
     padded = rows.assign(code=rows["code"].map("{:05d}".format))
     yield "padded model", create_case(fit_model(padded, **one_hot), rows, padded)
+    for spelling in ["{:<12}", "{:>12}", "+{}", "{:.18f}"]:
+        spelled = rows.assign(code=rows["code"].map(spelling.format))
+        # The other codes match, so the column as a whole is not refused.
+        spelled["code"] = spelled["code"].where(rows["code"] == 742, rows["code"].astype(str))
+        yield f"spelling {spelling}", create_case(fit_model(spelled, **one_hot), rows, spelled)
+    spelled = rows.assign(code=rows["code"].map("{}\t".format).replace("742\t", "742"))
+    case = create_case(fit_model(spelled, **one_hot), rows, spelled)
+    case.categories = {"code": spelled["code"].unique().tolist()}
+    case.expected_error = "which the benchmark spells differently"
+    yield "unknown spelling", case
+    case = create_case(fit_model(rows), rows, rows)
+    case.predictions, case.positive_label = 1 - case.predictions, 0
+    case.statement = ["--positive-label=0"]
+    yield "first class positive", case
     yield "padded rows", create_case(fit_model(rows, **one_hot), padded, rows)
     model = catboost.sum_models([fit_model(rows), fit_model(rows, random_seed=1)], [0.3, 0.7])
     predictions = model.predict(rows, prediction_type="RawFormulaVal") > 0
@@ -218,6 +236,7 @@ def check_case(zkpot: Path, case: Case) -> str | None:
         case.rows.assign(label=labels).to_csv(directory / "rows.csv", index=False)
         case.save_model(str(directory / "model.json"))
         options = ["--label-column", "label", "--categorical-column", "code", "--output", "rows"]
+        options.append(f"--positive-label={case.positive_label}")
         run_zkpot("benchmark", "create", "rows.csv", *options)
         command = ["model", "import", "model.json", "--benchmark", "rows", "--output", "model"]
         statement = case.statement
@@ -228,7 +247,10 @@ def check_case(zkpot: Path, case: Case) -> str | None:
             error = run_zkpot(*command).get("error", "no error")
             if statement[0].split("=")[0] not in error:
                 return f"expected a request for {statement[0]}, found: {error}"
-        if error := run_zkpot(*command, *statement).get("error"):
+        error = run_zkpot(*command, *statement).get("error", "")
+        if case.expected_error:
+            return None if case.expected_error in error else f"expected a refusal, found {error!r}"
+        if error:
             return str(error)
         run_zkpot("model", "evaluate", "model", "--benchmark", "rows", "--predictions", "actual")
         actual = np.loadtxt(directory / "actual", skiprows=1)
