@@ -43,3 +43,19 @@ def test_the_own_row_is_in_view_at_rank_55_of_60(page, scenario):
     for viewport in VIEWPORTS:
         page.set_viewport_size(viewport)
         expect(page.locator("#entries tr", has_text="Bank 55")).to_be_in_viewport(ratio=0.95)
+
+
+def test_a_pinned_name_and_each_digit_group_take_one_line(page, scenario):
+    entry = scenario.record["entries"][0] | {"bank_id": 0, "bank": "W" * 64, "reward": 10**19}
+    patch_responses(page, "rounds/*", lambda _: {"entries": [entry]})
+    page.set_viewport_size({"width": 320, "height": 400})
+    select_round(page, scenario.record["round"])
+    assert page.get_by_role("button", name="W" * 64).bounding_box()["height"] < 25
+    line_counts = page.locator("#entries td").last.evaluate(r"""cell =>
+      [...cell.childNodes].flatMap(node => [...node.textContent.matchAll(/\d+/g)].map(group => {
+        const range = document.createRange();
+        range.setStart(node, group.index);
+        range.setEnd(node, group.index + group[0].length);
+        return range.getClientRects().length;
+      }))""")
+    assert line_counts == [1] * 7

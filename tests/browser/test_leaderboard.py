@@ -58,3 +58,23 @@ def test_a_new_round_keeps_the_keyboard_focus(page, scenario):
     button.focus()
     expect(summary).not_to_have_text(summary.inner_text())
     expect(button).to_be_focused()
+
+
+def test_the_table_is_one_tab_stop_with_arrow_keys(page, scenario):
+    select_round(page, scenario.record["round"])
+    expect(page.locator("#entries tr")).to_have_count(2)
+    for key in ["Tab", "Tab"]:
+        page.keyboard.press(key)
+    expect(page.locator("#bank")).to_be_focused()
+    page.keyboard.press("Shift+Tab")
+    for key, index in [("ArrowDown", 0), ("End", 1), ("ArrowUp", 0)]:
+        page.keyboard.press(key)
+        expect(page.locator("#entries button").nth(index)).to_be_focused()
+
+
+def test_names_the_public_benchmark_and_explains_an_unpaid_leader(page, scenario):
+    patch_responses(page, "rounds/*", lambda _: {"first_ineligible_rank": 1})
+    select_round(page, scenario.record["round"])
+    digest = scenario.record["benchmark"]["digest"][:16]
+    expected = f"public benchmark {digest}. No bank earns a reward, because a constant"
+    expect(page.locator("#round-summary")).to_contain_text(expected)

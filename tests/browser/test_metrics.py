@@ -44,3 +44,8 @@ def test_formats_each_metric_and_extreme_values(page, scenario):
         expect(page.locator("#metric")).to_have_text(title)
         expected = [text, "undefined", "6.2%", f"{2**53 + 1:,}"]
         expect(page.locator("#entries td:nth-child(n+3)")).to_have_text(expected)
+
+
+def test_names_the_metric_and_benchmark_of_the_open_round(page, scenario):
+    digest = scenario.holdout_record["benchmark"]["digest"][:16]
+    expect(page.locator("#round-terms")).to_contain_text(f"lower is better) on holdout {digest}")

@@ -68,3 +68,13 @@ def test_shows_killed_validators_and_recovers_after_their_restart(page, scenario
     expect(page.locator("#charts svg, #standings tr")).to_have_count(0)
     network.start_validators()
     expect(page.locator("#history-summary")).to_contain_text("Ranked in 2 of")
+
+
+def test_warns_of_a_lost_quorum_a_fork_and_a_duplicated_key(page):
+    row = {"name": "first", "error": "timeout", "duplicated_peers": ["second"]}
+    fields = {"ready_count": 2, "conflicting_round": 7, "validators": [row]}
+    patch_responses(page, "status", lambda _: fields)
+    page.reload()
+    for text in ["Fewer than a quorum", "Round 7 has two conflicting", "the key of second"]:
+        expect(page.get_by_role("alert").filter(has_text=text)).to_be_visible()
+    expect(page.locator("#validators")).to_have_text("first: unreachable (timeout)")

@@ -10,7 +10,10 @@ use serde::Serialize;
 use zkpot_api::Availability;
 use zkpot_client::treasury::format_time;
 use zkpot_client::{Client, Endpoint, RequestError, RoundSelector, get_time_ms};
-use zkpot_ledger::{ConfigurationChain, FinalHeader, Round, get_quorum_size};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Configuration, ConfigurationChain, FinalHeader, Metric, RecordHeader, Round,
+    ScheduledBenchmark, get_quorum_size,
+};
 
 use crate::format::format_table;
 
@@ -35,8 +38,10 @@ pub async fn collect_report(client: &Client) -> Report {
     let stalled_round = final_round
         .map(|round| round + 1)
         .filter(|round| timing.get_deadline_ms(*round) + STALL_THRESHOLD_MS < time_ms);
-    // A new ledger has the same time for its first holdout as for each later one.
     let configuration = client.get_configuration(open_round);
+    let open_round_terms = (latest.as_ref())
+        .and_then(|latest| find_round_terms(&configuration, latest.as_ref(), open_round.max(1)));
+    // A new ledger has the same time for its first holdout as for each later one.
     let ledger_age_seconds = time_ms.saturating_sub(timing.start_time_ms) / 1000;
     let lacks_holdout = configuration.has_curators()
         && latest
@@ -61,6 +66,7 @@ pub async fn collect_report(client: &Client) -> Report {
             && !has_duplicate
             && conflicting_round.is_none(),
         open_round,
+        open_round_terms,
         deadline: format_time(timing.get_deadline_ms(open_round)),
         final_round,
         read_error,
@@ -72,6 +78,24 @@ pub async fn collect_report(client: &Client) -> Report {
         quorum_size,
         validators,
     }
+}
+
+/// Returns `None` if a record after `latest` can still change the terms of `round`.
+fn find_round_terms(
+    configuration: &Configuration,
+    latest: Option<&RecordHeader>,
+    round: Round,
+) -> Option<RoundTerms> {
+    let is_determined = round <= latest.map_or(0, |header| header.round) + ACTIVATION_DELAY;
+    let benchmark = match latest.and_then(|header| header.find_benchmark(round)) {
+        Some(benchmark) => benchmark.map(|benchmark| benchmark.scheduled),
+        None => configuration.get_benchmark(round),
+    };
+    is_determined.then_some(RoundTerms {
+        round,
+        metric: configuration.reward_rule.metric,
+        benchmark,
+    })
 }
 
 /// Returns the lowest round for which the validators' certified headers give two record hashes.
@@ -95,6 +119,8 @@ fn find_conflicting_round(chain: &ConfigurationChain, rows: &[ValidatorRow]) -> 
 pub struct Report {
     pub is_healthy: bool,
     open_round: Round,
+    /// Those of round 1 before it opens, and `None` while they are unknown.
+    open_round_terms: Option<RoundTerms>,
     deadline: String,
     /// Verified, unlike the validators' own statements below.
     final_round: Option<Round>,
@@ -108,6 +134,13 @@ pub struct Report {
     ready_count: usize,
     quorum_size: usize,
     validators: Vec<ValidatorRow>,
+}
+
+#[derive(Serialize)]
+struct RoundTerms {
+    round: Round,
+    metric: Metric,
+    benchmark: Option<ScheduledBenchmark>,
 }
 
 #[derive(Default, Serialize)]

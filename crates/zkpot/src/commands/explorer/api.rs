@@ -12,7 +12,7 @@ use zkpot_bank::{Explanation, explain_transaction};
 use zkpot_bank::{ReceiptReport, verify_receipt};
 use zkpot_client::{Client, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Round, Signer, Timing};
+use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Outcome, Round, Signer, Timing};
 
 use super::error::LookupError;
 use super::history::{BankHistory, HistoryCache};
@@ -85,13 +85,29 @@ async fn fetch_final_record(client: &Client, round: Round) -> anyhow::Result<Fin
     }
 }
 
+#[derive(Serialize)]
+struct RoundReport {
+    #[serde(flatten)]
+    record: RecordReport,
+    /// The best rank whose score does not beat a constant classifier.
+    first_ineligible_rank: Option<u32>,
+}
+
 async fn fetch_round(
     State(explorer): SharedExplorer,
     Path(round): Path<Round>,
-) -> Result<Json<RecordReport>, LookupError> {
+) -> Result<Json<RoundReport>, LookupError> {
     let client = explorer.session.get_client();
     let final_record = fetch_final_record(client, round).await?;
-    Ok(Json(RecordReport::new(&client.get_configuration(round), final_record)))
+    let metric = final_record.record.header.metric;
+    let ineligible_ranks = final_record.record.entries.iter().filter_map(|entry| {
+        let Outcome::Scored { rank, .. } = entry.outcome else { return None };
+        let score = entry.header.get_submission()?.score;
+        rank.filter(|_| !metric.beats_constant_classifier(&score))
+    });
+    let first_ineligible_rank = ineligible_ranks.min();
+    let record = RecordReport::new(&client.get_configuration(round), final_record);
+    Ok(Json(RoundReport { record, first_ineligible_rank }))
 }
 
 async fn fetch_history(

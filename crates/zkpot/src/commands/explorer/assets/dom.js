@@ -8,7 +8,11 @@ export function createElement(name, properties, ...children) {
   return element;
 }
 
-export const createCell = (content) => createElement("td", {}, content);
+/** An amount in `content` can wrap only between its digit groups. */
+export function createCell(content) {
+  const [firstGroup, ...groups] = String(content).split(/(?<=,)/);
+  return createElement("td", {}, firstGroup, ...groups.flatMap((group) => [createElement("wbr"), group]));
+}
 
 /** Leaves equal text untouched, which keeps a text selection and does not repeat an announcement. */
 export function setText(element, text) {

@@ -5,7 +5,7 @@ import { formatTime } from "./format.js";
 import { renderHeader } from "./header.js";
 import { finalRound, resetHealth, updateHealth } from "./health.js";
 import { updateHistory } from "./history.js";
-import { updateLeaderboard } from "./leaderboard.js";
+import { moveFocus, updateLeaderboard } from "./leaderboard.js";
 import { resetLookup, selectReceipt, selectTransaction, updateLookup } from "./lookup.js";
 import { fetchResult } from "./request.js";
 
@@ -67,6 +67,7 @@ bankSelect.onchange = () => setParameter("bank", bankSelect.value);
 getElement("entries").onclick = ({ target }) => {
   if (target.matches("button")) setParameter("bank", target.value);
 };
+getElement("entries").closest(".scroll").onkeydown = moveFocus;
 receiptInput.onchange = () => {
   lookupForm.reset();
   if (receiptInput.files.length) selectReceipt(receiptInput.files[0]);

@@ -31,6 +31,14 @@ export function describeMetric(metric) {
   return { title: "Cost", name: "cost", suffix, formatValue: formatAmount };
 }
 
+export function describeRanking({ metric, benchmark: { digest, evaluation } }) {
+  const { name, suffix } = describeMetric(metric);
+  const benchmark = evaluation.holdout
+    ? `holdout ${formatHash(digest)} with cut-off round ${evaluation.holdout.cutoff_round}`
+    : `public benchmark ${formatHash(digest)}`;
+  return `ranked by ${name}${suffix} on ${benchmark}`;
+}
+
 /** Returns the texts of the ranking score, the precision and the recall. */
 export function formatScore({ metric, ranking_score, precision, recall }) {
   return [describeMetric(metric).formatValue(ranking_score), formatShare(precision), formatShare(recall)];

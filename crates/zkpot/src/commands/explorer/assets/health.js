@@ -1,6 +1,7 @@
-// The validators' health, and the warnings that apply to the whole page.
+// The validators' health, the open round's metric and benchmark, and the warnings that apply to the whole page.
 
 import { createElement, getElement, setText } from "./dom.js";
+import { describeRanking } from "./format.js";
 import { Panel } from "./panel.js";
 import { fetchResult } from "./request.js";
 
@@ -31,24 +32,34 @@ export function resetHealth() {
 function clearStatus() {
   getElement("validators").replaceChildren();
   setText(getElement("ledger-warning"), "");
+  setText(getElement("round-terms"), describeTerms(null));
 }
 
 function renderStatus(status) {
   const items = status.validators.map(({ name, availability, error }) => {
     if (availability === "ready") return createElement("li", { className: "ready" }, name);
-    return createElement("li", { title: error ?? "" }, `${name}: ${AVAILABILITY_LABELS[availability] ?? "unreachable"}`);
+    return createElement("li", {}, `${name}: ${error ? `unreachable (${error})` : (AVAILABILITY_LABELS[availability] ?? availability)}`);
   });
   getElement("validators").replaceChildren(...items);
   setText(getElement("ledger-warning"), listWarnings(status).join(" "));
+  setText(getElement("round-terms"), describeTerms(status.open_round_terms));
   if (status.final_round !== null) finalRound = Math.max(finalRound, status.final_round);
   return `${status.ready_count} of ${items.length} are ready; a quorum is ${status.quorum_size}.`;
 }
 
-function listWarnings({ validators, read_error, is_provisional, stalled_round, is_benchmark_expired }) {
+function describeTerms(terms) {
+  if (!terms) return "The open round's metric and benchmark are unknown.";
+  return `Round ${terms.round} ${terms.benchmark ? `is ${describeRanking(terms)}` : "has no benchmark, so banks cannot submit"}.`;
+}
+
+function listWarnings(status) {
+  const { validators, read_error, is_provisional, stalled_round, conflicting_round, is_benchmark_expired } = status;
   const readError = validators.every((validator) => validator.error) ? "no validator answers" : read_error;
   const stallReason = validators.find((validator) => validator.stall_reason)?.stall_reason;
   const duplicates = [...new Set(validators.flatMap((validator) => validator.duplicated_peers))];
   return [
+    conflicting_round !== null && `Round ${conflicting_round} has two conflicting records. Operators must stop all validators.`,
+    status.ready_count < status.quorum_size && `Fewer than a quorum of ${status.quorum_size} validators are reachable and ready.`,
     read_error && `The latest round is unknown: ${readError}.`,
     is_provisional && "Too few validators answered to confirm the latest record.",
     stalled_round && `Round ${stalled_round} is overdue${stallReason ? ` (${stallReason})` : ""}.`,

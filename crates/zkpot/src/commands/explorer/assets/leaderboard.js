@@ -1,7 +1,7 @@
 // The ranked banks of one round.
 
 import { createCell, createElement, getElement, setText } from "./dom.js";
-import { describeMetric, formatAmount, formatCount, formatHash, formatScore, formatTime } from "./format.js";
+import { describeMetric, describeRanking, formatAmount, formatCount, formatHash, formatScore, formatTime } from "./format.js";
 import { Panel } from "./panel.js";
 import { fetchRoundResult } from "./request.js";
 
@@ -21,27 +21,40 @@ export function updateLeaderboard({ roundText, finalRound, selectedBankId, ownBa
   panel.loadSelection(roundText, revision, (signal) => fetchRoundResult(roundText || finalRound, "", { signal }));
 }
 
+/** Moves the focus between the banks, because the whole table is one Tab stop. */
+export function moveFocus(event) {
+  if (event.altKey || event.ctrlKey || event.metaKey) return;
+  const buttons = [...tableBody.querySelectorAll("button")];
+  const index = buttons.indexOf(document.activeElement);
+  const targetIndex = { ArrowDown: index + 1, ArrowUp: index - 1, Home: 0, End: buttons.length - 1 }[event.key];
+  if (!buttons[targetIndex]) return;
+  event.preventDefault();
+  buttons[targetIndex].focus();
+}
+
 function clearRecord() {
   replaceRows([]);
   setText(getElement("metric"), "Score");
   setText(getElement("record-details"), "");
 }
 
-function renderRecord({ round, deadline, metric, benchmark, upcoming, entries, record_hash, signature_count }) {
-  const { title, name, suffix } = describeMetric(metric);
+function renderRecord(record) {
+  const { round, deadline, metric, benchmark, upcoming, entries, record_hash, signature_count } = record;
   const rows = entries.filter((entry) => entry.rank !== null).map(createRow);
   replaceRows(rows);
-  setText(getElement("metric"), title);
+  setText(getElement("metric"), describeMetric(metric).title);
   const signatures = `Record ${formatHash(record_hash)}, signed by ${formatCount(signature_count, "validator")}.`;
   setText(getElement("record-details"), signatures + describeNextHoldout(round, upcoming?.holdouts ?? []));
   const result = benchmark
-    ? `${formatCount(rows.length, "bank")} ranked by ${name}${suffix} on ${describeBenchmark(benchmark)}`
+    ? `${formatCount(rows.length, "bank")} ${describeRanking(record)}`
     : "no benchmark was in force, so it paid nothing";
-  return `Round ${round}, closed ${formatTime(deadline)}: ${result}.`;
+  return `Round ${round}, closed ${formatTime(deadline)}: ${result}.${explainZeroRewards(record)}`;
 }
 
-function describeBenchmark({ digest, evaluation: { holdout } }) {
-  return holdout ? `holdout ${formatHash(digest)} with cut-off round ${holdout.cutoff_round}` : "a public benchmark";
+function explainZeroRewards({ entries, reward_pool: pool, first_ineligible_rank: rank }) {
+  if (rank === 1) return " No bank earns a reward, because a constant prediction scores at least as well.";
+  if (entries[0]?.reward === 0) return ` A leader's share of the pool of ${formatAmount(pool)} rounds down to 0.`;
+  return rank ? ` Banks from rank ${rank} on earn no reward, because a constant prediction scores at least as well.` : "";
 }
 
 function describeNextHoldout(round, holdouts) {
@@ -50,7 +63,8 @@ function describeNextHoldout(round, holdouts) {
 }
 
 function createRow(entry) {
-  const bank = createElement("td", { className: "subject" }, createElement("button", { value: entry.bank_id }, entry.bank));
+  const button = createElement("button", { value: entry.bank_id, title: entry.bank, tabIndex: -1 }, entry.bank);
+  const bank = createElement("td", { className: "subject" }, button);
   const figures = [...formatScore(entry), formatAmount(entry.reward)];
   return createElement("tr", {}, createCell(entry.rank), bank, ...figures.map(createCell));
 }
