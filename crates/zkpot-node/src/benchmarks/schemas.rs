@@ -4,9 +4,10 @@
 use std::path::PathBuf;
 use std::{fs, io};
 
+use borsh::BorshDeserialize;
 use zkpot_files::{Access, FileFormat, IfExists, create_directory, write_atomically};
 use zkpot_ledger::{BenchmarkDigest, Digest};
-use zkpot_model::Benchmark;
+use zkpot_model::{Benchmark, FeatureSchema};
 
 use super::{BenchmarkStore, ImportError};
 use crate::StorageError;
@@ -25,10 +26,15 @@ impl BenchmarkStore {
     /// Indexes the stored benchmark `digest` under its schema, unless it is a holdout. It blocks.
     pub fn index_by_schema(&self, digest: BenchmarkDigest) -> Result<(), StorageError> {
         let _guard = self.import_lock.lock();
-        let benchmark = self.read_or_fetch(digest);
-        let benchmark = benchmark.ok_or(StorageError::Io(io::ErrorKind::InvalidData.into()))?;
-        let schema_digest = Digest(benchmark.get_schema().get_digest());
-        if benchmark.is_salted() || self.find_schema_benchmark(schema_digest) == Some(digest) {
+        // The rows follow these fields, and may take a gigabyte to decode.
+        let mut file =
+            io::BufReader::new(fs::File::open(self.get_path(digest)).map_err(StorageError::Io)?);
+        let (_magic, _version, schema, salt): ([u8; 8], u32, FeatureSchema, [u8; 32]) =
+            BorshDeserialize::deserialize_reader(&mut file).map_err(StorageError::Io)?;
+        let schema_digest = Digest(schema.get_digest());
+        if salt != Benchmark::PUBLIC_SALT
+            || self.find_schema_benchmark(schema_digest) == Some(digest)
+        {
             return Ok(());
         }
         let directory = self.get_schema_directory();
