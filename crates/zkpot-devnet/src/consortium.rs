@@ -137,6 +137,7 @@ impl Consortium {
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
             settlement_interval_seconds: None,
+            period_round_count: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

@@ -10,8 +10,9 @@ use zkpot_files::FileFormat;
 
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    Bank, BankId, BenchmarkDigest, ConfigurationHash, Domain, Evaluation, Metric, ModelLimit,
-    PublicKey, Round, ScheduledBenchmark, Settings, ValidatorIndex, compute_hash,
+    Bank, BankId, BenchmarkDigest, ConfigurationHash, Domain, Evaluation, MAX_PERIOD_ROUND_COUNT,
+    Metric, ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, ValidatorIndex,
+    compute_hash,
 };
 
 /// The largest number of validators.
@@ -184,6 +185,9 @@ impl Settings {
         if self.settlement_interval_seconds.is_some() {
             self.require_rules("settlement_interval_seconds", 3)?;
         }
+        if self.period_round_count.is_some() {
+            self.require_rules("period_round_count", 3)?;
+        }
         self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
     }
 
@@ -212,6 +216,9 @@ impl Settings {
             // A longer interval would delay the opening of the round after the next.
             let max_seconds = self.timing.round_duration_ms.div_ceil(2_000);
             check_range("settlement_interval_seconds", seconds.into(), 1..=max_seconds)?;
+        }
+        if let Some(count) = self.period_round_count {
+            check_range("period_round_count", count.into(), 1..=MAX_PERIOD_ROUND_COUNT.into())?;
         }
         if let Metric::Cost { false_alarm_price, miss_price } = self.reward_rule.metric {
             // With a price of 0, a constant classifier costs nothing and no model is ever paid.

@@ -28,6 +28,7 @@ mod history;
 mod keys;
 mod merkle;
 mod metric;
+mod period;
 mod record;
 mod registrations;
 mod restoration;
@@ -67,6 +68,7 @@ pub use history::ConfigurationHistory;
 pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, SignedDigest, Signer};
 pub use merkle::MerkleTree;
 pub use metric::{Metric, MetricValue};
+pub use period::{MAX_PERIOD_ROUND_COUNT, Period, Periods};
 pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, InclusionProof, Outcome, Record,
     RecordHeader, UpcomingBenchmarks,

@@ -18,6 +18,8 @@ const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
 const DEFAULT_SETTLEMENT_INTERVAL_SECONDS: u32 = 60;
 /// Precedes the encoded `settlement_interval_seconds`, where the next field cannot start with it.
 const SETTLEMENT_INTERVAL_MARKER: u8 = 3;
+/// Precedes the encoded `period_round_count`, in the same way.
+const PERIOD_MARKER: u8 = 4;
 
 /// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
 pub type BankId = u32;
@@ -138,6 +140,9 @@ pub struct Settings {
     /// How long after its deadline a round waits for on-time submissions; a minute if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settlement_interval_seconds: Option<u32>,
+    /// The rounds in a period, which no change can alter; those of one day if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period_round_count: Option<u32>,
 }
 
 fn get_implicit_rules_version() -> u32 {
@@ -207,6 +212,9 @@ impl BorshSerialize for Settings {
                 if let Some(seconds) = self.settlement_interval_seconds {
                     borsh::to_writer(&mut *writer, &(SETTLEMENT_INTERVAL_MARKER, seconds))?;
                 }
+                if let Some(round_count) = self.period_round_count {
+                    borsh::to_writer(&mut *writer, &(PERIOD_MARKER, round_count))?;
+                }
                 borsh::to_writer(&mut *writer, &(max_age, &self.schema_changes))?;
                 self.predecessor.as_ref().map_or(Ok(()), |value| borsh::to_writer(writer, value))
             }
@@ -235,6 +243,7 @@ impl BorshDeserialize for Settings {
             schema_changes: Vec::new(),
             predecessor: None,
             settlement_interval_seconds: None,
+            period_round_count: None,
         };
         if !is_extended {
             settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
@@ -245,6 +254,10 @@ impl BorshDeserialize for Settings {
         (settings.curators, next_byte) = decode_value(reader)?;
         if next_byte == SETTLEMENT_INTERVAL_MARKER {
             settings.settlement_interval_seconds = Some(decode_value(reader)?);
+            next_byte = decode_value(reader)?;
+        }
+        if next_byte == PERIOD_MARKER {
+            settings.period_round_count = Some(decode_value(reader)?);
             next_byte = decode_value(reader)?;
         }
         let max_age: MarkedOption<u32> =

@@ -125,6 +125,7 @@ struct GenesisFile {
     curators: Vec<Participant>,
     max_benchmark_age_seconds: Option<u32>,
     settlement_interval_seconds: Option<u32>,
+    period_round_count: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -252,6 +253,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         curators: file.curators,
         max_benchmark_age_seconds: file.max_benchmark_age_seconds,
         settlement_interval_seconds: file.settlement_interval_seconds,
+        period_round_count: file.period_round_count,
         schema_changes: Vec::new(),
         predecessor: None,
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,

@@ -77,6 +77,7 @@ impl TestConsortium {
             curators: Vec::new(),
             max_benchmark_age_seconds: None,
             settlement_interval_seconds: None,
+            period_round_count: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

@@ -77,3 +77,30 @@ fn a_cutoff_is_at_least_two_rounds_before_the_first_use() {
         assert_rejected("cut-off", |s| s.schedule = vec![describe_holdout(1, cutoff_round, 5)]);
     }
 }
+
+#[test]
+fn a_period_has_the_rounds_of_a_day_unless_the_genesis_sets_their_count() {
+    let mut settings = TestConsortium::new(1, 4, 2).settings;
+    for (round_seconds, expected) in [(1, 1_440), (600, 144), (50_000, 1), (86_400, 1)] {
+        settings.timing.round_duration_ms = round_seconds * 1_000;
+        assert_eq!(settings.get_periods().get_round_count(), expected);
+    }
+    settings.rules_version = 3;
+    (settings.period_round_count, settings.settlement_interval_seconds) = (Some(3), Some(1));
+    assert_eq!(
+        borsh::from_slice::<Settings>(&borsh::to_vec(&settings).unwrap()).unwrap(),
+        settings
+    );
+    let periods = settings.get_periods();
+    assert_eq!([0, 1, 3, 4].map(|round| periods.find_period(round)), [0, 0, 0, 1]);
+    assert_eq!([0, 2, 3, 6].map(|round| periods.count_complete(round)), [0, 0, 1, 2]);
+    assert_eq!([0, 2, 3].map(|round| periods.is_last_round(round)), [false, false, true]);
+    assert_eq!(periods.get_rounds(2), 7..=9);
+    for (rules_version, count, expected) in
+        [(3, 0, "is 0"), (3, 1_441, "is 1441"), (2, 3, "needs rules version 3")]
+    {
+        assert_rejected(expected, |settings| {
+            (settings.rules_version, settings.period_round_count) = (rules_version, Some(count));
+        });
+    }
+}
