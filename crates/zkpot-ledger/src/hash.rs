@@ -56,6 +56,9 @@ pub enum Domain {
     Finalize = 38,
     RecoveryAnswer = 39,
     UnverifiedVote = 48,
+    Piece = 64,
+    ShardManifest = 65,
+    Inventory = 66,
 }
 
 /// Returns the SHA-256 of `"zkpot/1"`, the byte of `domain` and the Borsh encoding of `value`.

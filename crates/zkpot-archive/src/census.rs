@@ -1,0 +1,241 @@
+//! The validators' answers to one request for inventories, and the decisions that follow from them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use zkpot_ledger::{
+    Configuration, Digest, Period, PublicKey, SignatureScheme, ValidatorIndex, get_fault_limit,
+};
+
+use crate::{
+    Code, Holding, Inventory, ShardId, ShardIndex, SignedInventory, get_required_spare_count,
+};
+
+/// A correct validator holds more encodings of a period only while that many committees in a row
+/// have failed to secure it.
+const MAX_HOLDING_COUNT_PER_PERIOD: usize = 16;
+
+/// Who holds which shards, as one validator has just learned it.
+#[derive(Clone, Debug)]
+pub struct Census {
+    configuration: Arc<Configuration>,
+    own_key: PublicKey,
+    nonce: Digest,
+    /// Those of members and of retired validators, the own one included.
+    inventories: BTreeMap<PublicKey, Inventory>,
+}
+
+/// One encoding of a period, with the validators that say that they hold shards of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Encoding {
+    /// The code.
+    pub code: Code,
+    /// The hash of the manifest.
+    pub manifest_hash: Digest,
+    /// Each validator's shards.
+    pub holders: BTreeMap<PublicKey, BTreeSet<ShardIndex>>,
+}
+
+/// How many faults some periods would survive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Margin {
+    /// How many validators can lie or lose their disks. It is negative if shards are lacking.
+    pub spare_count: i64,
+    /// The most shards that one of the periods needs for decoding.
+    pub data_count: usize,
+    /// The validators that hold a distinct shard of each of the periods.
+    pub holders: BTreeSet<PublicKey>,
+}
+
+impl Encoding {
+    /// Counts each validator for one shard and each shard for one validator, so that a fault costs
+    /// at most one.
+    fn compute_margin(&self) -> Margin {
+        let mut candidates = Vec::from_iter(&self.holders);
+        candidates.sort_by_key(|(_, indexes)| indexes.len());
+        let mut counted_indexes = BTreeSet::new();
+        candidates
+            .retain(|(_, indexes)| indexes.iter().any(|index| counted_indexes.insert(*index)));
+        let data_count = self.code.get_data_count();
+        Margin {
+            spare_count: candidates.len() as i64 - data_count as i64,
+            data_count,
+            holders: candidates.into_iter().map(|(key, _)| *key).collect(),
+        }
+    }
+}
+
+impl Census {
+    /// Starts the census of the validator `own_key`, whose newest configuration is `configuration`.
+    /// The `nonce` must be random, so that no earlier inventory counts.
+    pub fn new(configuration: Arc<Configuration>, own_key: PublicKey, nonce: Digest) -> Self {
+        Self { configuration, own_key, nonce, inventories: BTreeMap::new() }
+    }
+
+    /// Adds the inventory of `key`, and returns false if it is invalid.
+    pub fn add_inventory(
+        &mut self,
+        key: PublicKey,
+        signed: SignedInventory,
+        scheme: &dyn SignatureScheme,
+    ) -> bool {
+        let inventory = signed.verify(&key, self.nonce, scheme);
+        inventory.map(|inventory| self.inventories.insert(key, inventory)).is_some()
+    }
+
+    /// Returns the configuration whose validators are the members.
+    pub fn get_configuration(&self) -> &Arc<Configuration> {
+        &self.configuration
+    }
+
+    /// Returns the code of the members.
+    pub fn get_code(&self) -> Code {
+        Code::new(self.configuration.validators.len()).expect("a configuration has been validated")
+    }
+
+    /// Returns the encodings of `period`, the one with the most holders first.
+    pub fn list_encodings(&self, period: Period) -> Vec<Encoding> {
+        let mut holders = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for key in self.inventories.keys() {
+            for Holding { code, manifest_hash, indexes, .. } in self.get_holdings(key, period) {
+                holders.entry((*code, *manifest_hash)).or_default().insert(*key, indexes.clone());
+            }
+        }
+        let mut encodings: Vec<_> = (holders.into_iter())
+            .map(|((code, manifest_hash), holders)| Encoding { code, manifest_hash, holders })
+            .collect();
+        encodings.sort_by_key(|encoding| Reverse(encoding.holders.len()));
+        encodings
+    }
+
+    /// Returns the shards of `period` that this validator must write: the one with its index, and
+    /// the data shards if it `keeps_everything`. One whose manifest more than f members contradict
+    /// counts as missing. A validator that is no member has none.
+    pub fn list_missing_shards(&self, period: Period, keeps_everything: bool) -> Vec<ShardId> {
+        let mut indexes = self.list_assigned_indexes(keeps_everything);
+        let counts = self.count_assigned_holders(period);
+        for holding in self.get_holdings(&self.own_key, period) {
+            let is_contradicted = (counts.iter()).any(|(hash, count)| {
+                *hash != holding.manifest_hash && *count > self.get_fault_limit()
+            });
+            if holding.code == self.get_code() && !is_contradicted {
+                indexes = &indexes - &holding.indexes;
+            }
+        }
+        indexes.into_iter().map(|index| ShardId { period, code: self.get_code(), index }).collect()
+    }
+
+    /// Returns whether so many members hold their shard of one encoding of `period` that it would
+    /// survive f lying validators and half as many lost disks.
+    pub fn is_secured(&self, period: Period) -> bool {
+        let code = self.get_code();
+        let required_count =
+            code.get_data_count() + get_required_spare_count(code.get_shard_count());
+        self.count_assigned_holders(period).into_values().any(|count| count >= required_count)
+    }
+
+    /// The only rule of deletion. Returns whether this validator may delete every copy of `period`
+    /// except its assigned shards: it is a member, it holds them, and the period is secured.
+    pub fn permits_deletion(&self, period: Period, keeps_everything: bool) -> bool {
+        self.find_own_index().is_some()
+            && self.list_missing_shards(period, keeps_everything).is_empty()
+            && self.is_secured(period)
+    }
+
+    /// Returns this validator's shards of `period` that are not assigned to it, once it may delete
+    /// them.
+    pub fn list_obsolete_shards(&self, period: Period, keeps_everything: bool) -> Vec<ShardId> {
+        let assigned = self.list_assigned_indexes(keeps_everything);
+        let holdings = self.get_holdings(&self.own_key, period).iter();
+        let mut shards: Vec<_> = holdings
+            .flat_map(|Holding { code, indexes, .. }| {
+                indexes.iter().map(|&index| ShardId { period, code: *code, index })
+            })
+            .filter(|id| id.code != self.get_code() || !assigned.contains(&id.index))
+            .collect();
+        if !shards.is_empty() && !self.permits_deletion(period, keeps_everything) {
+            shards.clear();
+        }
+        shards
+    }
+
+    /// Returns the number of periods whose whole copies cannot be expected from the validators.
+    ///
+    /// A period counts if more than f members have pruned it, or this validator has. After most
+    /// members were replaced there are fewer, so any validator's word suffices for the first
+    /// `expired_count` periods, which this validator would prune too.
+    pub fn count_pruned_periods(&self, expired_count: u64) -> u64 {
+        let get_count = |key| self.inventories.get(key).map_or(0, |i| i.pruned_period_count);
+        let members = self.configuration.validators.iter();
+        let mut counts: Vec<_> = members.map(|member| get_count(&member.public_key)).collect();
+        counts.sort_by_key(|count| Reverse(*count));
+        let highest_count = self.inventories.keys().map(get_count).max().unwrap_or(0);
+        let own_count = get_count(&self.own_key);
+        counts[self.get_fault_limit()].max(own_count).max(highest_count.min(expired_count))
+    }
+
+    /// Returns the margin of the first `period_count` periods together, or `None` if there are none.
+    pub fn compute_margin(&self, period_count: u64) -> Option<Margin> {
+        (0..period_count).map(|period| self.compute_period_margin(period)).reduce(|all, next| {
+            Margin {
+                spare_count: all.spare_count.min(next.spare_count),
+                data_count: all.data_count.max(next.data_count),
+                holders: &all.holders & &next.holders,
+            }
+        })
+    }
+
+    /// Returns the margin of the best encoding. One that f validators could have invented counts
+    /// only if there is no other.
+    fn compute_period_margin(&self, period: Period) -> Margin {
+        let is_confirmed = |Encoding { holders, .. }: &Encoding| {
+            holders.len() > self.get_fault_limit() || holders.contains_key(&self.own_key)
+        };
+        let encodings = self.list_encodings(period).into_iter();
+        let margins =
+            encodings.map(|encoding| (is_confirmed(&encoding), encoding.compute_margin()));
+        let best = margins.max_by_key(|(is_confirmed, margin)| (*is_confirmed, margin.spare_count));
+        let data_count = self.get_code().get_data_count();
+        let without_shards =
+            Margin { spare_count: -(data_count as i64), data_count, holders: BTreeSet::new() };
+        best.map_or(without_shards, |(_, margin)| margin)
+    }
+
+    /// Counts, by manifest hash, the members that hold the shard with their own index.
+    ///
+    /// A member that knows another configuration does not count. Two validators with different
+    /// committees could otherwise each delete the shard that the other relies on.
+    fn count_assigned_holders(&self, period: Period) -> BTreeMap<Digest, usize> {
+        let (mut counts, configuration_hash) = (BTreeMap::new(), self.configuration.get_hash());
+        for (index, member) in (0..).zip(&self.configuration.validators) {
+            let inventory = self.inventories.get(&member.public_key);
+            if inventory.is_some_and(|inventory| inventory.configuration_hash == configuration_hash)
+                && let Some(holding) = (self.get_holdings(&member.public_key, period).iter())
+                    .find(|entry| entry.code == self.get_code() && entry.indexes.contains(&index))
+            {
+                *counts.entry(holding.manifest_hash).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    fn list_assigned_indexes(&self, keeps_everything: bool) -> BTreeSet<ShardIndex> {
+        let data_count = if keeps_everything { self.get_code().get_data_count() } else { 0 };
+        let own_index = self.find_own_index().into_iter();
+        own_index.flat_map(|index| (0..data_count as ShardIndex).chain([index])).collect()
+    }
+
+    fn get_holdings(&self, key: &PublicKey, period: Period) -> &[Holding] {
+        let holdings = self.inventories.get(key).map_or(&[][..], |i| i.get_holdings(period));
+        &holdings[..holdings.len().min(MAX_HOLDING_COUNT_PER_PERIOD)]
+    }
+
+    fn find_own_index(&self) -> Option<ValidatorIndex> {
+        self.configuration.find_validator_index(&self.own_key)
+    }
+
+    fn get_fault_limit(&self) -> usize {
+        get_fault_limit(self.configuration.validators.len())
+    }
+}

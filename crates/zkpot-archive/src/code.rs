@@ -1,0 +1,114 @@
+//! The erasure code of a committee.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_ledger::{MAX_VALIDATOR_COUNT, get_fault_limit};
+
+/// The most bytes that one shard has of one stripe. It is part of the stored format.
+pub const MAX_PIECE_LENGTH: usize = 256 << 10;
+/// `reed-solomon-simd` keeps its output stable across versions for multiples of this length.
+const PIECE_ALIGNMENT: usize = 64;
+
+/// A shard's index in its code. The validator with the same index in the committee holds it.
+pub type ShardIndex = u16;
+
+/// Returns how many shards beyond those that decoding needs must exist before anything is deleted:
+/// f for lying validators, and half as many for lost disks.
+pub const fn get_required_spare_count(validator_count: usize) -> usize {
+    let fault_limit = get_fault_limit(validator_count);
+    fault_limit + fault_limit.div_ceil(2)
+}
+
+/// A systematic Reed-Solomon code of n shards, of which any f + 1 restore the data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+pub struct Code {
+    shard_count: ShardIndex,
+}
+
+impl Code {
+    /// Returns the code of `validator_count` validators, if a committee can have that size.
+    pub fn new(validator_count: usize) -> Option<Self> {
+        let is_valid = (1..=MAX_VALIDATOR_COUNT).contains(&validator_count);
+        is_valid.then_some(Self { shard_count: validator_count as ShardIndex })
+    }
+
+    /// Returns n.
+    pub fn get_shard_count(self) -> usize {
+        self.shard_count.into()
+    }
+
+    /// Returns k = f + 1. The first k shards are the data itself.
+    pub fn get_data_count(self) -> usize {
+        get_fault_limit(self.get_shard_count()) + 1
+    }
+
+    /// Returns the most bytes of data in one stripe.
+    pub fn get_max_stripe_length(self) -> usize {
+        self.get_data_count() * MAX_PIECE_LENGTH
+    }
+
+    /// Returns the length of each piece of a stripe with `data_length` bytes.
+    pub fn get_piece_length(self, data_length: usize) -> usize {
+        data_length.div_ceil(self.get_data_count()).max(1).next_multiple_of(PIECE_ALIGNMENT)
+    }
+
+    /// Returns the n pieces of the stripe `data`, which is padded with zeros.
+    pub fn encode_stripe(self, data: &[u8]) -> Vec<Vec<u8>> {
+        let (data_count, piece_length) = (self.get_data_count(), self.get_piece_length(data.len()));
+        let mut pieces: Vec<_> = data.chunks(piece_length).map(<[u8]>::to_vec).collect();
+        pieces.resize(data_count, Vec::new());
+        pieces.iter_mut().for_each(|piece| piece.resize(piece_length, 0));
+        if self.get_recovery_count() > 0 {
+            let recovery =
+                reed_solomon_simd::encode(data_count, self.get_recovery_count(), &pieces);
+            pieces.extend(recovery.expect("the library supports every count and aligned length"));
+        }
+        pieces
+    }
+
+    /// Returns the `data_length` bytes of a stripe, or `None` if `pieces` has fewer than k entries
+    /// or a malformed one. A piece with wrong bytes gives wrong data.
+    pub fn decode_stripe(
+        self,
+        data_length: usize,
+        pieces: &BTreeMap<ShardIndex, impl AsRef<[u8]>>,
+    ) -> Option<Vec<u8>> {
+        let (data_count, piece_length) =
+            (self.get_data_count(), self.get_piece_length(data_length));
+        if pieces.values().any(|piece| piece.as_ref().len() != piece_length) {
+            return None;
+        }
+        let (original, recovery): (BTreeMap<_, _>, BTreeMap<_, _>) = (pieces.iter())
+            .map(|(index, piece)| (usize::from(*index), piece.as_ref()))
+            .partition(|(index, _)| *index < data_count);
+        let mut restored = BTreeMap::new();
+        if original.len() < data_count {
+            let recovery = recovery.into_iter().map(|(index, piece)| (index - data_count, piece));
+            let recovery_count = self.get_recovery_count();
+            restored =
+                reed_solomon_simd::decode(data_count, recovery_count, original.clone(), recovery)
+                    .ok()?;
+        }
+        let get_piece = |i| original.get(&i).copied().or(restored.get(&i).map(Vec::as_slice));
+        let mut data = (0..data_count).map(get_piece).collect::<Option<Vec<_>>>()?.concat();
+        data.truncate(data_length);
+        Some(data)
+    }
+
+    fn get_recovery_count(self) -> usize {
+        self.get_shard_count() - self.get_data_count()
+    }
+}
+
+impl BorshDeserialize for Code {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let count = ShardIndex::deserialize_reader(reader)?;
+        Self::new(count.into()).ok_or_else(|| {
+            let message =
+                format!("the shard count is {count}, expected 1 to {MAX_VALIDATOR_COUNT}");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })
+    }
+}

@@ -1,0 +1,135 @@
+//! Each rule of a census, at its boundary.
+
+use zkpot_archive::{Census, Inventory};
+use zkpot_ledger::{Digest, Ed25519, Signer};
+
+use crate::support::{
+    MANIFEST_HASH, NONCE, build_committee, build_inventory, derive_validator_key, name_shard,
+    take_census,
+};
+
+/// Returns validator 0's census of 31, in which the first 25 hold their shard.
+fn take_census_with(last: impl IntoIterator<Item = (usize, Inventory)>) -> Census {
+    let committee = build_committee(0..31);
+    let holders =
+        (0..25).map(|index| (index, build_inventory(&committee, [name_shard(31, index)])));
+    take_census(&committee, 0, holders.chain(last))
+}
+
+#[test]
+fn deletion_needs_shards_for_decoding_for_f_liars_and_for_half_as_many_lost_disks() {
+    for (count, required) in [(1, 1), (4, 4), (5, 4), (7, 6), (10, 9), (31, 26), (40, 34)] {
+        let committee = build_committee(0..count);
+        for holder_count in [required - 1, required] {
+            let inventories = (0..holder_count)
+                .map(|index| (index, build_inventory(&committee, [name_shard(count, index)])));
+            let census = take_census(&committee, 0, inventories);
+            assert_eq!(census.permits_deletion(0, false), holder_count == required, "{count}");
+            assert!(!census.permits_deletion(1, false));
+        }
+    }
+}
+
+#[test]
+fn only_a_members_own_shard_of_the_same_manifest_and_configuration_counts() {
+    let committee = build_committee(0..31);
+    let valid = build_inventory(&committee, [name_shard(31, 25)]);
+    assert!(take_census_with([(25, valid.clone())]).is_secured(0));
+    let other_manifest = [(name_shard(31, 25), Digest([9; 32]))];
+    for (validator, inventory) in [
+        (31, valid),
+        (25, build_inventory(&committee, [name_shard(31, 24)])),
+        (25, build_inventory(&committee, [name_shard(32, 25)])),
+        (25, build_inventory(&build_committee(0..30), [name_shard(31, 25)])),
+        (25, Inventory::new(committee.get_hash(), 0, other_manifest)),
+    ] {
+        assert!(!take_census_with([(validator, inventory.clone())]).is_secured(0), "{inventory:?}");
+    }
+}
+
+#[test]
+fn refuses_an_inventory_of_another_request_or_signer_and_a_malformed_one() {
+    let (committee, key) = (build_committee(0..4), derive_validator_key(1));
+    let valid = build_inventory(&committee, [name_shard(4, 1)]);
+    let mut repeated = valid.clone();
+    repeated.holdings.push(valid.holdings[0].clone());
+    for (signed, expected) in [
+        (valid.clone().sign(&key, NONCE), true),
+        (valid.clone().sign(&key, Digest([0; 32])), false),
+        (valid.sign(&derive_validator_key(2), NONCE), false),
+        (repeated.sign(&key, NONCE), false),
+        (build_inventory(&committee, [name_shard(4, 4)]).sign(&key, NONCE), false),
+    ] {
+        let mut census = take_census(&committee, 0, []);
+        assert_eq!(census.add_inventory(key.get_public_key(), signed, &Ed25519), expected);
+    }
+}
+
+#[test]
+fn a_validator_deletes_nothing_before_it_holds_its_own_shards() {
+    let committee = build_committee(0..31);
+    let take_own_census = |own, shards: Vec<_>| {
+        let others =
+            (0..30).map(|index| (index, build_inventory(&committee, [name_shard(31, index)])));
+        take_census(&committee, own, others.chain([(own, build_inventory(&committee, shards))]))
+    };
+    let [old, assigned] = [name_shard(28, 3), name_shard(31, 30)];
+    let census = take_own_census(30, vec![old]);
+    assert_eq!(census.list_missing_shards(0, false), [assigned]);
+    assert!(census.is_secured(0) && census.list_obsolete_shards(0, false).is_empty());
+    let census = take_own_census(30, vec![old, assigned]);
+    assert_eq!(census.list_obsolete_shards(0, false), [old]);
+    let data_shards: Vec<_> = (0..11).map(|index| name_shard(31, index)).collect();
+    assert_eq!(census.list_missing_shards(0, true), data_shards);
+    assert!(!census.permits_deletion(0, true));
+
+    let retired = take_own_census(31, vec![old]);
+    assert!(retired.list_missing_shards(0, true).is_empty() && !retired.permits_deletion(0, false));
+}
+
+#[test]
+fn a_shard_is_written_again_only_if_more_than_f_members_have_another_manifest() {
+    let committee = build_committee(0..31);
+    for (other_count, expected) in [(10, 0), (11, 1)] {
+        let inventories = (0..=other_count).map(|index| {
+            let hash = if index == 0 { MANIFEST_HASH } else { Digest([9; 32]) };
+            (index, Inventory::new(committee.get_hash(), 0, [(name_shard(31, index), hash)]))
+        });
+        let census = take_census(&committee, 0, inventories);
+        assert_eq!(census.list_missing_shards(0, false).len(), expected);
+    }
+}
+
+#[test]
+fn the_margin_counts_each_validator_and_each_shard_once() {
+    let committee = build_committee(0..31);
+    let get_spare_count = |shards: Vec<_>| {
+        let census = take_census_with([(25, build_inventory(&committee, shards))]);
+        census.compute_margin(1).unwrap().spare_count
+    };
+    assert_eq!(get_spare_count(vec![name_shard(31, 24)]), 14);
+    assert_eq!(get_spare_count((0..31).map(|index| name_shard(31, index)).collect()), 15);
+    assert_eq!(take_census_with([]).compute_margin(0), None);
+    assert_eq!(take_census_with([]).compute_margin(2).unwrap().spare_count, -11);
+}
+
+#[test]
+fn f_liars_cannot_hide_a_low_margin_behind_an_invented_encoding() {
+    let committee = build_committee(0..31);
+    let liars = (0..10).map(|index| (index, build_inventory(&committee, [name_shard(10, index)])));
+    let holders =
+        (10..22).map(|index| (index, build_inventory(&committee, [name_shard(31, index)])));
+    let census = take_census(&committee, 30, liars.chain(holders));
+    assert_eq!(census.compute_margin(1).unwrap().spare_count, 1);
+    assert_eq!(census.list_encodings(0)[0].code.get_shard_count(), 31);
+}
+
+#[test]
+fn f_liars_cannot_make_an_unexpired_period_count_as_pruned() {
+    let committee = build_committee(0..31);
+    for (claim_count, expired_count, expected) in [(0, 5, 0), (10, 5, 5), (10, 20, 9), (11, 5, 9)] {
+        let claims = (0..claim_count).map(|i| (i, Inventory::new(committee.get_hash(), 9, [])));
+        let census = take_census(&committee, 30, claims);
+        assert_eq!(census.count_pruned_periods(expired_count), expected);
+    }
+}
