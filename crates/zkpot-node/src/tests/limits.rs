@@ -111,7 +111,9 @@ fn serves_a_bank_while_stalled_connections_exceed_the_limit() {
     cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap();
     let limit = 1_024 + 3 * cluster.consortium.bank_keys.len();
     wait_until(|| streams.iter().filter(|stream| is_open(stream)).count() <= limit);
-    assert!(!is_open(&streams[0]) && is_open(&streams[1_099]));
+    // Each evicted connection closes in its own task.
+    wait_until(|| !is_open(&streams[0]));
+    assert!(is_open(&streams[1_099]));
 }
 
 #[test]
