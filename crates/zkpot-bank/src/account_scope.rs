@@ -18,7 +18,7 @@ pub enum ScopeError {
     AfterMembership { first_round: Round, last_round: Round },
 }
 
-/// The arguments of [`zkpot_client::treasury::write_report`].
+/// The arguments of `zkpot_audit::treasury::write_report`.
 #[derive(Clone, Debug)]
 pub struct AccountScope {
     /// Final rounds.

@@ -3,8 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_client::treasury::format_time;
-use zkpot_client::{Client, ReadError, Session};
+use zkpot_client::{Client, ReadError, Session, format_time};
 use zkpot_ledger::{
     ACTIVATION_DELAY, ChangeResult, Entry, Header, Metric, Outcome, RecordHash, RecordHeader,
     Round, TransactionId,

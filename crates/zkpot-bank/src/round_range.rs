@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use zkpot_client::treasury::format_time;
+use zkpot_client::format_time;
 use zkpot_ledger::{Round, Timing};
 
 /// Why a [`RoundRange`] selects no rounds.

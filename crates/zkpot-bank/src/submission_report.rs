@@ -3,8 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_client::Session;
-use zkpot_client::treasury::format_time;
+use zkpot_client::{Session, format_time};
 use zkpot_ledger::{Commitment, Round, Transaction, TransactionId};
 
 use crate::{BankError, ScoreReport};

@@ -1,9 +1,8 @@
 //! Directories for state and output files.
 
-use std::io;
 use std::path::Path;
 
-use zkpot_files::{Access, FileError, check_absent};
+use zkpot_files::{Access, FileError, check_absent, describe_io};
 
 use crate::config::get_directory;
 
@@ -21,11 +20,6 @@ pub fn prepare_output_path(path: &Path) -> Result<(), FileError> {
 /// Calls [`zkpot_files::create_directory`], and attaches `path` to its error.
 pub(crate) fn create_directory(path: &Path, access: Access) -> Result<(), FileError> {
     zkpot_files::create_directory(path, access).map_err(describe_io(path))
-}
-
-/// Returns a function that attaches `path` to an I/O error.
-pub(crate) fn describe_io(path: &Path) -> impl Fn(io::Error) -> FileError {
-    move |error| FileError { path: path.to_owned(), kind: error.into() }
 }
 
 #[cfg(test)]

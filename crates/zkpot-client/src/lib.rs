@@ -5,12 +5,10 @@
 //! - [`Client::submit`] sends a transaction to all validators, and collects its receipt.
 //! - [`Client::fetch_record`] and the other reads link each record to the newest verified one, and
 //!   follow the configuration changes that operators approved.
-//! - [`audit`] replays the ledger, from the validators or from an export.
 //!
 //! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
 //! [`Endpoint`] is the unverified API of one validator.
 
-pub mod audit;
 mod client;
 mod config;
 mod connection;
@@ -30,14 +28,16 @@ mod round_benchmark;
 mod send_log;
 mod session;
 mod submit;
+pub mod tasks;
+mod transaction_pages;
 mod transitions;
-pub mod treasury;
 
-pub use client::{Client, get_time_ms};
+pub use client::{Client, format_time, get_time_ms};
 pub use config::ClientConfig;
 pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector};
 pub use endpoint::{Endpoint, RoundSelector};
 pub use files::prepare_output_path;
+pub use linking::can_retired_keys_sign;
 pub use proving::{SubmissionError, prove_submission, verify_submission};
 pub use query::{QuorumRead, ReadError};
 pub use receipt::{StoredReceipt, verify_admission};
@@ -46,6 +46,7 @@ pub use release::{ReleaseError, ReleaseReport};
 pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
 pub use submit::SubmitReport;
+pub use transaction_pages::Downloader;
 pub use zkpot_submission::{
     Answer, ON_TIME_MARGIN, RequestError, RequestRecord, SubmissionMachine, SubmitOptions,
     SubmitOutcome, is_invalid,

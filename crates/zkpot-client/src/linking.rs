@@ -111,6 +111,11 @@ impl Client {
         self.links.lock_hashes().get_newest()
     }
 
+    /// Returns the known hashes that more than f validators have confirmed, oldest first.
+    pub fn list_confirmed_records(&self) -> Vec<RecordReference> {
+        self.links.lock_hashes().list_confirmed().collect()
+    }
+
     /// Returns whether at most f validators supplied the newest verified record.
     pub fn is_newest_record_provisional(&self) -> bool {
         let hashes = self.links.lock_hashes();
@@ -319,7 +324,7 @@ impl Client {
 }
 
 /// Returns whether the keys that `current` has retired and f others are a quorum of `earlier`.
-pub(crate) fn can_retired_keys_sign(earlier: &Configuration, current: &Configuration) -> bool {
+pub fn can_retired_keys_sign(earlier: &Configuration, current: &Configuration) -> bool {
     let (validators, validator_count) = (earlier.validators.iter(), earlier.validators.len());
     let retired = validators.filter(|v| current.find_validator_index(&v.public_key).is_none());
     earlier.activation_round < current.activation_round

@@ -14,10 +14,11 @@ use std::{fs, io};
 
 use rand::RngExt;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
-use zkpot_files::{Access, FileError, FileFormat, IfExists, write_atomically};
+use zkpot_files::{
+    Access, FileError, FileFormat, IfExists, describe_io, list_directory, write_atomically,
+};
 use zkpot_ledger::{Body, BodyKind, Header, InclusionProof, Round, Signer, Transaction};
 
-use crate::files::describe_io;
 use crate::{Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, verify_admission};
 
 const TRANSACTION_EXTENSION: &str = "transaction";
@@ -228,15 +229,5 @@ fn remove_file(path: &Path) -> Result<(), FileError> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.map_err(describe_io(path)),
-    }
-}
-
-/// Returns the paths in a directory, or none if it does not exist.
-pub(crate) fn list_directory(path: &Path) -> Result<Vec<PathBuf>, FileError> {
-    match fs::read_dir(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        entries => entries
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-            .map_err(describe_io(path)),
     }
 }

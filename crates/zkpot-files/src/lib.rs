@@ -298,3 +298,18 @@ pub fn attach_path<T>(
 ) -> Result<T, FileError> {
     operation().map_err(|kind| FileError { path: path.to_owned(), kind })
 }
+
+/// Returns a function that attaches `path` to an I/O error.
+pub fn describe_io(path: &Path) -> impl Fn(io::Error) -> FileError {
+    move |error| FileError { path: path.to_owned(), kind: error.into() }
+}
+
+/// Returns the entries of the directory `path`, or none if it does not exist.
+pub fn list_directory(path: &Path) -> Result<Vec<PathBuf>, FileError> {
+    match fs::read_dir(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .map_err(describe_io(path)),
+    }
+}

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use jiff::tz::TimeZone;
 use pyo3::prelude::*;
+use zkpot_audit::treasury::{ReportKind, write_report};
 use zkpot_bank::creation::ScoringRows;
 use zkpot_bank::{
     AccountScope, BankError, ModelRefusal, Progress, ReceiptReport, RoundRange, SendOptions,
     SendReport, build_leaderboard, fetch_benchmark, fetch_current_benchmark,
     fetch_next_schema_benchmark, verify_receipt,
 };
-use zkpot_client::treasury::{ReportKind, write_report};
 use zkpot_client::{Client, ReadError, StoredReceipt};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Round, Transaction};

@@ -3,9 +3,9 @@
 use std::fmt::Display;
 
 use pyo3::prelude::*;
+use zkpot_audit::treasury::TreasuryError;
 use zkpot_bank::creation::CreationError;
 use zkpot_bank::{BankError, RangeError, ScopeError};
-use zkpot_client::treasury::TreasuryError;
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::{FileError, FileErrorKind};
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_client::treasury::format_time;
+use zkpot_client::format_time;
 use zkpot_ledger::{
     Configuration, ConfigurationHash, Predecessor, ScheduledSchema, get_quorum_size,
 };

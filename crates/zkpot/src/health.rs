@@ -8,8 +8,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use serde::Serialize;
 use zkpot_api::Availability;
-use zkpot_client::treasury::format_time;
-use zkpot_client::{Client, Endpoint, RequestError, RoundSelector, get_time_ms};
+use zkpot_client::{Client, Endpoint, RequestError, RoundSelector, format_time, get_time_ms};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, ConfigurationChain, FinalHeader, Metric, RecordHeader, Round,
     ScheduledBenchmark, get_quorum_size,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_bank::{SubmissionRow, build_leaderboard};
-use zkpot_client::treasury::format_time;
+use zkpot_client::format_time;
 use zkpot_ledger::{
     AdvanceRegistration, AnnouncedHoldout, BankId, Body, ChangeResult, Commitment, Configuration,
     Digest, Ed25519, Edit, Entry, FinalRecord, Outcome, RecordHash, RecordHeader, SignatureScheme,

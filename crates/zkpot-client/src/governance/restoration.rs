@@ -5,7 +5,8 @@ use std::path::Path;
 use zkpot_ledger::{Configuration, Domain, LedgerState, Settings, compute_hash};
 
 use super::{GovernanceError, create_change};
-use crate::treasury::format_time;
+
+use crate::format_time;
 
 /// Returns the successor of `state` with the edits of the change file at `change_path`, whose
 /// rounds are those of the new chain.

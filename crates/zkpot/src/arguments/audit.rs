@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use clap::Args;
-use zkpot_client::audit::{Audit, Evidence, Export, Source, TrustedRecord};
+use zkpot_audit::{Audit, Evidence, Export, Source, TrustedRecord};
 use zkpot_client::{Session, StoredReceipt};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;

@@ -6,9 +6,9 @@ use anyhow::ensure;
 use clap::{Args, value_parser};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
+use zkpot_audit::Export;
 use zkpot_bank::RoundRange;
 use zkpot_client::Session;
-use zkpot_client::audit::Export;
 use zkpot_ledger::{Round, Timing};
 
 use crate::terminal::accept_read;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_client::audit::{AuditError, AuditErrorKind, AuditSummary};
+use zkpot_audit::{AuditError, AuditErrorKind, AuditSummary};
 use zkpot_ledger::Round;
 use zkpot_output::{Output, get_exit_code};
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use zkpot_client::audit::{Source, audit_rounds};
+use zkpot_audit::{Source, audit_rounds};
 use zkpot_client::{Client, Session};
 
 use crate::agent::wait_for_event;

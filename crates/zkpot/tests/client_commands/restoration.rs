@@ -3,8 +3,7 @@
 use std::fs;
 
 use serde_json::Value;
-use zkpot_client::get_time_ms;
-use zkpot_client::treasury::format_time;
+use zkpot_client::{format_time, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Configuration;
 

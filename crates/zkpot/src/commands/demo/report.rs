@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde::Serialize;
 use zkpot_api::ErrorCode;
+use zkpot_audit::AuditSummary;
 use zkpot_bank::ScoreReport;
 use zkpot_client::SubmitOutcome;
-use zkpot_client::audit::AuditSummary;
 use zkpot_ledger::{BankId, Entry, Metric, Outcome, Record, RecordHash, Round};
 use zkpot_model::ModelShape;
 

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use rand::RngExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use zkpot_client::audit::{Source, audit_rounds};
+use zkpot_audit::{Source, audit_rounds};
 use zkpot_client::{Client, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_ledger::{

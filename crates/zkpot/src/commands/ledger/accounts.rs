@@ -5,9 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
+use zkpot_audit::UnverifiedRegistrations;
+use zkpot_audit::treasury::{ReportKind, ReportWriter, Totals, write_report};
 use zkpot_bank::{AccountScope, find_bank};
-use zkpot_client::audit::UnverifiedRegistrations;
-use zkpot_client::treasury::{ReportKind, ReportWriter, Totals, write_report};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_ledger::Round;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use clap::Args;
 use serde::Serialize;
-use zkpot_client::audit::{UnverifiedRegistrations, export_rounds};
-use zkpot_client::treasury::Totals;
+use zkpot_audit::treasury::Totals;
+use zkpot_audit::{UnverifiedRegistrations, export_rounds};
 use zkpot_client::{RecordReference, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{RecordHash, Round};

@@ -9,7 +9,7 @@ mod show;
 use std::process::ExitCode;
 
 use clap::Subcommand;
-use zkpot_client::treasury::ReportKind;
+use zkpot_audit::treasury::ReportKind;
 use zkpot_output::Output;
 
 use crate::runtime::block_on;

@@ -5,8 +5,7 @@ use std::fmt;
 use anyhow::ensure;
 use clap::{Args, value_parser};
 use serde::Serialize;
-use zkpot_client::RecordReference;
-use zkpot_client::treasury::format_time;
+use zkpot_client::{RecordReference, format_time};
 use zkpot_ledger::Round;
 use zkpot_output::Output;
 

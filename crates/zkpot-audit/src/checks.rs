@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
+use zkpot_client::SubmissionError;
 use zkpot_ledger::{
     Body, ChainError, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext,
     Transaction, TransactionId, Verified,
@@ -12,12 +13,11 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, Verifier};
 
-use super::source::{RoundData, needs_transaction};
-use super::{AuditErrorKind, UnverifiedRegistration};
-use crate::SubmissionError;
+use crate::source::{RoundData, needs_transaction};
+use crate::{AuditErrorKind, UnverifiedRegistration};
 
 /// A round whose record is confirmed, and whose transactions are not yet.
-pub(super) struct ReplayedRound {
+pub(crate) struct ReplayedRound {
     pub context: Arc<RoundContext>,
     pub record: Record,
     pub unverified_registrations: Vec<UnverifiedRegistration>,
@@ -25,7 +25,7 @@ pub(super) struct ReplayedRound {
 }
 
 /// Checks the record that follows `state`, and advances `state` past it.
-pub(super) fn replay_round(
+pub(crate) fn replay_round(
     state: &mut LedgerState,
     RoundData { final_record, transactions }: RoundData,
     is_in_range: bool,
@@ -79,7 +79,7 @@ struct ProofJob {
 }
 
 /// The verifier of one benchmark, for all the rounds that use it.
-pub(super) struct SharedVerifier {
+pub(crate) struct SharedVerifier {
     verifier: Verifier,
     /// The longest proofs for which the tables are built, on dalek and on the fast backend.
     prepared_lengths: Mutex<[usize; 2]>,

@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use zkpot_client::{Client, ReadError, format_time};
 use zkpot_ledger::{BankId, Configuration, Outcome, Record, RecordHash, Round};
-
-use crate::{Client, ReadError};
 
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const STATEMENT_COLUMNS: [&str; 7] =
@@ -182,13 +181,6 @@ impl Totals {
         self.total_pool += u128::from(header.reward_pool);
         Ok(())
     }
-}
-
-/// Returns a time in Unix milliseconds in RFC 3339 form.
-pub fn format_time(time_ms: u64) -> String {
-    let timestamp =
-        i64::try_from(time_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    timestamp.map_or_else(|| format!("{time_ms} ms after 1970"), |time| time.to_string())
 }
 
 /// Prefixes an apostrophe unless `text` starts with a letter, so that a spreadsheet neither

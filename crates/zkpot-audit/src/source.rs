@@ -6,31 +6,30 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, Stream, StreamExt, stream};
+use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
+use zkpot_client::{Client, Downloader};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Body, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
 
-use super::download::Downloader;
-use super::tasks::{spawn_blocking_task, spawn_task};
-use super::{AuditErrorKind, Export};
-use crate::Client;
+use crate::{AuditErrorKind, Export};
 
 /// The origin of records, transactions and benchmarks.
 #[derive(Clone, Debug)]
 pub enum Source {
     /// The validators.
     Network(Client),
-    /// A directory from [`export_rounds`](super::export_rounds).
+    /// A directory from [`export_rounds`](crate::export_rounds).
     Export(Export),
 }
 
 /// One round's part of an audit.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct RoundData {
-    pub(super) final_record: FinalRecord,
+pub(crate) struct RoundData {
+    pub(crate) final_record: FinalRecord,
     /// The transactions that [`needs_transaction`] selects, in the order of the entries. Release 0.1
     /// exported none for the rounds before the range.
-    pub(super) transactions: Option<Vec<Transaction>>,
+    pub(crate) transactions: Option<Vec<Transaction>>,
 }
 
 impl FileFormat for RoundData {
@@ -49,7 +48,7 @@ impl RoundData {
     }
 
     /// Returns the round's benchmark, if there is a proof to verify against it.
-    pub(super) fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
+    pub(crate) fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
         let mut transactions = self.transactions.iter().flatten();
         transactions.find_map(|transaction| transaction.get_header().get_submission())?;
         Some(self.final_record.record.header.benchmark?.digest)
@@ -58,13 +57,13 @@ impl RoundData {
 
 /// Returns whether an audit checks the signed transaction of `header`. Before the audited range a
 /// submission affects no later reward, and a change has its approvals in the header.
-pub(super) fn needs_transaction(header: &Header, is_in_range: bool) -> bool {
+pub(crate) fn needs_transaction(header: &Header, is_in_range: bool) -> bool {
     is_in_range || !matches!(header.body, Body::Submission(_) | Body::Change(_))
 }
 
 impl Source {
     /// Yields the rounds from 1 to the end of `rounds`, and loads `round_count` of them at once.
-    pub(super) fn load_rounds(
+    pub(crate) fn load_rounds(
         &self,
         rounds: RangeInclusive<Round>,
         round_count: usize,
@@ -88,7 +87,7 @@ impl Source {
             .buffered(round_count)
     }
 
-    pub(super) async fn load_benchmark(
+    pub(crate) async fn load_benchmark(
         &self,
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, AuditErrorKind> {
@@ -113,7 +112,7 @@ async fn download_round(
     Ok(RoundData { final_record, transactions: Some(transactions) }.select_needed(is_in_range))
 }
 
-pub(super) async fn read_round(
+pub(crate) async fn read_round(
     path: PathBuf,
     is_in_range: bool,
 ) -> Result<RoundData, AuditErrorKind> {

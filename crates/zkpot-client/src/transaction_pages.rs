@@ -10,9 +10,9 @@ use tokio::time::Instant;
 use zkpot_api::TransactionQuery;
 use zkpot_ledger::{Ed25519, FinalRecord, Record, Round, Transaction, TransactionId};
 
-use super::tasks::{spawn_blocking_task, spawn_task};
 use crate::query::is_absence;
 use crate::reads::{BULK_HEDGE_DELAY, check_answer};
+use crate::tasks::{spawn_blocking_task, spawn_task};
 use crate::{Client, Endpoint, ReadError, RequestError};
 
 const CONCURRENT_REQUEST_COUNT: usize = 32;
@@ -25,7 +25,7 @@ const CONCURRENT_SINGLE_REQUEST_COUNT: usize = 4;
 
 /// The request slots that all rounds of one audit or export share, in the order of their requests.
 #[derive(Debug)]
-pub(super) struct Downloader {
+pub struct Downloader {
     client: Client,
     request_slots: Arc<Semaphore>,
     page_length: AtomicUsize,
@@ -34,6 +34,7 @@ pub(super) struct Downloader {
 }
 
 impl Downloader {
+    /// Creates a downloader that reads through `client`.
     pub fn new(client: Client) -> Self {
         let request_slots = Arc::new(Semaphore::new(CONCURRENT_REQUEST_COUNT));
         Self {
@@ -44,6 +45,7 @@ impl Downloader {
         }
     }
 
+    /// Returns the verified record of the final `round`.
     pub async fn fetch_record(&self, round: Round) -> Result<FinalRecord, ReadError> {
         let _slot = self.acquire_slot().await;
         Ok(self.client.fetch_record(round).await?.into_inner())

@@ -1,4 +1,4 @@
-//! Background work of an audit or export, which may still run when an error ends the command.
+//! Background tasks, which may still run when an error ends the command.
 
 use std::future::pending;
 use std::panic::resume_unwind;
@@ -7,14 +7,14 @@ use tokio::task::{JoinError, JoinHandle};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Runs `future` on the runtime's workers until the result is dropped.
-pub(super) fn spawn_task<T: Send + 'static>(
+pub fn spawn_task<T: Send + 'static>(
     future: impl Future<Output = T> + Send + 'static,
 ) -> impl Future<Output = T> {
     join_task(tokio::spawn(future))
 }
 
 /// Runs `operation` on a thread that may block, unless the result is dropped before it starts.
-pub(super) fn spawn_blocking_task<T: Send + 'static>(
+pub fn spawn_blocking_task<T: Send + 'static>(
     operation: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> {
     join_task(tokio::task::spawn_blocking(operation))

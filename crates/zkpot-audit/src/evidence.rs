@@ -8,16 +8,15 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use zkpot_api::AdmissionProof;
+use zkpot_client::{Client, can_retired_keys_sign, verify_admission};
 use zkpot_ledger::{
     ChainError, Configuration, ConfigurationChain, ConfigurationHash, Ed25519, LedgerState, Record,
     RecordHash, Round, TransactionId,
 };
 
-use super::checks::replay_round;
-use super::source::read_round;
-use super::{AuditError, AuditErrorKind, Export, Source};
-use crate::linking::can_retired_keys_sign;
-use crate::{Client, verify_admission};
+use crate::checks::replay_round;
+use crate::source::read_round;
+use crate::{AuditError, AuditErrorKind, Export, Source};
 
 /// A record hash from a source that the auditor trusts. Its text form is `HASH` or `ROUND:HASH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,11 +102,10 @@ impl Evidence {
     /// Adds the records and configurations up to `last_round` that `client` has verified.
     pub fn add_verified_history(&mut self, client: &Client, last_round: Round) {
         self.newest_configuration = Some(Arc::clone(client.get_chain().get_newest()));
-        let hashes = client.links.lock_hashes();
-        for record in hashes.list_confirmed().take_while(|record| record.round <= last_round) {
+        let records = client.list_confirmed_records().into_iter();
+        for record in records.take_while(|record| record.round <= last_round) {
             self.add_fact(record.round, Fact::Record(record.hash));
         }
-        drop(hashes);
         let chain = client.get_chain();
         let trusted = (chain.get_trusted().activation_round, chain.get_trusted().get_hash());
         for (round, hash) in chain.get_history().iterate_hashes().chain([trusted]) {
@@ -118,7 +116,7 @@ impl Evidence {
     }
 
     /// Checks and removes the evidence about `record`.
-    pub(super) fn check_record(
+    pub(crate) fn check_record(
         &mut self,
         configuration: &Arc<Configuration>,
         record: &Record,
@@ -137,7 +135,7 @@ impl Evidence {
     }
 
     /// Checks the remaining evidence against the rounds that follow `state`.
-    pub(super) async fn check_later_rounds(
+    pub(crate) async fn check_later_rounds(
         mut self,
         source: &Source,
         state: &LedgerState,

@@ -5,11 +5,10 @@
 //! rewards and balances. For the rounds in its range it also checks each submission and its proof.
 
 mod checks;
-mod download;
 mod evidence;
 mod export;
 mod source;
-mod tasks;
+pub mod treasury;
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -18,18 +17,18 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::Serialize;
 use tokio::sync::OnceCell;
+use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
+use zkpot_client::{ReadError, SubmissionError};
 use zkpot_files::FileError;
 use zkpot_ledger::{
     BenchmarkDigest, ChainError, Configuration, Entry, LedgerState, Outcome, PublicKey, Record,
     RecordError, RecordHash, Round, TransactionId, WrongSchema,
 };
 
-use self::checks::{ReplayedRound, SharedVerifier, replay_round};
-pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
-pub use self::export::{Export, ExportError, export_rounds};
-pub use self::source::Source;
-use self::tasks::{spawn_blocking_task, spawn_task};
-use crate::{ReadError, SubmissionError};
+use crate::checks::{ReplayedRound, SharedVerifier, replay_round};
+pub use crate::evidence::{Evidence, EvidenceError, TrustedRecord};
+pub use crate::export::{Export, ExportError, export_rounds};
+pub use crate::source::Source;
 
 /// The submissions that are loaded ahead of the replay, and again those that are being verified.
 const CONCURRENT_SUBMISSION_COUNT: usize = 8_192;

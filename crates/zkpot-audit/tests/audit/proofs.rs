@@ -4,10 +4,10 @@
 use std::fs;
 use std::sync::Arc;
 
-use zkpot_client::audit::{
+use zkpot_audit::treasury::{ReportKind, write_report};
+use zkpot_audit::{
     AuditError, AuditErrorKind, AuditSummary, Export, Source, audit_rounds, export_rounds,
 };
-use zkpot_client::treasury::{ReportKind, write_report};
 use zkpot_client::{SubmissionError, prove_submission};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{BenchmarkDigest, Body, Record, RecordError, Round, Transaction};

@@ -13,15 +13,15 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
-use zkpot_files::{Access, FileError, FileFormat, IfExists};
+use zkpot_client::Client;
+use zkpot_client::tasks::spawn_blocking_task;
+use zkpot_files::{
+    Access, FileError, FileFormat, IfExists, create_directory, describe_io, list_directory,
+};
 use zkpot_ledger::{BenchmarkDigest, Round};
 
-use super::source::RoundData;
-use super::tasks::spawn_blocking_task;
-use super::{AuditError, AuditErrorKind, Source, compute_concurrent_round_count};
-use crate::Client;
-use crate::files::{create_directory, describe_io};
-use crate::send_log::list_directory;
+use crate::source::RoundData;
+use crate::{AuditError, AuditErrorKind, Source, compute_concurrent_round_count};
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
 const CONCURRENT_WRITE_COUNT: usize = 16;
@@ -75,11 +75,11 @@ impl Export {
         self.manifest.first_round..=self.manifest.last_round
     }
 
-    pub(super) fn get_round_path(&self, round: Round) -> PathBuf {
+    pub(crate) fn get_round_path(&self, round: Round) -> PathBuf {
         self.directory.join(format!("round-{round}.zkr"))
     }
 
-    pub(super) fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
+    pub(crate) fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
         self.directory.join(format!("benchmark-{digest}.zkb"))
     }
 
@@ -114,7 +114,7 @@ fn prepare_directory(directory: &Path) -> Result<File, ExportError> {
         is_replaceable.then_some(paths).ok_or_else(|| ExportError::NotEmpty(directory.to_owned()))
     };
     list_leftovers()?;
-    create_directory(directory, Access::OwnerOnly)?;
+    create_directory(directory, Access::OwnerOnly).map_err(describe_io(directory))?;
     let marker = File::create(&marker_path).map_err(describe_io(&marker_path))?;
     marker.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => ExportError::InUse(directory.to_owned()),
