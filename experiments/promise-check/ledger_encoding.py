@@ -1,4 +1,4 @@
-"""The encodings and hashes of rules version 2, for the JSON values that workloads produce."""
+"""The encodings and hashes of rules versions 2 and 3, for the JSON values that workloads produce."""
 
 import hashlib
 import struct
@@ -120,11 +120,12 @@ def encode_holdout(holdout: Any) -> bytes:
 
 def compute_record_hash(header: Any) -> str:
     """Supports the metric `accuracy`."""
+    commitments = header.get("commitments")
     parts = [
         encode_hex(header, "chain_id") + struct.pack("<Q", header["round"]),
         encode_hex(header, "previous_hash", "configuration_hash"),
         b"\2" + encode_optional_hash(header["scheduled_configuration_hash"]),
-        encode_benchmark(header["benchmark"]),
+        (b"\2" if commitments else b"") + encode_benchmark(header["benchmark"]),
         struct.pack("<BI", 0, header["entry_count"]) + encode_hex(header, "entries_root"),
         struct.pack("<QQ", header["reward_pool"], header["unallocated"]),
         encode_hex(header, "balances_hash"),
@@ -134,4 +135,7 @@ def compute_record_hash(header: Any) -> str:
         parts.append(encode_benchmark(header["upcoming"][name]["scheduled"]))
         parts.append(encode_optional_hash(header["upcoming"][name]["cutoff_record_hash"]))
     holdouts = encode_list([encode_holdout(item) for item in header["upcoming"]["holdouts"]])
-    return compute_hash(RECORD, b"".join(parts) + holdouts)
+    parts.append(holdouts)
+    if commitments:
+        parts.append(encode_hex(commitments, "state_hash", "ranked_banks_hash"))
+    return compute_hash(RECORD, b"".join(parts))

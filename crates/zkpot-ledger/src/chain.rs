@@ -225,6 +225,10 @@ impl Committee {
     }
 }
 
-fn check_hash(is_match: bool, part: &'static str, round: Round) -> Result<(), ChainError> {
+pub(crate) fn check_hash(
+    is_match: bool,
+    part: &'static str,
+    round: Round,
+) -> Result<(), ChainError> {
     is_match.then_some(()).ok_or(ChainError::HashMismatch { part, round })
 }

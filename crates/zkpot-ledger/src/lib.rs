@@ -29,6 +29,7 @@ mod keys;
 mod merkle;
 mod metric;
 mod period;
+mod ranked_banks;
 mod record;
 mod registrations;
 mod restoration;
@@ -69,9 +70,10 @@ pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, Signed
 pub use merkle::MerkleTree;
 pub use metric::{Metric, MetricValue};
 pub use period::{MAX_PERIOD_ROUND_COUNT, Period, Periods};
+pub use ranked_banks::RankedBanks;
 pub use record::{
-    Balances, ChangeResult, Entry, FinalHeader, FinalRecord, InclusionProof, Outcome, Record,
-    RecordHeader, UpcomingBenchmarks,
+    Balances, ChangeResult, Entry, FinalHeader, FinalRecord, HeaderCommitments, InclusionProof,
+    Outcome, Record, RecordHeader, UpcomingBenchmarks,
 };
 pub use restoration::Predecessor;
 pub use rewards::RewardRule;

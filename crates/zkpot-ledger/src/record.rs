@@ -101,6 +101,16 @@ pub struct UpcomingBenchmarks {
     pub holdouts: HoldoutQueue,
 }
 
+/// The hashes that rules version 3 adds to a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct HeaderCommitments {
+    /// The hash of the whole ledger state after this round.
+    pub state_hash: Digest,
+    /// The hash of the bitmap of the banks that have a submission in this round.
+    pub ranked_banks_hash: Digest,
+}
+
 /// The summary of a record, which commits to all of it and to all earlier records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordHeader {
@@ -133,6 +143,9 @@ pub struct RecordHeader {
     /// The later benchmarks. Records of rules version 1 lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upcoming: Option<Box<UpcomingBenchmarks>>,
+    /// Records of rules versions 1 and 2 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commitments: Option<HeaderCommitments>,
 }
 
 impl RecordHeader {
@@ -166,11 +179,16 @@ impl BorshSerialize for RecordHeader {
         let position = (self.chain_id, self.round, self.previous_hash, self.configuration_hash);
         let is_extended = self.upcoming.is_some();
         let scheduled = MarkedOption { is_extended, value: self.scheduled_configuration_hash };
-        let entries = (self.benchmark, self.metric, self.entry_count, self.entries_root);
+        let benchmark =
+            MarkedOption { is_extended: self.commitments.is_some(), value: self.benchmark };
+        let entries = (benchmark, self.metric, self.entry_count, self.entries_root);
         let results =
             (self.reward_pool, self.unallocated, self.balances_hash, &self.proposer_order);
         borsh::to_writer(&mut *writer, &(position, scheduled, entries, results))?;
-        self.upcoming.as_ref().map_or(Ok(()), |upcoming| borsh::to_writer(writer, upcoming))
+        self.upcoming
+            .as_ref()
+            .map_or(Ok(()), |upcoming| borsh::to_writer(&mut *writer, upcoming))?;
+        self.commitments.map_or(Ok(()), |commitments| borsh::to_writer(writer, &commitments))
     }
 }
 
@@ -178,13 +196,14 @@ impl BorshDeserialize for RecordHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (chain_id, round, previous_hash, configuration_hash) = decode_value(reader)?;
         let MarkedOption { is_extended, value } = decode_value(reader)?;
+        let MarkedOption { is_extended: has_commitments, value: benchmark } = decode_value(reader)?;
         Ok(Self {
             chain_id,
             round,
             previous_hash,
             configuration_hash,
             scheduled_configuration_hash: value,
-            benchmark: decode_value(reader)?,
+            benchmark,
             metric: decode_value(reader)?,
             entry_count: decode_value(reader)?,
             entries_root: decode_value(reader)?,
@@ -193,6 +212,7 @@ impl BorshDeserialize for RecordHeader {
             balances_hash: decode_value(reader)?,
             proposer_order: decode_value(reader)?,
             upcoming: is_extended.then(|| decode_value(reader)).transpose()?,
+            commitments: has_commitments.then(|| decode_value(reader)).transpose()?,
         })
     }
 }

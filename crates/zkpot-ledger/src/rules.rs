@@ -10,8 +10,8 @@ use crate::{Round, Settings};
 /// The newest rules that this release implements. A new genesis starts with them.
 pub const NEWEST_RULES_VERSION: u32 = 3;
 
-/// Marks a structure with the fields of version 2. It precedes the structure's first optional
-/// field, whose tag is 0 or 1, so a decoder of version 1 rejects it.
+/// Marks a structure with the fields of a later version. It precedes an optional field, whose tag is
+/// 0 or 1, so an earlier decoder rejects it.
 const EXTENSION_MARKER: u8 = 2;
 
 /// The ledger has activated rules that this release does not implement.
@@ -53,7 +53,7 @@ impl Settings {
     }
 }
 
-/// A structure's first optional field, whose encoding also says if the structure is extended.
+/// An optional field, whose encoding also says if the structure is extended.
 pub(crate) struct MarkedOption<T> {
     pub is_extended: bool,
     pub value: Option<T>,

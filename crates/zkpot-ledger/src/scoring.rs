@@ -7,7 +7,7 @@ use zkpot_model::ConfusionMatrix;
 use crate::rewards::Award;
 use crate::{
     BankId, Body, ChangeResult, Configuration, Entry, Header, HeaderError, MetricValue, Outcome,
-    Record, RecordError, TransactionId,
+    RankedBanks, Record, RecordError, TransactionId,
 };
 
 /// The headers of one round by id.
@@ -86,6 +86,8 @@ impl Configuration {
             is_outcome_consistent && (header.chain_id, header.round) == (self.chain_id, round)
         };
         let is_applied = |entry: &&Entry| entry.outcome == Outcome::Change(ChangeResult::Applied);
+        let hash_ranked_banks =
+            || RankedBanks::from_entries(entries, self.banks.len()).compute_hash();
         let is_consistent = ids.is_sorted_by(|left, right| left < right)
             && ids.iter().zip(entries).all(is_entry_consistent)
             && entries.len() == summary.entry_count as usize
@@ -94,6 +96,8 @@ impl Configuration {
             && (summary.chain_id, summary.configuration_hash) == (self.chain_id, self.get_hash())
             && (self.has_curators() || summary.benchmark == self.get_benchmark(round))
             && summary.upcoming.is_some() == self.has_version_2_rules()
+            && summary.commitments.map(|commitments| commitments.ranked_banks_hash)
+                == self.has_version_3_rules().then(hash_ranked_banks)
             && (summary.metric, summary.reward_pool) == (rule.metric, rule.reward_pool)
             && summary.unallocated == rule.reward_pool - ranking.sum_rewards();
         is_consistent.then_some(()).ok_or(RecordError::Mismatch { round })

@@ -10,6 +10,7 @@ mod holdout;
 mod restoration;
 mod rewards;
 mod rolling;
+mod state;
 mod support;
 mod versions;
 mod votes;

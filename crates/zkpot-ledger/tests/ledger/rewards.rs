@@ -191,7 +191,7 @@ fn a_record_is_checked_against_its_configuration_alone() {
     let configuration = ledger.state.get_configuration().clone();
     let record = ledger.settle_round(&[0, 1].map(|bank| ledger.sign_submission(bank, 50))).record;
     assert_eq!(configuration.check_record(&record), Ok(()));
-    let alterations: [fn(&mut Record); 12] = [
+    let alterations: [fn(&mut Record); 14] = [
         |record| record.entries.swap(0, 1),
         |record| {
             record.entries[0].outcome = Outcome::Scored { bank: 9, rank: Some(1), reward: 250 }
@@ -204,6 +204,8 @@ fn a_record_is_checked_against_its_configuration_alone() {
         |record| record.header.metric = Metric::F1,
         |record| record.header.benchmark = None,
         |record| record.header.upcoming = None,
+        |record| record.header.commitments = None,
+        |record| record.header.commitments.as_mut().unwrap().ranked_banks_hash.0[0] ^= 1,
         |record| record.header.chain_id.0[0] ^= 1,
         |record| record.header.scheduled_configuration_hash = Some([0; 32].into()),
     ];

@@ -13,14 +13,14 @@ use crate::support::{TestLedger, get_outcome};
 
 /// The first byte of the digest of the genesis's public benchmark.
 const PUBLIC: u8 = 2;
-const NEW_SCHEMA: Digest = Digest([9; 32]);
+pub const NEW_SCHEMA: Digest = Digest([9; 32]);
 
 fn get_curator_key(index: usize) -> SecretKey {
     derive_key(1, "curator", index)
 }
 
 /// Has two curators, and uses a rolling holdout for at most five rounds.
-fn create_ledger() -> TestLedger {
+pub fn create_ledger() -> TestLedger {
     TestLedger::with_settings(4, 2, |settings| {
         settings.max_benchmark_age_seconds = Some(300);
         settings.curators = Vec::from([0, 1].map(|index| Participant {
@@ -31,7 +31,7 @@ fn create_ledger() -> TestLedger {
 }
 
 impl TestLedger {
-    fn sign_announcement(&self, curator_index: usize, digest_byte: u8) -> Transaction {
+    pub fn sign_announcement(&self, curator_index: usize, digest_byte: u8) -> Transaction {
         let schema_digest = self.state.get_configuration().get_schema_digest(self.get_open_round());
         let (digest, sequence_number) = ([digest_byte; 32].into(), digest_byte.into());
         let body = Announcement { digest, schema_digest, sequence_number };
@@ -44,7 +44,7 @@ impl TestLedger {
     }
 
     /// Registers a model of bank 0, for the open round's schema or in advance for `next_schema`.
-    fn sign_registration(&self, model: u8, next_schema: Option<Digest>) -> Transaction {
+    pub fn sign_registration(&self, model: u8, next_schema: Option<Digest>) -> Transaction {
         let registration = Registration { sequence_number: 1, commitment: Commitment([model; 32]) };
         let body = next_schema.map_or(Body::Registration(registration), |schema_digest| {
             Body::AdvanceRegistration(AdvanceRegistration { schema_digest, registration })

@@ -88,6 +88,8 @@ impl TestLedger {
         let record = self.consortium.finalize_record(&self.get_committee(), record);
         self.state = borsh::from_slice(&borsh::to_vec(&state).unwrap()).unwrap();
         assert_eq!(self.state, state);
+        // The decoded state has no cached hash, so this also detects a stale one in `state`.
+        assert_eq!(self.state.check_header(&record.record.header), Ok(()));
         record
     }
 }

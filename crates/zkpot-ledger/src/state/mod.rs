@@ -1,5 +1,7 @@
 //! The state transition: each record is a pure function of the previous state and a set of headers.
 
+mod commitment;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,9 +16,9 @@ use crate::schedule::ACTIVATION_DELAY;
 use crate::scoring::{Headers, Ranking};
 use crate::{
     Balances, BankId, Body, ChangeResult, Committee, Configuration, Digest, Entry, Header,
-    HeaderError, HoldoutQueue, MetricValue, Outcome, Record, RecordHash, RecordHeader,
-    Registration, Round, RoundBenchmark, RoundContext, SignatureScheme, TransactionId,
-    UnsupportedRules, UpcomingBenchmarks, ValidatorIndex,
+    HeaderCommitments, HeaderError, HoldoutQueue, MetricValue, Outcome, RankedBanks, Record,
+    RecordHash, RecordHeader, Registration, Round, RoundBenchmark, RoundContext, SignatureScheme,
+    TransactionId, UnsupportedRules, UpcomingBenchmarks, ValidatorIndex,
 };
 
 /// Why a record cannot follow a state.
@@ -201,6 +203,12 @@ impl LedgerState {
         }
 
         let reward_pool = configuration.reward_rule.reward_pool;
+        let balances_hash = next.balances.compute_hash();
+        let commitments = configuration.has_version_3_rules().then(|| HeaderCommitments {
+            state_hash: next.compute_hash_with_balances(balances_hash),
+            ranked_banks_hash: RankedBanks::from_entries(&entries, configuration.banks.len())
+                .compute_hash(),
+        });
         let header = RecordHeader {
             chain_id: configuration.chain_id,
             round,
@@ -216,11 +224,12 @@ impl LedgerState {
             entries_root: compute_entries_root(&entries),
             reward_pool,
             unallocated: reward_pool - ranking.sum_rewards(),
-            balances_hash: next.balances.compute_hash(),
+            balances_hash,
             proposer_order: next.proposer_order.clone(),
             upcoming: configuration
                 .has_version_2_rules()
                 .then(|| next.describe_upcoming_benchmarks()),
+            commitments,
         };
         next.record_hash = header.compute_hash();
         if configuration.has_version_2_rules() && next.cutoff_registrations.contains_key(&round) {
@@ -270,7 +279,7 @@ impl LedgerState {
     ) -> Result<(), HeaderError> {
         let advance = &mut self.extension.advance_registrations;
         if let Some(adopted) = advance.remove(&configuration.get_schema_digest(self.round)) {
-            Arc::make_mut(&mut self.registrations).extend(adopted.iter());
+            Arc::make_mut(&mut self.registrations).merge_table(&adopted);
         }
         let next_schema = configuration.get_next_schema(self.round).map(|next| next.schema_digest);
         let is_advance = |body: &Body| matches!(body, Body::AdvanceRegistration(_));

@@ -1,0 +1,38 @@
+//! The banks that have a submission in a round, which proves that any other bank has none.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{BankId, Digest, Domain, Entry, Outcome, compute_hash};
+
+/// A bitmap over a configuration's banks: bit `id % 8` of byte `id / 8` is that of bank `id`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct RankedBanks(pub Vec<u8>);
+
+impl RankedBanks {
+    /// Returns the bitmap of a record whose configuration has `bank_count` banks, former members
+    /// included.
+    pub fn from_entries(entries: &[Entry], bank_count: usize) -> Self {
+        let mut bitmap = vec![0; bank_count.div_ceil(8)];
+        for entry in entries {
+            if let Outcome::Scored { bank, .. } = entry.outcome
+                && let Some(byte) = bitmap.get_mut(bank as usize / 8)
+            {
+                *byte |= 1 << (bank % 8);
+            }
+        }
+        Self(bitmap)
+    }
+
+    /// Returns whether `bank_id` has a submission in the round.
+    pub fn contains_bank(&self, bank_id: BankId) -> bool {
+        self.0.get(bank_id as usize / 8).is_some_and(|byte| byte >> (bank_id % 8) & 1 == 1)
+    }
+
+    /// Returns the hash that a header of rules version 3 commits to.
+    pub fn compute_hash(&self) -> Digest {
+        compute_hash(Domain::RankedBanks, self)
+    }
+}
