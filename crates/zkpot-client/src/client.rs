@@ -130,6 +130,12 @@ impl Client {
         configuration.validators.iter().map(|validator| self.get_endpoint(validator)).collect()
     }
 
+    /// Closes the connections that earlier reads have left open. A program whose next read is minutes
+    /// away calls it, because each validator would hold them for two minutes.
+    pub fn close_idle_connections(&self) {
+        self.list_used_endpoints().iter().for_each(|endpoint| endpoint.close_idle_connections());
+    }
+
     /// Returns every endpoint that has been created, including those of retired validators.
     pub(crate) fn list_used_endpoints(&self) -> Vec<Arc<Endpoint>> {
         self.lock_state().endpoints.values().cloned().collect()
@@ -168,21 +174,26 @@ impl Client {
         *final_round = header.header.round.max(*final_round);
     }
 
-    /// Returns a validator's status, after learning any configuration that it announces.
-    pub(crate) async fn probe_validator(
-        &self,
-        endpoint: &Endpoint,
-    ) -> Result<GatewayStatus, RequestError> {
-        let status = endpoint.measure_read(endpoint.fetch_gateway_status()).await?;
-        let (expected, actual) = (endpoint.get_validator().public_key, status.public_key);
-        if actual != expected {
-            let cause = format!("the server has key {actual}, expected {expected}");
-            return Err(RequestError::InvalidAnswer(cause));
-        }
-        self.lock_state().announced_hashes.insert(actual, status.newest_configuration_hash);
+    /// Learns any configuration that a validator announces. A lasting connection saves the handshake.
+    pub(crate) async fn probe_validator(&self, endpoint: &Endpoint) -> Result<(), RequestError> {
+        let expected = endpoint.get_validator().public_key;
+        let fetch_hash = async {
+            if let Some(hash) = endpoint.probe_channel().await {
+                return Ok(hash);
+            }
+            let GatewayStatus { public_key: actual, newest_configuration_hash, .. } =
+                endpoint.fetch_gateway_status().await?;
+            if actual != expected {
+                let cause = format!("the server has key {actual}, expected {expected}");
+                return Err(RequestError::InvalidAnswer(cause));
+            }
+            Ok(newest_configuration_hash)
+        };
+        let hash = endpoint.measure_read(fetch_hash).await?;
+        self.lock_state().announced_hashes.insert(expected, hash);
         // A validator that withholds the transitions can still serve other reads.
-        let _ = self.follow_configurations(endpoint, status.newest_configuration_hash).await;
-        Ok(status)
+        let _ = self.follow_configurations(endpoint, hash).await;
+        Ok(())
     }
 
     /// Checks an answer of `endpoint` with `verify`. If it is signed under an unknown

@@ -317,6 +317,10 @@ impl Endpoint {
         self.fetch_bytes(request, Limits { max_length, ..MEDIUM_RESPONSE }).await
     }
 
+    pub(crate) fn close_idle_connections(&self) {
+        self.pool.close_idle_connections();
+    }
+
     /// Returns how long the last read took, or `None` if it failed or there has been none.
     pub(crate) fn get_response_time(&self) -> Option<Duration> {
         *self.response_time.lock().expect("the lock is never held across a panic")

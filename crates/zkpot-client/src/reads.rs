@@ -33,15 +33,15 @@ impl Client {
         loop {
             let (newest_hash, round) =
                 (self.get_chain().get_newest().get_hash(), self.get_open_round());
-            let probe = |endpoint: Arc<Endpoint>| async move {
-                self.probe_validator(&endpoint).await.map(|_| ())
-            };
+            let probe =
+                |endpoint: Arc<Endpoint>| async move { self.probe_validator(&endpoint).await };
             let result = self.query_quorum("the configuration", probe).await;
             // A new configuration may have other validators, which know of further changes.
             if self.get_chain().get_newest().get_hash() == newest_hash {
                 let read = result?.map_value(|_| ());
                 if read.has_quorum() {
-                    self.links.record_synchronization(round);
+                    // No change can take effect between now and round 1.
+                    self.links.record_synchronization(round.max(1));
                 }
                 return Ok(read);
             }

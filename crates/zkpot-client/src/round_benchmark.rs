@@ -11,7 +11,26 @@ use zkpot_ledger::{
 
 use crate::{Client, Endpoint, ReadError, get_time_ms};
 
+/// The mean time between the starts of two banks in a round.
+const START_INTERVAL_MS: u64 = 5;
+/// All banks start within this fraction of a round.
+const START_WINDOW_DIVISOR: u64 = 10;
+
 impl Client {
+    /// Waits until a bank should start its work in the open round.
+    ///
+    /// The time is random, so that all banks' requests do not arrive while the validators finalize the
+    /// previous round. See `journal/downloads.md`.
+    pub async fn wait_for_start_time(&self) {
+        let Some(closed_round) = self.get_open_round().checked_sub(1) else { return };
+        let configuration = self.get_configuration(closed_round + 1);
+        let window_ms = (configuration.banks.len() as u64 * START_INTERVAL_MS)
+            .min(configuration.timing.round_duration_ms / START_WINDOW_DIVISOR);
+        let start_ms =
+            configuration.timing.get_deadline_ms(closed_round) + rand::random_range(0..=window_ms);
+        sleep(Duration::from_millis(start_ms.saturating_sub(get_time_ms()))).await;
+    }
+
     /// Waits until a bank should download the benchmark that `round`, the next one, starts to use.
     /// Returns `None`, without that wait, if `round` starts to use none.
     ///

@@ -56,7 +56,10 @@ pub(super) struct StepContext {
 
 impl StepContext {
     /// A change is final at least one round before it takes effect, so once per round suffices.
+    /// The round's registration, submission and download wait for this step.
     pub async fn synchronize_configuration(self) -> Result<StepReport, BankError> {
+        self.bank.get_client().wait_for_start_time().await;
+        self.bank.get_client().open_connections(self.bank.session.get_next_round());
         let is_complete = self.bank.session.synchronize().await?.has_quorum();
         let round = self.bank.session.get_next_round();
         let next_schema = self.bank.get_client().get_configuration(round).get_next_schema(round);
@@ -88,6 +91,7 @@ impl StepContext {
     /// forest, so that the time of the submission does not depend on the proof's.
     pub async fn prepare_round(self, round: Round) -> Result<StepReport, BankError> {
         self.bank.prefetch_benchmark(round).await?;
+        self.bank.get_client().close_idle_connections();
         // `submit_model` reports any failure, if it persists once the round is open.
         if let Ok(plan) = self.plan_round(Goal::EnterRound, round).await
             && let Ok(Some((benchmark, model))) = self.select_model(&plan)
@@ -170,6 +174,7 @@ impl StepContext {
                 _ => Event::Result(explanation),
             });
         }
+        client.close_idle_connections();
         if !transactions.is_empty()
             && let Err(error) = self.bank.prune_state(round).await
         {

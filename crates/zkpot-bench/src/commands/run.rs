@@ -17,8 +17,8 @@ use super::options::{CacheOptions, ClusterOptions, WorkloadOptions};
 use crate::faults::{FaultPlan, Injector, create_launcher};
 use crate::requests::{Request, prepare_requests};
 use crate::run::{
-    RunRecord, Session, Shard, Summary, execute_workload, get_start_offset_us, merge_shards,
-    run_shard, write_trace,
+    RunRecord, Session, Shard, Summary, execute_workload, get_agent_count, get_start_offset_us,
+    merge_shards, run_shard, write_trace,
 };
 use crate::scenario::Scenario;
 use crate::schedule::build_shard_schedule;
@@ -133,7 +133,7 @@ impl Arguments {
 
 /// Refuses a run whose lasting connections alone would use up the file descriptors.
 fn check_descriptor_limit(workload: &Workload, shard: Shard) -> anyhow::Result<()> {
-    let bank_count = shard.iterate_banks(workload.get_submitting_bank_count()).count();
+    let bank_count = shard.iterate_banks(get_agent_count(workload)).count();
     let connection_count = (bank_count * workload.validator_count) as u64;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(

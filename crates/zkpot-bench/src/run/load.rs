@@ -10,16 +10,15 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 use zkpot_api::ErrorCode;
 use zkpot_client::{Client, RequestError, SubmissionMachine, SubmitOutcome};
 use zkpot_ledger::Transaction;
 
+use super::agent::{Agent, spawn_agents};
+use super::flood;
 use super::session::{ReadScope, Session, SubmitResult};
 use super::transfers::{self, Transfer};
-use super::{flood, get_connection_offsets_us};
 use crate::clock::{get_duration_until, get_time_us};
-use crate::network::ByteCounter;
 use crate::requests::Request;
 use crate::schedule::{Purpose, ScheduledRequest};
 use crate::usage::Usage;
@@ -69,7 +68,7 @@ pub async fn generate_load(
     session: &Arc<Session>,
     requests: Vec<Request>,
 ) -> anyhow::Result<LoadRecord> {
-    let mut usage = Usage::default();
+    let (mut usage, _agents) = (Usage::default(), spawn_agents(session));
     let load = try_join3(
         send_requests(session, requests),
         transfers::download_holdouts(session),
@@ -99,76 +98,41 @@ pub async fn generate_load(
     })
 }
 
-/// The client of one or more requests of a bank.
-#[derive(Clone)]
-struct Sender {
-    client: Client,
-    counter: ByteCounter,
-    /// Whether it keeps its connections.
-    is_lasting: bool,
-}
-
-impl Sender {
-    fn new(session: &Session, Request { scheduled, key, .. }: &Request, is_lasting: bool) -> Self {
-        let counter = ByteCounter::default();
-        let client = match scheduled.purpose {
-            Purpose::Extra(_) => session.create_client(key),
-            _ => session.create_returning_client(key, scheduled.round, &counter),
-        };
-        Self { client, counter, is_lasting }
+/// Returns the client of `request`. Those of `flooders` are by bank and key generation.
+fn select_client(
+    session: &Session,
+    flooders: &mut BTreeMap<(usize, usize), Client>,
+    Request { scheduled, key, .. }: &Request,
+) -> Client {
+    if scheduled.is_flood {
+        let entry = flooders.entry((scheduled.bank, scheduled.key_generation));
+        return entry.or_insert_with(|| session.create_client(key)).clone();
     }
-}
-
-/// Returns the bank, the key generation and whether it floods, if `request` has a lasting client.
-fn find_lasting_key(session: &Session, request: &ScheduledRequest) -> Option<(usize, usize, bool)> {
-    let is_connected = session.scenario.workload.connections == Connections::Connected
-        && !matches!(request.purpose, Purpose::Extra(_));
-    let key = (request.bank, request.key_generation, request.is_flood);
-    (request.is_flood || is_connected).then_some(key)
+    if let Purpose::Extra(_) = scheduled.purpose {
+        return session.create_client(key);
+    }
+    let Agent { client, counter } = session.get_agent(scheduled.bank, scheduled.round);
+    match session.scenario.workload.connections {
+        Connections::Connected => client,
+        Connections::New => session.create_returning_client(key, scheduled.round, &counter),
+    }
 }
 
 async fn send_requests(
     session: &Arc<Session>,
     requests: Vec<Request>,
 ) -> anyhow::Result<Vec<Measurement>> {
-    let (mut lasting_senders, mut connections) = (BTreeMap::new(), JoinSet::new());
-    for request @ Request { scheduled, .. } in &requests {
-        let Some(key) = find_lasting_key(session, scheduled) else { continue };
-        let sender =
-            lasting_senders.entry(key).or_insert_with(|| Sender::new(session, request, true));
-        if scheduled.purpose == Purpose::Honest {
-            // Like the agent, a bank completes its connections when a round opens.
-            let (client, round) = (sender.client.clone(), scheduled.round);
-            let workload = &session.scenario.workload;
-            let should_read_results = workload.should_read_results();
-            let offset_us = match round {
-                1 => rand::random_range(get_connection_offsets_us(workload)),
-                _ => workload.get_offset_us(round - 1, 0.0),
-            };
-            let start = tokio::time::sleep(get_duration_until(session.get_time_us(offset_us)));
-            connections.spawn(async move {
-                start.await;
-                client.open_connections(round);
-                // Later rounds open at a deadline, where the read of the result does this.
-                if round == 1 && should_read_results {
-                    let _ = client.synchronize().await;
-                }
-            });
-        }
-    }
     let (session, runtime) = (Arc::clone(session), Handle::current());
     let (task_sender, task_receiver) = oneshot::channel();
     // A thread wakes within microseconds of the scheduled time; a Tokio timer takes a millisecond.
     thread::spawn(move || {
         let lead_us = (session.scenario.workload.connect_ahead_seconds * 1e6) as i64;
+        let mut flooders = BTreeMap::new();
         let tasks = requests.into_iter().map(|request| {
-            let sender = match find_lasting_key(&session, &request.scheduled) {
-                Some(key) => lasting_senders[&key].clone(),
-                None => Sender::new(&session, &request, false),
-            };
+            let client = select_client(&session, &mut flooders, &request);
             let start_us = session.get_time_us(request.scheduled.offset_us - lead_us);
             thread::sleep(get_duration_until(start_us));
-            runtime.spawn(send_request(Arc::clone(&session), sender, request))
+            runtime.spawn(send_request(Arc::clone(&session), client, request))
         });
         // The receiver is gone only if the run was interrupted.
         let _ = task_sender.send(tasks.collect::<Vec<_>>());
@@ -178,7 +142,7 @@ async fn send_requests(
 
 async fn send_request(
     session: Arc<Session>,
-    Sender { client, counter, is_lasting }: Sender,
+    client: Client,
     request: Request,
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
@@ -230,8 +194,9 @@ async fn send_request(
         && measurement.is_saved()
         && workload.should_read_results()
     {
-        let (client, header) = (Some(client).filter(|_| is_lasting), transaction.get_header());
-        let result = transfers::read_result(&session, scheduled.bank, client, &counter, header);
+        // This closes new connections.
+        drop(client);
+        let result = transfers::read_result(&session, scheduled.bank, transaction.get_header());
         measurement.result = Some(result.await);
     }
     Ok(Measurement { end_us, submission_index: Some(submission_index), ..measurement })

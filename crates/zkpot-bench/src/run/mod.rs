@@ -13,7 +13,6 @@ mod summary;
 mod trace;
 mod transfers;
 
-use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -25,6 +24,7 @@ use zkpot_devnet::Supervisor;
 use zkpot_history::History;
 use zkpot_node::run_until_signal;
 
+pub use self::agent::get_agent_count;
 pub use self::load::{LoadRecord, Measurement};
 pub use self::session::Session;
 pub use self::shard::{Shard, merge_shards, run_shard};
@@ -34,16 +34,12 @@ pub use self::trace::write_trace;
 use crate::clock::{SECOND_US, get_duration_until, get_time_us};
 use crate::faults::{InjectionLog, Injector};
 use crate::requests::Request;
-use crate::workload::{Connections, Workload};
+use crate::workload::Workload;
 
 /// How long a fault may outlast the last round, or the start of the last fault.
 const MAX_FAULT_OVERHANG_SECONDS: f64 = 30.0;
 /// How long after the end of all faults every validator must report the last round.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
-/// The mean time between the starts of two connected banks.
-const CONNECTION_INTERVAL_US: i64 = 1_000;
-/// The time from the last such start until the workload's first event.
-const CONNECTION_LEAD_US: i64 = 3_000_000;
 
 /// The evidence of one run.
 pub struct RunRecord {
@@ -54,16 +50,8 @@ pub struct RunRecord {
 
 /// Returns the offset from the opening of round 1 at which the validators must be ready.
 pub fn get_start_offset_us(workload: &Workload) -> i64 {
-    match workload.connections {
-        Connections::New => get_first_event_offset_us(workload),
-        Connections::Connected => get_connection_offsets_us(workload).start,
-    }
-}
-
-/// Returns the offsets between which connected banks open their connections.
-fn get_connection_offsets_us(workload: &Workload) -> Range<i64> {
-    let end_us = get_first_event_offset_us(workload) - CONNECTION_LEAD_US;
-    end_us - CONNECTION_INTERVAL_US * workload.get_submitting_bank_count() as i64..end_us
+    agent::get_start_offsets_us(workload)
+        .map_or_else(|| get_first_event_offset_us(workload), |offsets_us| offsets_us.start)
 }
 
 fn get_first_event_offset_us(workload: &Workload) -> i64 {

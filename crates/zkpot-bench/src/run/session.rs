@@ -22,6 +22,7 @@ use zkpot_ledger::{
 };
 
 use super::Shard;
+use super::agent::Agent;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
 use crate::network::{BankLink, ByteCounter, MeteredLink, SharedLinks};
 use crate::scenario::Scenario;
@@ -57,6 +58,8 @@ pub struct Session {
     /// The highest round that each validator has shown.
     pub shown_rounds: watch::Sender<Vec<Round>>,
     history: Mutex<History>,
+    /// By bank and key generation.
+    agents: Mutex<BTreeMap<(usize, usize), Agent>>,
     /// By the first round of each holdout.
     cutoff_record_hashes: BTreeMap<Round, OnceCell<Option<RecordHash>>>,
 }
@@ -82,6 +85,7 @@ impl Session {
             auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),
             shown_rounds: watch::Sender::new(vec![0; validators.len()]),
             history: Mutex::new(history),
+            agents: Mutex::default(),
             cutoff_record_hashes: scenario
                 .holdouts
                 .keys()
@@ -137,6 +141,17 @@ impl Session {
         let generation = self.scenario.get_key_generation(bank, self.auditor.get_open_round());
         let key = self.scenario.get_bank_key(bank, generation);
         self.create_client_with_transitions(&key, usize::MAX, counter)
+    }
+
+    /// Returns the agent that has the key of `bank` in `round`.
+    pub fn get_agent(&self, bank: usize, round: Round) -> Agent {
+        let generation = self.scenario.get_key_generation(bank, round);
+        let create_agent = || {
+            let (key, counter) = (self.scenario.get_bank_key(bank, generation), Default::default());
+            Agent { client: self.create_returning_client(&key, round, &counter), counter }
+        };
+        let mut agents = self.agents.lock().expect("no holder panics");
+        agents.entry((bank, generation)).or_insert_with(create_agent).clone()
     }
 
     /// Returns the client of a bank that was last online in the round before `round`. If a

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use zkpot_client::Client;
 use zkpot_ledger::{BenchmarkDigest, Header, Round};
 
 use super::{Session, agent, get_heal_offset_us};
@@ -39,26 +38,17 @@ async fn measure_transfer<F: Future<Output = anyhow::Result<()>>>(
     Transfer { round, end_us, failure_count, received_length: counter.take_count() }
 }
 
-/// Reads the result of a saved submission of `bank`. Without `client`, it uses new connections.
-pub async fn read_result(
-    session: &Session,
-    bank: usize,
-    client: Option<Client>,
-    counter: &ByteCounter,
-    header: &Header,
-) -> Transfer {
-    let (scenario, round) = (&session.scenario, header.round);
+/// Reads the result of a saved submission of `bank`.
+pub async fn read_result(session: &Session, bank: usize, header: &Header) -> Transfer {
+    let round = header.round;
     session.sleep_until(round, 0.0).await;
-    let heal_us = session.get_time_us(get_heal_offset_us(&scenario.workload));
+    let heal_us = session.get_time_us(get_heal_offset_us(&session.scenario.workload));
+    // A retired key loses all access.
     let read = || async {
-        // A retired key loses all access.
-        let generation = scenario.get_key_generation(bank, session.auditor.get_open_round());
-        let client =
-            client.clone().filter(|_| generation == scenario.get_key_generation(bank, round));
-        let client = client.unwrap_or_else(|| session.create_bank_client(bank, counter));
-        agent::read_result(&client, header).await
+        session.get_agent(bank, session.auditor.get_open_round()).read_result(header).await
     };
-    measure_transfer(round, heal_us + RESULT_TIMEOUT_US, counter, read).await
+    let counter = session.get_agent(bank, round).counter;
+    measure_transfer(round, heal_us + RESULT_TIMEOUT_US, &counter, read).await
 }
 
 /// Has each bank of this load generator download each holdout, until its first round's deadline.
@@ -72,8 +62,13 @@ pub async fn download_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<Tra
                 tokio::spawn(async move {
                     let counter = ByteCounter::default();
                     let download = || async {
-                        let client = session.create_bank_client(bank, &counter);
-                        agent::download_holdout(&session, &client, round, digest).await
+                        session.sleep_until(round - 2, 0.0).await;
+                        let client = session.get_agent(bank, round - 1).client;
+                        client.wait_for_download_time(round).await?;
+                        client.close_idle_connections();
+                        // A download opens its own connections, so another client can count its bytes.
+                        session.create_bank_client(bank, &counter).fetch_benchmark(digest).await?;
+                        Ok(())
                     };
                     let deadline_us = session.get_round_time_us(round, 0.0);
                     measure_transfer(round, deadline_us, &counter, download).await

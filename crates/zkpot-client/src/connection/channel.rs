@@ -50,6 +50,8 @@ enum Command {
     Open,
     Attach(Attachment),
     Send(Box<DirectRequest>),
+    /// Answered with the newest configuration that the validator knows, or dropped without a stream.
+    Probe(oneshot::Sender<ConfigurationHash>),
     /// Dropped once the earlier commands are done.
     Flush(#[allow(dead_code, reason = "its drop is the signal")] oneshot::Sender<()>),
 }
@@ -101,6 +103,13 @@ impl Channel {
         self.send_command(Command::Send(Box::new(request)));
     }
 
+    /// Pings the validator, which answers with the newest configuration that it knows.
+    pub fn probe_configuration(&self) -> oneshot::Receiver<ConfigurationHash> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(Command::Probe(sender));
+        receiver
+    }
+
     /// Waits until the earlier requests have been written, or the connection has ended.
     pub async fn flush_requests(&self) {
         let (sender, receiver) = oneshot::channel();
@@ -141,7 +150,7 @@ impl Task {
                     Command::Open => return,
                     Command::Attach(attachment) => return self.attachment = Some(attachment),
                     // These were meant for the connection that has ended.
-                    Command::Send(_) | Command::Flush(_) => {}
+                    Command::Send(_) | Command::Probe(_) | Command::Flush(_) => {}
                 },
                 () = sleep_until(reconnect_time) => return,
             }
@@ -156,6 +165,7 @@ impl Task {
         let mut transport = Box::pin(Transport::connect(&pool, notice)).await?;
         self.report_event(Event::Connected, None);
         let (mut timer, mut is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
+        let mut probes = Vec::new();
         loop {
             self.set_status(Status::Idle);
             let response = tokio::select! {
@@ -163,7 +173,7 @@ impl Task {
                 result = transport.receive_response() => Some(result?),
                 Some(command) = self.commands.recv() => {
                     self.set_status(Status::Busy);
-                    self.execute_command(&mut transport, command).await?
+                    self.execute_command(&mut transport, command, &mut probes).await?
                 }
                 () = sleep_until(timer) => {
                     self.set_status(Status::Busy);
@@ -180,8 +190,12 @@ impl Task {
                     ping.await.map_err(|_| describe_silence())??
                 }
             };
-            if let Some(Response { answer, newest_hash }) = response {
+            if let Some(Response { answer, newest_hash, is_announcement }) = response {
                 (timer, is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
+                if let Some(hash) = newest_hash.filter(|_| is_announcement) {
+                    // A quorum of other validators may have answered first.
+                    probes.drain(..).for_each(|probe| _ = probe.send(hash));
+                }
                 if let Some((kind, result)) = answer {
                     self.report_event(Event::Response(kind, result), newest_hash);
                 }
@@ -193,6 +207,7 @@ impl Task {
         &mut self,
         transport: &mut Transport<'_>,
         command: Command,
+        probes: &mut Vec<oneshot::Sender<ConfigurationHash>>,
     ) -> Result<Option<Response>, RequestError> {
         match command {
             Command::Attach(attachment) => {
@@ -202,7 +217,12 @@ impl Task {
                 self.report_event(Event::Connected, None);
             }
             Command::Send(request) => return transport.send_request(*request).await,
-            Command::Open | Command::Flush(_) => {}
+            Command::Probe(probe) if transport.is_stream() => {
+                probes.retain(|probe| !probe.is_closed());
+                probes.push(probe);
+                return transport.send_ping().await;
+            }
+            Command::Open | Command::Probe(_) | Command::Flush(_) => {}
         }
         Ok(None)
     }

@@ -97,6 +97,10 @@ impl ConnectionPool {
         }
     }
 
+    pub(crate) fn close_idle_connections(&self) {
+        self.lock_idle_connections().clear();
+    }
+
     pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
         match self.limit_connect_time(self.open_socket(false, None)).await? {
             Socket::Http(socket) => Connection::new(socket).await,

@@ -26,6 +26,8 @@ pub(super) struct Response {
     /// `None` unless it answers a vote request or an admission of the current submission.
     pub answer: Option<(RequestKind, Result<DirectResponse, ApiError>)>,
     pub newest_hash: Option<ConfigurationHash>,
+    /// Whether this very frame of a stream has announced `newest_hash`.
+    pub is_announcement: bool,
 }
 
 pub(super) struct Transport<'a> {
@@ -113,7 +115,8 @@ impl<'a> Transport<'a> {
                     Err(error) => return Err(error),
                 };
                 let newest_hash = connection.get_configuration_hash();
-                Ok(Some(Response { answer: kind.map(|kind| (kind, result)), newest_hash }))
+                let answer = kind.map(|kind| (kind, result));
+                Ok(Some(Response { answer, newest_hash, is_announcement: false }))
             }
             Protocol::Stream(stream) => {
                 stream.request_count = stream.request_count.wrapping_add(1);
@@ -130,12 +133,16 @@ impl<'a> Transport<'a> {
         }
     }
 
+    pub fn is_stream(&self) -> bool {
+        matches!(self.protocol, Protocol::Stream(_))
+    }
+
     /// Asks for any response. Over HTTP it also returns that.
     pub async fn send_ping(&mut self) -> Result<Option<Response>, RequestError> {
         match &mut self.protocol {
             Protocol::Http(connection) => {
                 Box::pin(check_health(self.pool, connection, None)).await?;
-                Ok(Some(Response { answer: None, newest_hash: None }))
+                Ok(Some(Response { answer: None, newest_hash: None, is_announcement: false }))
             }
             Protocol::Stream(stream) => {
                 stream.send_frames(None, &ClientFrame::Ping).await.map(|()| None)
@@ -182,7 +189,9 @@ impl Stream {
     }
 
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Response, RequestError> {
-        let answer = match borsh::from_slice(bytes).map_err(RequestError::from_invalid)? {
+        let frame = borsh::from_slice(bytes).map_err(RequestError::from_invalid)?;
+        let is_announcement = matches!(frame, ServerFrame::Configuration(_));
+        let answer = match frame {
             ServerFrame::Configuration(hash) => {
                 self.newest_hash = Some(hash);
                 None
@@ -195,7 +204,7 @@ impl Stream {
                 kind.map(|kind| (kind, result))
             }
         };
-        Ok(Response { answer, newest_hash: self.newest_hash })
+        Ok(Response { answer, newest_hash: self.newest_hash, is_announcement })
     }
 }
 

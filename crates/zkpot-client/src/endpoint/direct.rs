@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, MutexGuard};
 
-use zkpot_ledger::{DirectRequest, DirectResponse};
+use tokio::time::timeout;
+use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse};
+use zkpot_submission::REQUEST_TIMEOUT;
 
 use super::{Endpoint, RequestError};
 use crate::connection::{Attachment, Channel, Status, post_request};
@@ -40,6 +42,13 @@ impl Endpoint {
             .take()
             .filter(|channel| matches!(channel.get_status(), Status::Idle | Status::Connecting));
         slot.insert(channel.unwrap_or_else(|| self.spawn_channel())).open_connection();
+    }
+
+    /// Returns the newest configuration that the validator knows, if the channel is a stream that no
+    /// submission uses, and the validator answers on it.
+    pub(crate) async fn probe_channel(&self) -> Option<ConfigurationHash> {
+        let answer = self.lock_channel().as_ref()?.probe_configuration();
+        timeout(REQUEST_TIMEOUT, answer).await.ok()?.ok()
     }
 
     pub(crate) fn close_channel(&self) {

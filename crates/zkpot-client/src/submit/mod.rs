@@ -66,7 +66,7 @@ impl Client {
 
     /// Connects in the background to the validators of `round`, and keeps one connection to each until
     /// the last clone of the client is dropped. A bank calls it before it proves, so that its submission
-    /// needs two round trips instead of four. Reads never use these connections.
+    /// needs two round trips instead of four. Of the reads, only [`Client::synchronize`] uses them.
     pub fn open_connections(&self, round: Round) {
         let configuration = self.get_configuration(round);
         for validator in &configuration.validators {

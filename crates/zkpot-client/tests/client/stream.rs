@@ -171,3 +171,43 @@ async fn a_submission_without_enough_file_descriptors_names_the_cause() {
         assert!(outcome.contains("`ulimit -n`"), "{outcome}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_synchronization_costs_one_ping_and_no_handshake() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections()[0].is_silent = true;
+    let start_time = Instant::now();
+    assert!(client.synchronize().await.unwrap().has_quorum());
+    assert_eq!(start_time.elapsed(), Duration::ZERO);
+    sleep(Duration::from_secs(1)).await;
+    let connections = network.lock_connections();
+    let frames = Vec::from_iter(connections.iter().map(|connection| &connection.frames[..]));
+    assert_eq!(frames, vec![[ClientFrame::Ping]; VALIDATOR_COUNT]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_synchronization_counts_no_earlier_answer() {
+    let (network, client) = Network::connect_client().await;
+    assert!(client.synchronize().await.unwrap().has_quorum());
+    network.lock_connections()[..2].iter_mut().for_each(|connection| connection.is_silent = true);
+    assert_eq!(client.synchronize().await.unwrap().answer_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn banks_start_a_round_at_spread_times_within_its_first_tenth() {
+    for (round_duration_ms, expected_window_ms) in [(600_000, 3_000), (20_000, 2_000)] {
+        let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 600);
+        // Virtual time does not advance the wall clock, which decides the open round.
+        let opening_ms = get_time_ms();
+        consortium.settings.timing = Timing { start_time_ms: opening_ms, round_duration_ms };
+        let (client, start_time) = (Client::new(consortium.build_genesis(), None), Instant::now());
+        let draw_delay_ms = async |_| {
+            client.wait_for_start_time().await;
+            start_time.elapsed().as_millis() as u64
+        };
+        let max_delay_ms = join_all((0..600).map(draw_delay_ms)).await.into_iter().max().unwrap();
+        let elapsed_ms = get_time_ms() - opening_ms;
+        assert!(max_delay_ms <= expected_window_ms, "{max_delay_ms}");
+        assert!(max_delay_ms + elapsed_ms >= expected_window_ms * 9 / 10, "{max_delay_ms}");
+    }
+}
