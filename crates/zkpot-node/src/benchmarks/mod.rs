@@ -266,6 +266,26 @@ impl BenchmarkStore {
         });
     }
 
+    /// Deletes a holdout that shards have replaced, and returns the length of its file. It keeps a
+    /// public benchmark, which [`Self::find_schema_benchmark`] may name, whatever its rounds called it.
+    #[allow(dead_code, reason = "the archive job is its only user")]
+    pub fn remove_holdout(&self, digest: BenchmarkDigest) -> io::Result<u64> {
+        let (_guard, path) = (self.import_lock.lock(), self.get_path(digest));
+        if schemas::read_preamble(&path).is_ok_and(|(_, salt)| salt == Benchmark::PUBLIC_SALT) {
+            return Ok(0);
+        }
+        self.cache.lock().remove_entry(digest);
+        self.inventory.send_if_modified(|inventory| {
+            inventory.unavailable.remove(&digest);
+            inventory.required.remove(&digest)
+        });
+        let length = fs::metadata(&path).map_or(0, |metadata| metadata.len());
+        match fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.sync_directory().map(|()| length),
+        }
+    }
+
     /// Returns the benchmarks of the two open rounds, the earlier round's first.
     pub fn list_open(&self) -> Vec<BenchmarkDigest> {
         self.cache.lock().open_digests.clone()
@@ -321,6 +341,11 @@ impl BenchmarkStore {
         self.inventory.borrow().get_path(digest)
     }
 
+    fn sync_directory(&self) -> io::Result<()> {
+        let directory = self.inventory.borrow().directory.clone();
+        fs::File::open(directory)?.sync_all()
+    }
+
     /// Stores `bytes`, which are the file of `benchmark`.
     fn write_benchmark(&self, benchmark: &Benchmark, bytes: &[u8]) -> Result<(), NodeError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
@@ -329,9 +354,8 @@ impl BenchmarkStore {
         let staged_path = self.staging_directory.join(digest.to_string());
         write_atomically(&staged_path, bytes, Benchmark::ACCESS, IfExists::Replace)
             .map_err(StorageError::File)?;
-        let directory = self.inventory.borrow().directory.clone();
         fs::rename(staged_path, self.get_path(digest))
-            .and_then(|()| fs::File::open(directory)?.sync_all())
+            .and_then(|()| self.sync_directory())
             .map_err(StorageError::Io)?;
         tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
         self.inventory.send_modify(|inventory| {

@@ -1,7 +1,7 @@
 //! Finds a public benchmark by its feature schema, so that banks can build models before any round
 //! has that schema.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::BorshDeserialize;
@@ -26,11 +26,7 @@ impl BenchmarkStore {
     /// Indexes the stored benchmark `digest` under its schema, unless it is a holdout. It blocks.
     pub fn index_by_schema(&self, digest: BenchmarkDigest) -> Result<(), StorageError> {
         let _guard = self.import_lock.lock();
-        // The rows follow these fields, and may take a gigabyte to decode.
-        let mut file =
-            io::BufReader::new(fs::File::open(self.get_path(digest)).map_err(StorageError::Io)?);
-        let (_magic, _version, schema, salt): ([u8; 8], u32, FeatureSchema, [u8; 32]) =
-            BorshDeserialize::deserialize_reader(&mut file).map_err(StorageError::Io)?;
+        let (schema, salt) = read_preamble(&self.get_path(digest)).map_err(StorageError::Io)?;
         let schema_digest = Digest(schema.get_digest());
         if salt != Benchmark::PUBLIC_SALT
             || self.find_schema_benchmark(schema_digest) == Some(digest)
@@ -47,6 +43,14 @@ impl BenchmarkStore {
     fn get_schema_directory(&self) -> PathBuf {
         self.inventory.borrow().directory.join(SCHEMA_DIRECTORY)
     }
+}
+
+/// Returns the schema and the salt of a benchmark file. Its rows may take a gigabyte to decode.
+pub(super) fn read_preamble(path: &Path) -> io::Result<(FeatureSchema, [u8; 32])> {
+    let mut file = io::BufReader::new(fs::File::open(path)?);
+    let (_magic, _version, schema, salt): ([u8; 8], u32, _, _) =
+        BorshDeserialize::deserialize_reader(&mut file)?;
+    Ok((schema, salt))
 }
 
 /// Returns the schema of the unscheduled benchmark file `bytes`, which must be public and have the

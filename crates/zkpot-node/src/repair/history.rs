@@ -47,6 +47,7 @@ impl Repairer {
                 Ok(None) if !is_backfilled => continue,
                 Ok(None) => StorageError::MissingValue { kind: "transaction", round },
                 Err(error @ StorageError::DamagedLog { .. }) => error,
+                Err(StorageError::PrunedProof { .. }) => continue,
                 Err(error) => {
                     report_damage(&error, &self.metrics);
                     return None;
@@ -60,6 +61,23 @@ impl Repairer {
             self.replace_transactions(round, damaged_ids)?;
         }
         Some((record, length as u64))
+    }
+
+    /// Returns the length of a packed round once it is intact. The archive job replaces a damaged pack.
+    pub(super) fn check_packed_round(&mut self, round: Round) -> Option<u64> {
+        let result = self.store.get_packs().verify_round(round);
+        let length = result.inspect_err(|error| report_damage(error, &self.metrics)).ok()?;
+        let activation_round = round + ACTIVATION_DELAY;
+        if self.store.get_activation_rounds().contains(&activation_round)
+            && let Err(error) =
+                self.store.read_transition::<ConfigurationTransition>(activation_round)
+        {
+            report_damage(&error, &self.metrics);
+            let configuration = self.load_configuration(round)?;
+            self.replace_record(round, configuration)?;
+        }
+        self.store.record_repair(round);
+        Some(length)
     }
 
     /// Returns the record of `round` if all that was written with it is intact too.

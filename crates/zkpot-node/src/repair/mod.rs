@@ -191,6 +191,9 @@ impl Repairer {
 
     /// Repairs `round` and checks its benchmark. Returns the bytes read, unless damage remains.
     fn check_round(&mut self, round: Round) -> Option<u64> {
+        if self.store.is_packed(round) {
+            return self.check_packed_round(round);
+        }
         let (record, length) = self.repair_round(round)?;
         self.store.record_repair(round);
         let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());

@@ -12,10 +12,12 @@ use zkpot_ledger::{ConfigurationHash, PublicKey};
 use super::StorageError;
 use super::disk::{DiskFile, SegmentedFile, open_file};
 use super::origin::{ORIGIN_FILE, Origin, OriginFile};
+use super::packs::DiskDirectory;
 
 const SEGMENT_LENGTH: u64 = 1 << 30;
 const LOG_DIRECTORY: &str = "log";
 pub(super) const WATERMARK_FILE: &str = "watermark";
+const PACK_DIRECTORY: &str = "packs";
 const BENCHMARK_DIRECTORY: &str = "benchmarks";
 
 /// The owner of a data directory. Its `VERSION` is that of the whole storage format.
@@ -37,6 +39,7 @@ pub(crate) struct StoreFiles {
     pub log: Arc<dyn DiskFile>,
     pub watermark: Arc<dyn DiskFile>,
     pub index: Arc<dyn DiskFile>,
+    pub packs: Arc<dyn DiskDirectory>,
 }
 
 /// A data directory that no other process can open while this value exists.
@@ -72,8 +75,9 @@ impl DataDirectory {
         }
         // NFS shares a lock between hosts only if it is on a regular file that is open for writing.
         let file_lock = lock_file(File::options().write(true).open(&identity_path)?)?;
-        create_directory(&path.join(LOG_DIRECTORY), Access::OwnerOnly)?;
-        create_directory(&path.join(BENCHMARK_DIRECTORY), Access::OwnerOnly)?;
+        for name in [LOG_DIRECTORY, PACK_DIRECTORY, BENCHMARK_DIRECTORY] {
+            create_directory(&path.join(name), Access::OwnerOnly)?;
+        }
         Ok(Self { path: path.to_owned(), identity: expected, _locks: [directory_lock, file_lock] })
     }
 
@@ -82,6 +86,7 @@ impl DataDirectory {
             log: Arc::new(SegmentedFile::open(self.path.join(LOG_DIRECTORY), SEGMENT_LENGTH)?),
             watermark: Arc::new(open_file(&self.path.join(WATERMARK_FILE))?),
             index: Arc::new(open_file(&self.path.join("index.redb"))?),
+            packs: Arc::new(self.path.join(PACK_DIRECTORY)),
         })
     }
 

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
 /// A byte array on a disk. A change is durable only after [`DiskFile::sync`].
 pub(crate) trait DiskFile: Debug + Send + Sync {
@@ -17,6 +19,8 @@ pub(crate) trait DiskFile: Debug + Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Durably frees the space of the first `length` bytes, which are never read again.
+    fn discard_prefix(&self, length: u64) -> io::Result<()>;
 }
 
 impl DiskFile for File {
@@ -39,6 +43,14 @@ impl DiskFile for File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+
+    /// Frees nothing on a file system without sparse files.
+    fn discard_prefix(&self, length: u64) -> io::Result<()> {
+        match fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, length) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
+            result => result.map_err(io::Error::from).and_then(|()| self.sync_data()),
+        }
+    }
 }
 
 /// Opens `path` for reading and writing, and creates it durably if it does not exist.
@@ -55,7 +67,8 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// One append-only byte array that is stored as a directory of files of `segment_length` bytes.
-/// Only the last segment is shorter, is kept open and can have unsynchronized writes.
+/// Only the last segment is shorter, is kept open and can have unsynchronized writes. Offsets do not
+/// change when the first segments are discarded.
 #[derive(Debug)]
 pub(super) struct SegmentedFile {
     directory: PathBuf,
@@ -65,12 +78,7 @@ pub(super) struct SegmentedFile {
 
 impl SegmentedFile {
     pub fn open(directory: PathBuf, segment_length: u64) -> io::Result<Self> {
-        let mut last_index = 0;
-        for entry in fs::read_dir(&directory)? {
-            let name = entry?.file_name();
-            let index = name.to_str().and_then(|name| name.strip_suffix(".log")?.parse().ok());
-            last_index = last_index.max(index.unwrap_or(0));
-        }
+        let last_index = list_segments(&directory)?.into_iter().max().unwrap_or(0);
         let file = Arc::new(open_file(&get_segment_path(&directory, last_index))?);
         Ok(Self { directory, segment_length, last_segment: RwLock::new((last_index, file)) })
     }
@@ -100,6 +108,16 @@ impl SegmentedFile {
             (!range.is_empty()).then_some((position / self.segment_length, segment_offset, range))
         })
     }
+}
+
+fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
+    let mut indexes = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        indexes
+            .extend(name.to_str().and_then(|name| name.strip_suffix(".log")?.parse::<u64>().ok()));
+    }
+    Ok(indexes)
 }
 
 fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
@@ -152,6 +170,23 @@ impl DiskFile for SegmentedFile {
     fn sync(&self) -> io::Result<()> {
         self.get_last_segment().1.sync()
     }
+
+    /// Unlinks the segments before `length`, and punches a hole in the one that contains it.
+    fn discard_prefix(&self, length: u64) -> io::Result<()> {
+        let (first_index, offset) = (length / self.segment_length, length % self.segment_length);
+        let old_indexes = list_segments(&self.directory)?.into_iter();
+        for index in old_indexes.filter(|index| *index < first_index.min(self.get_last_segment().0))
+        {
+            let path = get_segment_path(&self.directory, index);
+            fs::remove_file(&path)?;
+            sync_parent(&path)?;
+        }
+        match File::options().write(true).open(get_segment_path(&self.directory, first_index)) {
+            Ok(file) if offset > 0 => file.discard_prefix(offset),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -176,6 +211,21 @@ mod tests {
             open().write_at(length as u64, &bytes[length..]).unwrap();
             open().write_at(3, &bytes[3..]).unwrap();
             assert_eq!(read_all(&open()), bytes);
+        }
+    }
+
+    #[test]
+    fn discards_every_prefix_and_keeps_the_later_bytes_at_their_offsets() {
+        let bytes: Vec<u8> = (1..=24).collect();
+        for length in 0..=bytes.len() {
+            let directory = tempfile::tempdir().unwrap();
+            let open = || SegmentedFile::open(directory.path().to_owned(), 8).unwrap();
+            open().write_at(0, &bytes).unwrap();
+            open().discard_prefix(length as u64).unwrap();
+            let mut actual = vec![0; bytes.len() - length];
+            open().read_at(length as u64, &mut actual).unwrap();
+            assert_eq!((&actual[..], open().get_length().unwrap()), (&bytes[length..], 24));
+            assert_eq!(list_segments(directory.path()).unwrap().len(), (3 - length / 8).max(1));
         }
     }
 }

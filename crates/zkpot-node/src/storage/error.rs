@@ -28,6 +28,10 @@ pub enum StorageError {
     DamagedLog { offset: u64, cause: String },
     #[error("the index is damaged: {0}")]
     DamagedIndex(String),
+    #[error("packs/{name} is damaged: {cause}")]
+    DamagedFile { name: String, cause: String },
+    #[error("the proofs of round {round} are stored as shards")]
+    PrunedProof { round: Round },
     #[error("the {kind} of round {round} is missing")]
     MissingValue { kind: &'static str, round: Round },
     #[error("another process extended the log from {expected} to {actual} bytes")]
@@ -37,6 +41,10 @@ pub enum StorageError {
 impl StorageError {
     pub(super) fn describe_damage(offset: u64, cause: impl ToString) -> Self {
         Self::DamagedLog { offset, cause: cause.to_string() }
+    }
+
+    pub(super) fn describe_file_damage(name: &str, cause: impl ToString) -> Self {
+        Self::DamagedFile { name: name.to_owned(), cause: cause.to_string() }
     }
 }
 

@@ -11,13 +11,16 @@
 //! After the first damage, an [`Index`] refuses every operation, and the store replaces it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{
+    BackendError, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
+};
 use zkpot_consensus::ReportingState;
 use zkpot_ledger::{LedgerState, Round, TransactionId};
 
@@ -25,14 +28,16 @@ use super::StorageError;
 use super::disk::DiskFile;
 use super::log::{Location, compute_checksum, encode_value, is_missing_data};
 use super::panic_guard::invalidate_on_panic;
+use super::pruning::PruningState;
 
 const CACHE_LENGTH: usize = 8 << 20;
 /// Keyed by round first, so that new rounds go to the end of the tree.
 const TABLE: TableDefinition<(Round, u8), &[u8]> = TableDefinition::new("index");
 
 /// The kind of a value. The discriminants are part of the storage format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
+#[repr(u8)]
 pub(super) enum Kind {
     Snapshot = 0,
     Record = 1,
@@ -40,6 +45,7 @@ pub(super) enum Kind {
     Transition = 3,
     #[strum(serialize = "list of transactions")]
     Transactions = 4,
+    PruningState = 5,
 }
 
 /// The stored transactions of one final round.
@@ -125,6 +131,48 @@ impl Index {
         self.read_optional(0, Kind::Snapshot)
     }
 
+    pub fn read_pruning_state(&self) -> Result<Option<PruningState>, StorageError> {
+        self.read_optional(0, Kind::PruningState)
+    }
+
+    /// Returns the highest round that has a record, or 0.
+    pub fn find_max_record_round(&self) -> Result<Round, StorageError> {
+        self.read_table(|table| {
+            for entry in table.iter()?.rev() {
+                let (round, kind) = entry?.0.value();
+                if kind == Kind::Record as u8 {
+                    return Ok(round);
+                }
+            }
+            Ok(0)
+        })
+    }
+
+    /// Passes every location of `rounds`, which are above 0, to `visit_location`.
+    pub fn visit_locations(
+        &self,
+        rounds: RangeInclusive<Round>,
+        mut visit_location: impl FnMut(Round, Kind, Location),
+    ) -> Result<(), StorageError> {
+        let mut visit_entry = |key @ (round, kind), stored: &[u8]| {
+            match Kind::from_repr(kind)? {
+                Kind::Transactions => decode_entry::<TransactionLocations>(key, stored)?
+                    .into_values()
+                    .for_each(|location| visit_location(round, Kind::Transactions, location)),
+                kind => visit_location(round, kind, decode_entry(key, stored)?),
+            }
+            Some(())
+        };
+        self.read_table(|table| {
+            for entry in table.range(get_key_range(rounds))? {
+                let (key, stored) = entry?;
+                visit_entry(key.value(), stored.value())
+                    .ok_or_else(|| redb::Error::Corrupted("a checksum does not match".into()))?;
+            }
+            Ok(())
+        })
+    }
+
     /// Returns a value that has been committed.
     pub fn read_required<T: BorshDeserialize>(
         &self,
@@ -153,9 +201,13 @@ impl Index {
     pub fn commit_changes(
         &self,
         snapshot: &Snapshot,
+        pruning_state: PruningState,
         changes: &IndexChanges,
     ) -> Result<(), StorageError> {
-        let mut values = vec![((0, Kind::Snapshot), encode_value(snapshot))];
+        let mut values = vec![
+            ((0, Kind::Snapshot), encode_value(snapshot)),
+            ((0, Kind::PruningState), encode_value(&pruning_state)),
+        ];
         values.extend(changes.locations.iter().map(|(key, value)| (*key, encode_value(value))));
         for (&round, added_transactions) in &changes.transactions {
             let mut transactions: TransactionLocations =
@@ -163,11 +215,28 @@ impl Index {
             transactions.extend(added_transactions);
             values.push(((round, Kind::Transactions), encode_value(&transactions)));
         }
+        self.commit_transaction(values, None)
+    }
+
+    /// Removes the entries of the rounds that `pruning_state` has pruned.
+    pub fn remove_rounds(&self, pruning_state: PruningState) -> Result<(), StorageError> {
+        let values = vec![((0, Kind::PruningState), encode_value(&pruning_state))];
+        self.commit_transaction(values, Some(1..=pruning_state.current.round))
+    }
+
+    fn commit_transaction(
+        &self,
+        values: Vec<((Round, Kind), Vec<u8>)>,
+        removed_rounds: Option<RangeInclusive<Round>>,
+    ) -> Result<(), StorageError> {
         self.guard_redb(|| {
             let mut transaction = self.get_database().begin_write()?;
             // A two-phase commit with the allocator state: no start scans the file.
             transaction.set_quick_repair(true);
             let mut table = transaction.open_table(TABLE)?;
+            if let Some(rounds) = removed_rounds {
+                table.retain_in(get_key_range(rounds), |_, _| false)?;
+            }
             for ((round, kind), mut value) in values {
                 let key = (round, kind as u8);
                 value.extend(compute_checksum(&key, &value).to_le_bytes());
@@ -187,18 +256,23 @@ impl Index {
     ) -> Result<Option<T>, StorageError> {
         let key = (round, kind as u8);
         let stored =
-            self.guard_redb(|| match self.get_database().begin_read()?.open_table(TABLE) {
-                Ok(table) => Ok(table.get(key)?.map(|value| value.value().to_vec())),
-                Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
-                Err(error) => Err(error.into()),
-            })?;
+            self.read_table(|table| Ok(table.get(key)?.map(|value| value.value().to_vec())))?;
         let Some(stored) = stored else { return Ok(None) };
-        stored
-            .split_last_chunk()
-            .filter(|(value, checksum)| compute_checksum(&key, value).to_le_bytes() == **checksum)
-            .and_then(|(value, _)| borsh::from_slice(value).ok())
+        decode_entry(key, &stored)
             .map(Some)
             .ok_or_else(|| self.mark_damaged("a checksum does not match"))
+    }
+
+    /// Returns the default for an index without any commit.
+    fn read_table<T: Default>(
+        &self,
+        read: impl FnOnce(ReadOnlyTable<(Round, u8), &[u8]>) -> Result<T, redb::Error>,
+    ) -> Result<T, StorageError> {
+        self.guard_redb(|| match self.get_database().begin_read()?.open_table(TABLE) {
+            Ok(table) => read(table),
+            Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
+            Err(error) => Err(error.into()),
+        })
     }
 
     fn guard_redb<T>(
@@ -220,7 +294,7 @@ impl Index {
         }
     }
 
-    fn mark_damaged(&self, cause: impl ToString) -> StorageError {
+    pub fn mark_damaged(&self, cause: impl ToString) -> StorageError {
         self.is_damaged.store(true, Ordering::SeqCst);
         StorageError::DamagedIndex(cause.to_string())
     }
@@ -228,6 +302,17 @@ impl Index {
     fn get_database(&self) -> &Database {
         self.database.as_ref().expect("the database is open until the index is dropped")
     }
+}
+
+fn get_key_range(rounds: RangeInclusive<Round>) -> RangeInclusive<(Round, u8)> {
+    (*rounds.start(), 0)..=(*rounds.end(), u8::MAX)
+}
+
+/// Returns `None` if the entry is damaged.
+fn decode_entry<T: BorshDeserialize>(key: (Round, u8), stored: &[u8]) -> Option<T> {
+    let (value, checksum) = stored.split_last_chunk()?;
+    let is_intact = compute_checksum(&key, value).to_le_bytes() == *checksum;
+    is_intact.then(|| borsh::from_slice(value).ok())?
 }
 
 impl Drop for Index {

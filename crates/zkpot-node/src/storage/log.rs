@@ -148,20 +148,35 @@ pub(super) fn read_frames(
 ) -> Result<bool, StorageError> {
     let mut is_intact = true;
     while offset < end {
-        if let Some(frame) = ignore_damage(Frame::read(file, offset, end))? {
-            visit_frame(offset, &frame)?;
-            offset += frame.get_length();
-        } else {
-            let next_offset = find_frame(file, offset + 1..end)?;
+        let next = read_next_frame(file, offset..end)?;
+        let next_offset = next.as_ref().map_or(end, |(next_offset, _)| *next_offset);
+        if next_offset > offset {
             tracing::error!(offset, length = next_offset - offset, "skipping damage in the log");
-            (offset, is_intact) = (next_offset, false);
+            is_intact = false;
         }
+        let Some((_, frame)) = next else { break };
+        visit_frame(next_offset, &frame)?;
+        offset = next_offset + frame.get_length();
     }
     Ok(is_intact)
 }
 
-/// Returns the offset of the first valid frame in `range`, or else the end of `range`.
-fn find_frame(file: &dyn DiskFile, Range { start, end }: Range<u64>) -> io::Result<u64> {
+/// Returns the first valid frame in `range`, with its offset.
+pub(super) fn read_next_frame(
+    file: &dyn DiskFile,
+    Range { start, end }: Range<u64>,
+) -> io::Result<Option<(u64, Frame)>> {
+    if let Some(frame) = ignore_damage(Frame::read(file, start, end))? {
+        return Ok(Some((start, frame)));
+    }
+    find_frame(file, start + 1..end)
+}
+
+/// Tries every offset in `range`.
+fn find_frame(
+    file: &dyn DiskFile,
+    Range { start, end }: Range<u64>,
+) -> io::Result<Option<(u64, Frame)>> {
     for chunk_offset in (start..end).step_by(SEARCH_CHUNK_LENGTH as usize) {
         // The chunks overlap, so that every length field is within one of them.
         let length = (end - chunk_offset).min(SEARCH_CHUNK_LENGTH + size_of::<u64>() as u64 - 1);
@@ -174,13 +189,13 @@ fn find_frame(file: &dyn DiskFile, Range { start, end }: Range<u64>) -> io::Resu
                 (offset + FRAME_HEADER_LENGTH as u64, u64::from_le_bytes(*field));
             if (1..=end.saturating_sub(payload_offset)).contains(&length)
                 && is_item_sequence(file, payload_offset..payload_offset + length)
-                && ignore_damage(Frame::read(file, offset, end))?.is_some()
+                && let Some(frame) = ignore_damage(Frame::read(file, offset, end))?
             {
-                return Ok(offset);
+                return Ok(Some((offset, frame)));
             }
         }
     }
-    Ok(end)
+    Ok(None)
 }
 
 /// Returns whether items fill `range` exactly. It reads no value, which a checksum would.

@@ -1,8 +1,10 @@
-//! Durable storage: an append-only log for all data, and an index of its history.
+//! Durable storage: an append-only log with an index, and immutable packs that replace its old part.
 //!
-//! A receipt waits for two commits on a quorum of validators, so a commit is a single append. No
-//! value is ever copied or rewritten. A start reads one snapshot of the open rounds and the log
-//! after it, whatever the length of the ledger. See `journal/storage.md`.
+//! A receipt waits for a commit on a quorum of validators, so a commit is a single append. A start
+//! reads one snapshot of the open rounds and the log after it, whatever the length of the ledger. See
+//! `journal/storage.md` and `journal/packs.md`.
+
+#![allow(dead_code, unused_imports, reason = "the archive job is the only user of packs")]
 
 mod directory;
 mod disk;
@@ -10,7 +12,10 @@ mod error;
 mod index;
 mod log;
 mod origin;
+mod packed_reads;
+mod packs;
 mod panic_guard;
+mod pruning;
 mod replay;
 mod service;
 #[cfg(test)]
@@ -29,17 +34,22 @@ use zkpot_ledger::{
 };
 
 pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, IdentityFile, StoreFiles};
-use self::disk::DiskFile;
+pub(crate) use self::disk::DiskFile;
 pub use self::error::StorageError;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
 use self::log::{Key, Location, read_frames, read_value};
 pub(crate) use self::origin::{Origin, OriginFile};
+pub(crate) use self::packs::{PackedRound, Packs, ShardWriter};
+pub(crate) use self::pruning::PruningHost;
+use self::pruning::PruningState;
 pub(crate) use self::service::{RepairWriter, StorageService, report_damage};
 pub(crate) use self::writer::{Repair, StoreWriter};
 
 /// The readable side of the storage. It shows every completed commit.
 pub(crate) struct Store {
     log: Arc<dyn DiskFile>,
+    packs: Arc<Packs>,
+    pruning_state: Mutex<PruningState>,
     genesis: Arc<Configuration>,
     index: RwLock<Arc<Index>>,
     /// Held during each update or rebuild of the index.
@@ -57,6 +67,8 @@ struct Head {
     unindexed: IndexChanges,
     /// The length of the log at the index's snapshot.
     indexed_length: u64,
+    /// The highest round whose record the log has. After a gap it exceeds the ledger's.
+    max_record_round: Round,
 }
 
 impl Store {
@@ -74,7 +86,7 @@ impl Store {
             );
         }
         reporting_state.reported_round = reporting_state.reported_round.min(ledger.get_round());
-        reporting_state.backfilled_round = reporting_state.backfilled_round.min(ledger.get_round());
+        reporting_state.backfilled_round = self.get_backfilled_round().min(ledger.get_round());
         let journal = (self.read_journal()?.into_iter())
             .map(|(round, value)| Ok((round, borsh::from_slice(&value)?)))
             .collect::<Result<_, StorageError>>()?;
@@ -111,7 +123,8 @@ impl Store {
 
     /// Returns the round up to which every transaction has been verified and stored.
     pub fn get_backfilled_round(&self) -> Round {
-        self.head.lock().snapshot.reporting_state.backfilled_round
+        let backfilled_round = self.head.lock().snapshot.reporting_state.backfilled_round;
+        backfilled_round.max(self.get_pruned_round())
     }
 
     /// Returns the number of member banks in the newest stored configuration.
@@ -120,13 +133,14 @@ impl Store {
     }
 
     pub fn read_record(&self, round: Round) -> Result<Option<FinalRecord>, StorageError> {
-        self.read_final_round(round, Kind::Record, Key::Record(round))
+        self.read_final_round(round, Kind::Record, Key::Record(round), Packs::read_record)
     }
 
     pub fn read_header(&self, round: Round) -> Result<Option<FinalHeader>, StorageError> {
-        self.read_final_round(round, Kind::Header, Key::Header(round))
+        self.read_final_round(round, Kind::Header, Key::Header(round), Packs::read_header)
     }
 
+    /// Fails with [`StorageError::PrunedProof`], which is no damage, for a submission in a pack.
     pub fn read_transaction(
         &self,
         round: Round,
@@ -134,8 +148,13 @@ impl Store {
     ) -> Result<Option<Transaction>, StorageError> {
         let key = Key::Transaction(round, id);
         let read = |location| decode_value(&read_value(&*self.log, key, location)?, location);
-        let result = self.find_transaction(round, id).and_then(|found| found.map(read).transpose());
-        result.inspect_err(|_| self.record_damage(round))
+        let read_log = || self.find_transaction(round, id)?.map(read).transpose();
+        let read_pack = || self.packs.read_transaction(round, id);
+        self.read_log_or_pack(round, read_log, read_pack).inspect_err(|error| {
+            if !matches!(error, StorageError::PrunedProof { .. }) {
+                self.record_damage(round);
+            }
+        })
     }
 
     /// Like [`Store::read_transaction`], but the absence of a transaction that a backfilled record
@@ -159,7 +178,9 @@ impl Store {
     }
 
     pub fn has_transaction(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
-        Ok(self.find_transaction(round, id).inspect_err(|_| self.record_damage(round))?.is_some())
+        let read_log = || Ok(self.find_transaction(round, id)?.is_some());
+        let read_pack = || Ok(self.packs.read_record(round)?.record.find_entry_index(id).is_some());
+        self.read_log_or_pack(round, read_log, read_pack).inspect_err(|_| self.record_damage(round))
     }
 
     /// Returns the activation round of each configuration after the genesis, in ascending order.
@@ -172,7 +193,7 @@ impl Store {
         &self,
         activation_round: Round,
     ) -> Result<T, StorageError> {
-        self.read_required(activation_round, Kind::Transition, Key::Transition(activation_round))
+        self.read_permanent(activation_round, Kind::Transition, Key::Transition(activation_round))
             .inspect_err(|_| self.record_damage(activation_round - ACTIVATION_DELAY))
     }
 
@@ -234,7 +255,8 @@ impl Store {
     }
 
     fn commit_head(&self, index: &Index, committed: Head) -> Result<(), StorageError> {
-        index.commit_changes(&committed.snapshot, &committed.unindexed)?;
+        let pruning_state = *self.pruning_state.lock();
+        index.commit_changes(&committed.snapshot, pruning_state, &committed.unindexed)?;
         let mut head = self.head.lock();
         head.unindexed.remove_committed(&committed.unindexed);
         head.indexed_length = committed.snapshot.log_length;
@@ -272,11 +294,14 @@ impl Store {
         round: Round,
         kind: Kind,
         key: Key,
+        read_pack: impl FnOnce(&Packs, Round) -> Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
         if !(1..=self.head.lock().snapshot.ledger.get_round()).contains(&round) {
             return Ok(None);
         }
-        self.read_required(round, kind, key).map(Some).inspect_err(|_| self.record_damage(round))
+        let read_log = || self.read_required(round, kind, key);
+        let result = self.read_log_or_pack(round, read_log, || read_pack(&self.packs, round));
+        result.map(Some).inspect_err(|_| self.record_damage(round))
     }
 
     /// A location only moves from the head to the index, so this order of look-ups misses none.

@@ -1,7 +1,8 @@
 //! Turns log frames into the store's state: after a commit, at a start, and for a new index.
 //!
 //! The frames may have gaps. The ledger then stays before the first missing record, until a copy of
-//! that record or a checkpoint follows. The values after the gap are indexed all the same.
+//! that record or a checkpoint follows. The values after the gap are indexed all the same. A pruned
+//! log begins with such a gap.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,6 +15,8 @@ use zkpot_ledger::{ACTIVATION_DELAY, Configuration, FinalRecord, LedgerState, Re
 use super::disk::DiskFile;
 use super::index::{Index, IndexChanges, Kind, Snapshot};
 use super::log::{Frame, Item, Key, read_frames};
+use super::packs::Packs;
+use super::pruning::PruningState;
 use super::{Head, StorageError, Store, decode_value};
 
 /// The index is updated once it lags by this many bytes of log, even if no round has ended.
@@ -46,10 +49,12 @@ impl Store {
     /// Returns the store at the snapshot of `index`.
     pub(super) fn open(
         log: &Arc<dyn DiskFile>,
+        packs: &Arc<Packs>,
         genesis: &Arc<Configuration>,
         index: Index,
+        pruning_state: PruningState,
     ) -> Result<Self, StorageError> {
-        let snapshot = index.read_snapshot()?.unwrap_or_else(|| Snapshot {
+        let mut snapshot = index.read_snapshot()?.unwrap_or_else(|| Snapshot {
             log_length: 0,
             ledger: LedgerState::from_genesis(Arc::clone(genesis)),
             reporting_state: ReportingState::default(),
@@ -57,13 +62,21 @@ impl Store {
             open_transactions: BTreeMap::new(),
             activation_rounds: Vec::new(),
         });
-        let indexed_length = snapshot.log_length;
+        snapshot.log_length = snapshot.log_length.max(pruning_state.current.log_offset);
+        let head = Head {
+            indexed_length: snapshot.log_length,
+            max_record_round: index.find_max_record_round()?,
+            unindexed: IndexChanges::default(),
+            snapshot,
+        };
         Ok(Self {
             log: Arc::clone(log),
+            packs: Arc::clone(packs),
+            pruning_state: pruning_state.into(),
             genesis: Arc::clone(genesis),
             index: Arc::new(index).into(),
             index_lock: Default::default(),
-            head: Head { snapshot, unindexed: IndexChanges::default(), indexed_length }.into(),
+            head: head.into(),
             damaged_rounds: Default::default(),
         })
     }
@@ -73,9 +86,10 @@ impl Store {
     pub fn rebuild_index(&self, may_continue: impl Fn() -> bool) -> Result<(), StorageError> {
         let _guard = self.index_lock.lock();
         let index = Index::create(self.get_index().get_file())?;
-        let rebuilt = Self::open(&self.log, &self.genesis, index)?;
-        let indexed_length = self.head.lock().indexed_length;
-        read_frames(&*self.log, 0..indexed_length, |offset, frame| match may_continue() {
+        let pruning_state = *self.pruning_state.lock();
+        let rebuilt = Self::open(&self.log, &self.packs, &self.genesis, index, pruning_state)?;
+        let range = pruning_state.current.log_offset..self.head.lock().indexed_length;
+        read_frames(&*self.log, range, |offset, frame| match may_continue() {
             true => rebuilt.replay_frame(offset, frame),
             false => Err(io::Error::from(io::ErrorKind::Interrupted).into()),
         })?;
@@ -143,7 +157,7 @@ impl Store {
                 Key::Transition(round) => {
                     head.unindexed.locations.insert((round, Kind::Transition), location);
                 }
-                Key::ReplayCheckpoint => snapshot.apply_checkpoint(decode_value(value, location)?),
+                Key::ReplayCheckpoint => head.apply_checkpoint(decode_value(value, location)?),
             }
         }
         head.snapshot.log_length = offset + frame.get_length();
@@ -154,8 +168,10 @@ impl Store {
 impl Head {
     /// Moves the transactions that `record` lists from the snapshot to history.
     fn close_round(&mut self, record: &Record) {
-        let (round, Snapshot { ledger, journal, open_transactions, .. }) =
-            (record.header.round, &mut self.snapshot);
+        let round = record.header.round;
+        self.close_transactions(round - 1);
+        self.max_record_round = self.max_record_round.max(round);
+        let Snapshot { ledger, journal, open_transactions, .. } = &mut self.snapshot;
         let ids = record.entries.iter().map(|entry| entry.header.compute_id());
         let locations = ids.filter_map(|id| Some((id, *open_transactions.get(&(round, id))?)));
         self.unindexed.transactions.entry(round).or_default().extend(locations);
@@ -164,6 +180,30 @@ impl Head {
         let closed_round = ledger.get_round().max(round.saturating_sub(ACTIVATION_DELAY));
         journal.retain(|(other_round, _)| *other_round > closed_round);
     }
+
+    fn apply_checkpoint(&mut self, checkpoint: ReplayCheckpoint) {
+        let (round, snapshot) = (checkpoint.ledger.get_round(), &mut self.snapshot);
+        // The run that wrote it may have skipped a record that is readable now.
+        if round >= snapshot.ledger.get_round() {
+            (snapshot.ledger, snapshot.activation_rounds) =
+                (checkpoint.ledger, checkpoint.activation_rounds);
+            snapshot.set_reporting_state(checkpoint.reporting_state);
+        }
+        snapshot.journal.clear();
+        self.close_transactions(round);
+    }
+
+    /// Removes the transactions up to `last_round` from the open ones. After a gap, a backfilled
+    /// transaction is among them although its record preceded it, and it moves to history.
+    fn close_transactions(&mut self, last_round: Round) {
+        let closed =
+            self.snapshot.open_transactions.extract_if(.., |(round, _), _| *round <= last_round);
+        for ((round, id), location) in closed {
+            if round <= self.max_record_round {
+                self.unindexed.transactions.entry(round).or_default().insert(id, location);
+            }
+        }
+    }
 }
 
 impl Snapshot {
@@ -171,17 +211,5 @@ impl Snapshot {
     fn set_reporting_state(&mut self, state: ReportingState) {
         let reported_round = state.reported_round.max(self.reporting_state.reported_round);
         self.reporting_state = ReportingState { reported_round, ..state };
-    }
-
-    fn apply_checkpoint(&mut self, checkpoint: ReplayCheckpoint) {
-        let round = checkpoint.ledger.get_round();
-        // The run that wrote it may have skipped a record that is readable now.
-        if round >= self.ledger.get_round() {
-            (self.ledger, self.activation_rounds) =
-                (checkpoint.ledger, checkpoint.activation_rounds);
-            self.set_reporting_state(checkpoint.reporting_state);
-        }
-        self.open_transactions.retain(|(other_round, _), _| *other_round > round);
-        self.journal.clear();
     }
 }

@@ -26,7 +26,7 @@ enum Commit {
     Repair(Repair, SyncSender<()>),
 }
 
-/// The repairer's handle of the writer thread.
+/// A background thread's handle of the writer thread.
 pub(crate) struct RepairWriter(SyncSender<Commit>);
 
 impl RepairWriter {
@@ -53,8 +53,8 @@ impl StorageService {
     ) -> Result<Self, NodeError> {
         let store = Arc::clone(writer.get_store());
         let history = StoredHistory { store: Arc::clone(&store), metrics: Arc::clone(&metrics) };
-        // The replica and the repairer each have at most one outstanding, so a send never blocks.
-        let (batches, batch_receiver) = mpsc::sync_channel(2);
+        // The replica, the repairer and pruning each have one outstanding at most: no send blocks.
+        let (batches, batch_receiver) = mpsc::sync_channel(3);
         let (index_requests, index_receiver) = mpsc::sync_channel(1);
         let writer_inbox = inbox.clone();
         supervisor.spawn_thread("storage-writer", move || {
@@ -171,6 +171,9 @@ impl History for StoredHistory {
     }
 
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {
-        self.unwrap_or_report(self.store.read_transaction(round, id))
+        match self.store.read_transaction(round, id) {
+            Err(StorageError::PrunedProof { .. }) => None,
+            result => self.unwrap_or_report(result),
+        }
     }
 }

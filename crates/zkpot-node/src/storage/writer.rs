@@ -10,7 +10,7 @@ use zkpot_ledger::{
 use super::index::Index;
 use super::log::{Frame, Key, LogWriter, encode_value};
 use super::replay::{RecordResult, replay_record};
-use super::{StorageError, Store, StoreFiles};
+use super::{Packs, PruningState, StorageError, Store, StoreFiles};
 
 /// The log's reserve holds a round's submissions, up to [`MAX_RESERVE_LENGTH`].
 const RESERVE_LENGTH_PER_BANK: usize = 16 << 10;
@@ -41,7 +41,12 @@ impl StoreWriter {
     /// Opens the store and replays the log that the index does not cover, or the whole log if the
     /// index is damaged.
     pub fn open(files: StoreFiles, genesis: Arc<Configuration>) -> Result<Self, StorageError> {
-        let replay = |index| Self::replay_log(&files, Store::open(&files.log, &genesis, index)?);
+        let packs = Arc::new(Packs::open(Arc::clone(&files.packs), genesis.get_periods())?);
+        let replay = |index| {
+            let pruning_state = PruningState::load(&packs, &index)?;
+            let store = Store::open(&files.log, &packs, &genesis, index, pruning_state)?;
+            Self::replay_log(&files, store)
+        };
         match Index::open(Arc::clone(&files.index)).and_then(replay) {
             Err(StorageError::DamagedIndex(cause)) => {
                 tracing::warn!(cause, "the index is damaged; rebuilding it from the log");

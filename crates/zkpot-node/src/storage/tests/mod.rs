@@ -1,8 +1,11 @@
 //! The store against its reference, under crashes, failed operations and damage.
 
+mod archive;
 mod damage;
 mod directory;
 mod origin;
+mod packs;
+mod pruning;
 mod scenario;
 pub(crate) mod simulated_disk;
 

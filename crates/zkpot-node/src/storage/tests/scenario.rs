@@ -9,6 +9,7 @@ use zkpot_ledger::{
     Configuration, Ed25519, FinalRecord, LedgerState, Round, Transaction, TransactionId,
 };
 
+use super::archive::read_whole_transaction;
 use super::simulated_disk::SimulatedDisk;
 use crate::storage::{StorageError, Store, StoreWriter};
 
@@ -24,6 +25,14 @@ pub struct Content {
 }
 
 impl Content {
+    #[track_caller]
+    pub fn assert_same_history(&self, expected: &Self) {
+        assert_eq!(
+            (&self.records, &self.transactions),
+            (&expected.records, &expected.transactions)
+        );
+    }
+
     /// Asserts that it differs from `expected` only by missing values of the open rounds.
     #[track_caller]
     pub fn assert_subset_of(&self, expected: &Self) {
@@ -49,7 +58,15 @@ impl Scenario {
     /// In each round bank 0's transaction is stored before the record, bank 1's after it, and bank 2's is
     /// discarded. The next round's first writes precede the record.
     pub fn new(round_count: Round) -> Self {
-        let consortium = TestConsortium::new(1, 1, 3);
+        Self::with_consortium(&TestConsortium::new(1, 1, 3), round_count, |_| Vec::new())
+    }
+
+    /// The round after each state also records the result of `create_others`.
+    pub fn with_consortium(
+        consortium: &TestConsortium,
+        round_count: Round,
+        create_others: impl Fn(&LedgerState) -> Vec<Transaction>,
+    ) -> Self {
         let genesis = consortium.build_genesis();
         let sign = |bank: usize, round: Round| {
             let proof = Bytes::from(format!("the proof of bank {bank} in round {round}"));
@@ -64,9 +81,15 @@ impl Scenario {
         };
         let mut state = LedgerState::from_genesis(Arc::clone(&genesis));
         let mut batches = vec![vec![write_transaction(sign(0, 1))]];
+        let mut transaction_keys: Vec<_> = (1..=round_count + 1)
+            .flat_map(|round| (0..3).map(move |bank| (round, bank)))
+            .map(|(round, bank)| (round, get_id(&sign(bank, round))))
+            .collect();
         for round in 1..=round_count {
             let context = state.get_round_context(round, &Ed25519).unwrap();
-            let recorded = [sign(0, round), sign(1, round)];
+            let others = create_others(&state);
+            let recorded = [&[sign(0, round), sign(1, round)], &others[..]].concat();
+            transaction_keys.extend(others.iter().map(|transaction| (round, get_id(transaction))));
             let (record, next) =
                 state.build_record(recorded.iter().map(|t| t.get_header())).unwrap();
             let record = Arc::new(consortium.finalize_record(context.get_committee(), record));
@@ -75,7 +98,10 @@ impl Scenario {
                 ReportingState { reported_round: round, ..ReportingState::default() };
             state = next;
             batches.extend([
-                vec![write_transaction(sign(2, round)), write_ids(round, sign(0, round))],
+                [write_transaction(sign(2, round)), write_ids(round, sign(0, round))]
+                    .into_iter()
+                    .chain(others.into_iter().map(write_transaction))
+                    .collect(),
                 vec![
                     write_ids(round + 1, sign(1, round + 1)),
                     write_transaction(sign(0, round + 1)),
@@ -84,10 +110,6 @@ impl Scenario {
                 vec![write_transaction(sign(1, round)), Write::ReportingState(reporting_state)],
             ]);
         }
-        let transaction_keys = (1..=round_count + 1)
-            .flat_map(|round| (0..3).map(move |bank| (round, bank)))
-            .map(|(round, bank)| (round, get_id(&sign(bank, round))))
-            .collect();
         Self { genesis, batches, round_count, transaction_keys }
     }
 
@@ -127,8 +149,10 @@ impl Scenario {
         };
         let records = (0..=self.round_count + 1).map(read_record);
         let records = records.collect::<Result<_, StorageError>>()?;
-        let transactions =
-            self.transaction_keys.iter().map(|&(round, id)| store.read_transaction(round, id));
+        let transactions = self
+            .transaction_keys
+            .iter()
+            .map(|&(round, id)| read_whole_transaction(store, round, id));
         Ok(build_content(store.load_state()?, records, transactions.collect::<Result<_, _>>()?))
     }
 

@@ -1,5 +1,6 @@
 //! Files in memory that fail, tear and lose writes as a real disk may.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::storage::StoreFiles;
 use crate::storage::disk::DiskFile;
+use crate::storage::packs::DiskDirectory;
 
 pub const EIO: i32 = 5;
 pub const ENOSPC: i32 = 28;
@@ -25,9 +27,47 @@ pub struct FileState {
     dirty_ranges: Vec<(usize, usize)>,
 }
 
+/// Names with their new file indexes. `None` removes a name.
+type NameChange = Vec<(String, Option<usize>)>;
+
+/// The directory `packs/`.
+#[derive(Clone, Debug, Default)]
+struct DirectoryState {
+    durable: BTreeMap<String, usize>,
+    /// The atomic changes since the last sync. A power loss may keep any subset of them.
+    pending_changes: Vec<NameChange>,
+}
+
+impl DirectoryState {
+    /// Returns the names after the pending changes whose bit is set in `mask`.
+    fn apply_changes(&self, mask: u64) -> BTreeMap<String, usize> {
+        let mut names = self.durable.clone();
+        let changes = self.pending_changes.iter().enumerate();
+        for (name, file) in changes.filter(|(bit, _)| mask >> bit & 1 == 1).flat_map(|(_, c)| c) {
+            match file {
+                Some(index) => names.insert(name.clone(), *index),
+                None => names.remove(name),
+            };
+        }
+        names
+    }
+
+    fn get_cached(&self) -> BTreeMap<String, usize> {
+        self.apply_changes(u64::MAX)
+    }
+
+    fn persist_changes(&mut self, mask: u64) {
+        *self = Self { durable: self.apply_changes(mask), pending_changes: Vec::new() };
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct DiskState {
-    pub files: [FileState; 3],
+    /// The three fixed files, and then those of the directory.
+    pub files: Vec<FileState>,
+    directory: DirectoryState,
+    /// Whether every operation fails from the fault on, as after a kill.
+    pub is_fault_permanent: bool,
     /// The number of writes, truncations and syncs so far.
     pub operation_count: usize,
     /// The one operation that fails, and its error number. Later operations succeed again.
@@ -35,13 +75,37 @@ pub struct DiskState {
     pub read_byte_count: usize,
 }
 
-#[derive(Clone, Debug, Default)]
+impl DiskState {
+    /// Counts an operation, and returns its error.
+    fn start_operation(&mut self) -> io::Result<()> {
+        let index = self.operation_count;
+        self.operation_count += 1;
+        match self.fault {
+            Some((fault_index, error_number))
+                if index == fault_index || self.is_fault_permanent && index > fault_index =>
+            {
+                Err(io::Error::from_raw_os_error(error_number))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
 pub struct SimulatedDisk(pub Arc<Mutex<DiskState>>);
+
+impl Default for SimulatedDisk {
+    fn default() -> Self {
+        let files = vec![FileState::default(); INDEX + 1];
+        Self(Arc::new(Mutex::new(DiskState { files, ..DiskState::default() })))
+    }
+}
 
 impl SimulatedDisk {
     pub fn get_files(&self) -> StoreFiles {
         let open = |index| Arc::new(SimulatedFile { disk: self.clone(), index });
-        StoreFiles { log: open(LOG), watermark: open(WATERMARK), index: open(INDEX) }
+        let packs = Arc::new(self.clone());
+        StoreFiles { log: open(LOG), watermark: open(WATERMARK), index: open(INDEX), packs }
     }
 
     /// Returns the disk as the next process finds it if this one is killed now.
@@ -51,12 +115,34 @@ impl SimulatedDisk {
 
     /// Returns the disk as it is after a power loss now.
     pub fn copy_after_power_loss(&self) -> Self {
+        self.copy_with_changes(0)
+    }
+
+    /// Returns that disk for each subset of the directory's changes that a power loss may keep.
+    pub fn list_power_losses(&self) -> Vec<Self> {
+        let change_count = self.0.lock().directory.pending_changes.len();
+        (0..1 << change_count).map(|mask| self.copy_with_changes(mask)).collect()
+    }
+
+    fn copy_with_changes(&self, mask: u64) -> Self {
         let disk = self.copy_after_crash();
+        disk.0.lock().directory.persist_changes(mask);
         for file in &mut disk.0.lock().files {
             file.cached.clone_from(&file.durable);
             file.dirty_ranges.clear();
         }
         disk
+    }
+
+    /// Returns the index of a file in `packs/`.
+    pub fn find_file(&self, name: &str) -> io::Result<usize> {
+        let index = self.0.lock().directory.get_cached().get(name).copied();
+        Ok(index.ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    fn change_names(&self, change: NameChange) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.start_operation().map(|()| state.directory.pending_changes.push(change))
     }
 
     /// Changes the durable content of one file.
@@ -79,6 +165,40 @@ impl SimulatedDisk {
     pub fn has_reached_fault(&self) -> bool {
         let state = self.0.lock();
         state.fault.is_some_and(|(index, _)| index < state.operation_count)
+    }
+}
+
+impl DiskDirectory for SimulatedDisk {
+    fn list_names(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().directory.get_cached().into_keys().collect())
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(SimulatedFile { disk: self.clone(), index: self.find_file(name)? }))
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut state = self.0.lock();
+        let index = state.files.len();
+        state.files.push(FileState::default());
+        drop(state);
+        self.change_names(vec![(name.to_owned(), Some(index))])?;
+        self.open_file(name)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let index = self.find_file(old_name)?;
+        self.change_names(vec![(old_name.to_owned(), None), (new_name.to_owned(), Some(index))])
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.find_file(name)?;
+        self.change_names(vec![(name.to_owned(), None)])
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.start_operation().map(|()| state.directory.persist_changes(u64::MAX))
     }
 }
 
@@ -107,10 +227,12 @@ impl SimulatedFile {
         operate: impl FnOnce(&mut FileState, bool),
     ) -> io::Result<()> {
         let mut state = self.disk.0.lock();
-        let fault = state.fault.filter(|(index, _)| !is_reserve && *index == state.operation_count);
-        state.operation_count += usize::from(!is_reserve);
-        operate(&mut state.files[self.index], fault.is_some());
-        fault.map_or(Ok(()), |(_, error_number)| Err(io::Error::from_raw_os_error(error_number)))
+        let result = if is_reserve { Ok(()) } else { state.start_operation() };
+        let is_killed = state.fault.is_some_and(|(index, _)| index + 1 < state.operation_count);
+        if !(result.is_err() && is_killed) {
+            operate(&mut state.files[self.index], result.is_err());
+        }
+        result
     }
 }
 
@@ -160,6 +282,16 @@ impl DiskFile for SimulatedFile {
                         durable[range.clone()].copy_from_slice(&cached[range]);
                     }
                 }
+            }
+        })
+    }
+
+    /// The worst case: the bytes are gone at once, whatever else is not durable.
+    fn discard_prefix(&self, length: u64) -> io::Result<()> {
+        self.run_operation(false, |file, is_failing| {
+            let length = if is_failing { length / 2 } else { length } as usize;
+            for bytes in [&mut file.cached, &mut file.durable] {
+                bytes.iter_mut().take(length).for_each(|byte| *byte = 0);
             }
         })
     }
