@@ -361,9 +361,8 @@ impl BenchmarkStore {
         self.inventory.send_modify(|inventory| {
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);
-            // Under the lock, so the event precedes every request that follows the upload's response.
-            self.inbox.send_event(Event::BenchmarkAvailable(digest));
         });
+        self.inbox.send_event(Event::BenchmarkAvailable(digest));
         Ok(())
     }
 }
