@@ -31,6 +31,9 @@ pub const TRANSACTIONS: &str = "/v1/records/{round}/transactions";
 /// `GET` returns the optional [`Commitment`](zkpot_ledger::Commitment) that the holdout of one of
 /// the next two rounds admits for a bank.
 pub const ADMITTED_COMMITMENT: &str = "/v1/rounds/{round}/registrations/{bank_id}";
+/// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
+/// [`BankResult`](zkpot_ledger::BankResult).
+pub const BANK_RESULTS: &str = "/v1/banks/{bank_id}/results";
 /// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
 pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few

@@ -1,5 +1,7 @@
 //! The queries and responses of ledger reads.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -42,6 +44,21 @@ pub struct PageQuery {
     pub first_round: Option<Round>,
     /// The number of rounds; by default and at most 256.
     pub limit: Option<u32>,
+}
+
+impl PageQuery {
+    /// Returns the selected rounds up to `reported_round`.
+    pub fn select_rounds(self, reported_round: Round) -> RangeInclusive<Round> {
+        let previous_round = self.first_round.unwrap_or(1).saturating_sub(1);
+        let limit = self.limit.unwrap_or(MAX_PAGE_LENGTH).min(MAX_PAGE_LENGTH);
+        previous_round + 1..=previous_round.saturating_add(limit.into()).min(reported_round)
+    }
+}
+
+impl From<RangeInclusive<Round>> for PageQuery {
+    fn from(rounds: RangeInclusive<Round>) -> Self {
+        Self { first_round: Some(*rounds.start()), limit: rounds.count().try_into().ok() }
+    }
 }
 
 /// Consecutive transactions of one record.

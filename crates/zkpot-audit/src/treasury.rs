@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use zkpot_client::{Client, ReadError, format_time};
-use zkpot_ledger::{BankId, Configuration, Outcome, Record, RecordHash, Round};
+use zkpot_client::{BankRound, Client, ReadError, format_time};
+use zkpot_ledger::{
+    BankId, Configuration, Entry, Outcome, Record, RecordHash, RecordHeader, Round,
+};
 
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const STATEMENT_COLUMNS: [&str; 7] =
@@ -53,8 +55,8 @@ pub struct Totals {
     pub record_hash: Option<RecordHash>,
 }
 
-/// Writes a report on `rounds` as CSV, for one bank or all. `report_progress` is called after each
-/// round.
+/// Writes a report on `rounds` as CSV, for one bank or all. `report_progress` is called once
+/// for each round.
 pub async fn write_report(
     client: &Client,
     kind: ReportKind,
@@ -64,7 +66,14 @@ pub async fn write_report(
     report_progress: impl Fn(Round),
 ) -> Result<Totals, TreasuryError> {
     let mut writer = ReportWriter::new(kind, None, output)?;
-    writer.selection = selected_bank.map(BankSelection::Id);
+    if let Some(bank_id) = selected_bank {
+        writer.selection = Some(BankSelection::Id(bank_id));
+        let bank_rounds = client.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
+        for BankRound { header, ranked_entry } in bank_rounds {
+            writer.add_entries(&client.get_configuration(header.round), &header, &ranked_entry)?;
+        }
+        return writer.finish_report();
+    }
     let mut records = stream::iter(rounds)
         .map(|round| client.fetch_record(round))
         .buffered(CONCURRENT_DOWNLOAD_COUNT);
@@ -118,12 +127,23 @@ impl<W: Write> ReportWriter<W> {
         configuration: &Arc<Configuration>,
         record: &Record,
     ) -> Result<(), TreasuryError> {
-        self.totals.add_record(record)?;
-        let round = record.header.round;
+        check_pool(record)?;
+        self.add_entries(configuration, &record.header, &record.entries)
+    }
+
+    /// Adds the next round from its `header` and the `entries` of the selected banks.
+    fn add_entries<'a>(
+        &mut self,
+        configuration: &Arc<Configuration>,
+        header: &RecordHeader,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Result<(), TreasuryError> {
+        self.totals.add_header(header)?;
+        let round = header.round;
         let deadline = format_time(configuration.timing.get_deadline_ms(round));
         self.payouts.resize(configuration.banks.len(), 0);
         self.last_configuration = Some(Arc::clone(configuration));
-        let mut entries: Vec<_> = record.entries.iter().collect();
+        let mut entries: Vec<_> = entries.into_iter().collect();
         entries.sort_by_key(|entry| entry.outcome);
         for entry in entries {
             if let Outcome::Scored { bank, rank: Some(rank), reward } = entry.outcome
@@ -165,22 +185,33 @@ impl<W: Write> ReportWriter<W> {
 }
 
 impl Totals {
-    fn add_record(&mut self, Record { header, entries }: &Record) -> Result<(), TreasuryError> {
-        let get_reward = |outcome| match outcome {
-            Outcome::Scored { rank: Some(_), reward, .. } => u128::from(reward),
-            _ => 0,
-        };
-        let rewards: u128 = entries.iter().map(|entry| get_reward(entry.outcome)).sum();
-        let (expected, actual) = (header.reward_pool, rewards + u128::from(header.unallocated));
-        if actual != u128::from(expected) {
-            return Err(TreasuryError::Unbalanced { round: header.round, expected, actual });
-        }
+    fn add_header(&mut self, header: &RecordHeader) -> Result<(), TreasuryError> {
+        let RecordHeader { round, reward_pool, unallocated, .. } = *header;
+        let rewards = reward_pool.checked_sub(unallocated).ok_or(TreasuryError::Unbalanced {
+            round,
+            expected: reward_pool,
+            actual: unallocated.into(),
+        })?;
         self.record_hash = Some(header.compute_hash());
-        self.total_rewards += rewards;
-        self.total_unallocated += u128::from(header.unallocated);
-        self.total_pool += u128::from(header.reward_pool);
+        self.total_rewards += u128::from(rewards);
+        self.total_unallocated += u128::from(unallocated);
+        self.total_pool += u128::from(reward_pool);
         Ok(())
     }
+}
+
+/// Checks that the rewards and the unallocated part add up to the pool.
+fn check_pool(Record { header, entries }: &Record) -> Result<(), TreasuryError> {
+    let get_reward = |outcome| match outcome {
+        Outcome::Scored { rank: Some(_), reward, .. } => u128::from(reward),
+        _ => 0,
+    };
+    let rewards: u128 = entries.iter().map(|entry| get_reward(entry.outcome)).sum();
+    let (expected, actual) = (header.reward_pool, rewards + u128::from(header.unallocated));
+    if actual != u128::from(expected) {
+        return Err(TreasuryError::Unbalanced { round: header.round, expected, actual });
+    }
+    Ok(())
 }
 
 /// Prefixes an apostrophe unless `text` starts with a letter, so that a spreadsheet neither

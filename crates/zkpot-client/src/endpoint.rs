@@ -20,8 +20,8 @@ use zkpot_api::{
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BankId, BenchmarkDigest, Commitment, Configuration, Digest, FinalHeader, FinalRecord,
-    InclusionProof, MAX_HEADER_LENGTH, Round, Transaction, TransactionId, Validator,
+    BankId, BankResult, BenchmarkDigest, Commitment, Configuration, Digest, FinalHeader,
+    FinalRecord, InclusionProof, MAX_HEADER_LENGTH, Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_submission::sanitize_text;
@@ -156,9 +156,18 @@ impl Endpoint {
         &self,
         rounds: RangeInclusive<Round>,
     ) -> Result<Vec<FinalHeader>, RequestError> {
-        let query =
-            PageQuery { first_round: Some(*rounds.start()), limit: rounds.count().try_into().ok() };
-        self.fetch_value(self.build_get(paths::RECORDS, &[]).query(&query), PAGE_RESPONSE).await
+        let request = self.build_get(paths::RECORDS, &[]).query(&PageQuery::from(rounds));
+        self.fetch_value(request, PAGE_RESPONSE).await
+    }
+
+    /// Returns the results of `bank_id` in the first few of `rounds`.
+    pub async fn fetch_bank_results(
+        &self,
+        bank_id: BankId,
+        rounds: RangeInclusive<Round>,
+    ) -> Result<Vec<BankResult>, RequestError> {
+        let request = self.build_get(paths::BANK_RESULTS, &[&bank_id]);
+        self.fetch_value(request.query(&PageQuery::from(rounds)), PAGE_RESPONSE).await
     }
 
     /// Returns the entries of the next few changes that take effect after `after_round`.

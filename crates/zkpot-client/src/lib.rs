@@ -9,6 +9,7 @@
 //! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
 //! [`Endpoint`] is the unverified API of one validator.
 
+mod bank_results;
 mod client;
 mod config;
 mod connection;
@@ -32,6 +33,7 @@ pub mod tasks;
 mod transaction_pages;
 mod transitions;
 
+pub use bank_results::BankRound;
 pub use client::{Client, format_time, get_time_ms};
 pub use config::ClientConfig;
 pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector};

@@ -12,6 +12,7 @@
 
 mod admission;
 mod attempt;
+mod bank_result;
 mod body;
 mod byte_array;
 mod certificate;
@@ -50,6 +51,7 @@ mod verified;
 
 pub use admission::{Admission, AdmissionCertificate, VoteSignature};
 pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, Token, VOTE_TIMEOUT};
+pub use bank_result::{BankEvidence, BankResult};
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};

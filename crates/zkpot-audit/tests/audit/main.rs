@@ -7,3 +7,4 @@ mod mock;
 mod proofs;
 #[path = "../../../zkpot-client/tests/client/retired_keys.rs"]
 mod retired_keys;
+mod statements;

@@ -13,8 +13,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
     AdjacentEntries, ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
-    ErrorCode, FormerMember, MAX_PAGE_LENGTH, MAX_WAIT_MS, Manifest, PageQuery,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths, prove_applied_change,
+    ErrorCode, FormerMember, MAX_WAIT_MS, Manifest, PageQuery, TRANSACTION_PAGE_LENGTH,
+    TransactionQuery, WaitQuery, paths, prove_applied_change,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
@@ -167,10 +167,9 @@ pub(super) async fn list_headers(
     QueryParameters(query): QueryParameters<PageQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let rounds = query.first_round.unwrap_or(1).max(1)..=api.get_reported_round()?;
-    let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).min(MAX_PAGE_LENGTH) as usize;
+    let rounds = query.select_rounds(api.get_reported_round()?);
     api.run_read(&client, move |api| {
-        let headers = rounds.take(limit).map(|round| api.load_header(round));
+        let headers = rounds.map(|round| api.load_header(round));
         Ok(responder.build_response(&headers.collect::<ApiResult<Vec<_>>>()?))
     })
     .await

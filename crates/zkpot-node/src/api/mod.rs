@@ -14,6 +14,7 @@ mod request;
 mod response;
 mod server;
 mod short_reads;
+mod statements;
 mod stream;
 mod upload;
 
@@ -162,6 +163,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_record))
         .routes(routes!(ledger::get_header))
         .routes(routes!(ledger::list_changes))
+        .routes(routes!(statements::list_bank_results))
         .route_layer(middleware::from_fn_with_state(
             Arc::clone(api),
             require_present_or_former_member,

@@ -1,0 +1,130 @@
+//! Reads one bank's results without the other banks' entries. See `journal/audits-from-a-state.md`.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use zkpot_api::MAX_PAGE_LENGTH;
+use zkpot_ledger::{BankEvidence, BankId, BankResult, Entry, RecordHash, RecordHeader, Round};
+
+use crate::linking::UNLINKED_RECORD;
+use crate::reads::{BULK_HEDGE_DELAY, check_answer};
+use crate::{Client, Endpoint, ReadError, RequestError};
+
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+/// A validator reads and hashes this many entries in about a tenth of [`BULK_HEDGE_DELAY`].
+const ENTRIES_PER_PAGE: usize = 1 << 16;
+
+/// What a final record says about one bank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BankRound {
+    /// The record's header.
+    pub header: RecordHeader,
+    /// The bank's best submission, if it has any.
+    pub ranked_entry: Option<Entry>,
+}
+
+impl Client {
+    /// Returns the result of `bank_id` in each of the final `rounds`, oldest first. Both a ranked
+    /// entry and its absence are proven. `report_progress` is called once for each round.
+    pub async fn fetch_bank_rounds(
+        &self,
+        bank_id: BankId,
+        rounds: RangeInclusive<Round>,
+        report_progress: impl Fn(Round),
+    ) -> Result<Vec<BankRound>, ReadError> {
+        let results = match self.fetch_linked_results(bank_id, &rounds, &report_progress).await {
+            // Release 0.2 lacks the route.
+            Err(ReadError::Absent { .. }) => rounds.map(|round| (round, None)).collect(),
+            results => results?,
+        };
+        let report_progress = &report_progress;
+        let complete_result = |(round, proven): (Round, Option<BankRound>)| async move {
+            if let Some(proven) = proven {
+                return Ok(proven);
+            }
+            let record = self.fetch_record(round).await?.into_inner().record;
+            let ranked_entry = record.entries.into_iter().find(|e| e.is_ranked_for(bank_id));
+            report_progress(round);
+            Ok(BankRound { header: record.header, ranked_entry })
+        };
+        let results = stream::iter(results).map(complete_result);
+        results.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+    }
+
+    /// Returns each of `rounds` with its result, or with `None` if only its record can prove that.
+    async fn fetch_linked_results(
+        &self,
+        bank_id: BankId,
+        rounds: &RangeInclusive<Round>,
+        report_progress: impl Fn(Round),
+    ) -> Result<Vec<(Round, Option<BankRound>)>, ReadError> {
+        if rounds.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut expected_hash = self.fetch_record_hash(*rounds.end()).await?;
+        let bank_count = self.get_configuration(*rounds.end()).banks.len();
+        let page_length = (ENTRIES_PER_PAGE / bank_count.max(1)).clamp(1, MAX_PAGE_LENGTH as usize);
+        let first_round = *rounds.start();
+        // A page's hash is known only after the later page, so its first download is not linked.
+        let mut pages = stream::iter(rounds.clone().rev().step_by(page_length))
+            .map(|last_round| async move {
+                let page_start = last_round.saturating_sub(page_length as Round - 1);
+                let rounds = page_start.max(first_round)..=last_round;
+                (rounds.clone(), self.fetch_result_page(bank_id, rounds, None).await)
+            })
+            .buffered(CONCURRENT_REQUEST_COUNT);
+        let mut results = Vec::new();
+        while let Some((rounds, page)) = pages.next().await {
+            let mut page = page?;
+            if !is_linked(&page, expected_hash) {
+                page = self.fetch_result_page(bank_id, rounds, Some(expected_hash)).await?;
+            }
+            for BankResult { header, evidence } in page.into_iter().rev() {
+                expected_hash = header.previous_hash;
+                let ranked_entry = match evidence {
+                    BankEvidence::Ranked { entry, .. } => Some(Some(*entry)),
+                    BankEvidence::Absent(_) => Some(None),
+                    BankEvidence::Unproven => None,
+                };
+                let round = header.round;
+                ranked_entry.iter().for_each(|_| report_progress(round));
+                let proven = ranked_entry.map(|ranked_entry| BankRound { header, ranked_entry });
+                results.push((round, proven));
+            }
+        }
+        results.reverse();
+        Ok(results)
+    }
+
+    /// Returns the results of `rounds`, whose headers form a hash chain that ends in any `last_hash`.
+    async fn fetch_result_page(
+        &self,
+        bank_id: BankId,
+        rounds: RangeInclusive<Round>,
+        last_hash: Option<RecordHash>,
+    ) -> Result<Vec<BankResult>, ReadError> {
+        let rounds = &rounds;
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let mut page = Vec::new();
+            while let Some(next_round) = rounds.clone().nth(page.len()) {
+                let part = endpoint.fetch_bank_results(bank_id, next_round..=*rounds.end()).await?;
+                check_answer(!part.is_empty(), "an empty page")?;
+                page.extend(part);
+            }
+            let has_rounds = page.iter().map(|result| result.header.round).eq(rounds.clone());
+            check_answer(has_rounds, "the results of other rounds")?;
+            check_answer(last_hash.is_none_or(|hash| is_linked(&page, hash)), UNLINKED_RECORD)?;
+            let checked = page.iter().try_for_each(|result| result.check_evidence(bank_id));
+            checked.map(|()| page).map_err(RequestError::from_invalid)
+        };
+        let resource = format!("the results of rounds {} to {}", rounds.start(), rounds.end());
+        self.query_any(resource, BULK_HEDGE_DELAY, fetch).await
+    }
+}
+
+fn is_linked(page: &[BankResult], mut last_hash: RecordHash) -> bool {
+    page.iter().rev().all(|BankResult { header, .. }| {
+        header.compute_hash() == std::mem::replace(&mut last_hash, header.previous_hash)
+    })
+}
