@@ -34,6 +34,10 @@ pub const ADMITTED_COMMITMENT: &str = "/v1/rounds/{round}/registrations/{bank_id
 /// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
 /// [`BankResult`](zkpot_ledger::BankResult).
 pub const BANK_RESULTS: &str = "/v1/banks/{bank_id}/results";
+/// `GET` returns the Borsh [`LedgerState`](zkpot_ledger::LedgerState) after the last round of a period.
+pub const STATE: &str = "/v1/states/{round}";
+/// `GET` returns the hash of that state, as a [`Digest`](zkpot_ledger::Digest).
+pub const STATE_HASH: &str = "/v1/states/{round}/hash";
 /// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
 pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use zkpot_api::AdmissionProof;
-use zkpot_client::{Client, can_retired_keys_sign, verify_admission};
+use zkpot_client::{Client, RecordReference, can_retired_keys_sign, verify_admission};
 use zkpot_ledger::{
     ChainError, Configuration, ConfigurationChain, ConfigurationHash, Ed25519, LedgerState, Record,
     RecordHash, Round, TransactionId,
@@ -16,6 +16,7 @@ use zkpot_ledger::{
 
 use crate::checks::replay_round;
 use crate::source::read_round;
+use crate::start::Start;
 use crate::{AuditError, AuditErrorKind, Export, Source};
 
 /// A record hash from a source that the auditor trusts. Its text form is `HASH` or `ROUND:HASH`.
@@ -46,7 +47,7 @@ impl FromStr for TrustedRecord {
 pub enum EvidenceError {
     #[error("the record has hash {actual}, but the trusted hash is {expected}")]
     WrongRecord { expected: RecordHash, actual: RecordHash },
-    #[error("no record up to this round has the trusted hash {0}")]
+    #[error("no available record up to this round has the trusted hash {0}")]
     UnknownRecord(RecordHash),
     #[error("the round has configuration {actual}, but this client has verified {expected}")]
     WrongConfiguration { expected: ConfigurationHash, actual: ConfigurationHash },
@@ -54,6 +55,11 @@ pub enum EvidenceError {
     InvalidReceipt(ChainError),
     #[error("the record lacks transaction {0}, although a quorum signed its receipt")]
     OmittedTransaction(TransactionId),
+    #[error(
+        "a hash or receipt was given for this round, which precedes the export; leave it out, or \
+         export with --from-genesis"
+    )]
+    BeforeExport,
     #[error("the export ends before this round, for which a hash or receipt was given")]
     AfterExport,
     #[error(
@@ -65,7 +71,10 @@ pub enum EvidenceError {
 
 #[derive(Clone, Debug)]
 enum Fact {
+    /// A hash that the auditor gave.
     Record(RecordHash),
+    /// A hash that the auditor's client has verified.
+    LinkedRecord(RecordHash),
     Configuration(ConfigurationHash),
     Receipt(AdmissionProof),
 }
@@ -76,6 +85,8 @@ pub struct Evidence {
     facts: BTreeMap<Round, Vec<Fact>>,
     hashes_without_round: BTreeSet<RecordHash>,
     newest_configuration: Option<Arc<Configuration>>,
+    /// The newest record that the auditor gave and the ledger has.
+    newest_given_record: Option<RecordReference>,
     /// The first checked round that retired keys can have signed, and that neither a trusted hash nor
     /// a later certificate confirms.
     first_unconfirmed_round: Option<Round>,
@@ -104,7 +115,7 @@ impl Evidence {
         self.newest_configuration = Some(Arc::clone(client.get_chain().get_newest()));
         let records = client.list_confirmed_records().into_iter();
         for record in records.take_while(|record| record.round <= last_round) {
-            self.add_fact(record.round, Fact::Record(record.hash));
+            self.add_fact(record.round, Fact::LinkedRecord(record.hash));
         }
         let chain = client.get_chain();
         let trusted = (chain.get_trusted().activation_round, chain.get_trusted().get_hash());
@@ -115,6 +126,41 @@ impl Evidence {
         }
     }
 
+    /// Checks and removes the evidence that `start` decides. The client's hashes of earlier rounds
+    /// are removed too: the client links its own reads to them, and an export lacks those rounds.
+    pub(crate) fn check_start(&mut self, Start { state, chain }: &Start) -> Result<(), AuditError> {
+        let start = RecordReference { round: state.get_round(), hash: state.get_record_hash() };
+        if start.round == 0 {
+            return Ok(());
+        }
+        let later_facts = self.facts.split_off(&(start.round + 1));
+        self.remove_hash_without_round(start);
+        for (round, facts) in std::mem::replace(&mut self.facts, later_facts) {
+            let describe_failure = |error: EvidenceError| AuditError::new(round, error);
+            for fact in facts {
+                match fact {
+                    Fact::Record(expected) if round == start.round => {
+                        check_hash(expected, start.hash).map_err(describe_failure)?;
+                        self.add_given_record(start);
+                    }
+                    Fact::LinkedRecord(expected) if round == start.round => {
+                        check_hash(expected, start.hash).map_err(describe_failure)?;
+                    }
+                    Fact::Configuration(expected) if !chain.contains_configuration(expected) => {
+                        let committee = chain.get_committee(round);
+                        let committee = committee.map_err(|error| AuditError::new(round, error))?;
+                        let actual = committee.get_configuration_hash();
+                        let error = EvidenceError::WrongConfiguration { expected, actual };
+                        return Err(describe_failure(error));
+                    }
+                    Fact::LinkedRecord(_) | Fact::Configuration(_) => {}
+                    Fact::Record(_) | Fact::Receipt(_) => self.add_fact(round, fact),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Checks and removes the evidence about `record`.
     pub(crate) fn check_record(
         &mut self,
@@ -122,8 +168,12 @@ impl Evidence {
         record: &Record,
     ) -> Result<(), EvidenceError> {
         let facts = self.facts.remove(&record.header.round).unwrap_or_default();
-        let is_trusted = self.hashes_without_round.remove(&record.header.compute_hash())
-            || facts.iter().any(|fact| matches!(fact, Fact::Record(_)));
+        let reference = RecordReference::from(&record.header);
+        if facts.iter().any(|fact| matches!(fact, Fact::Record(_))) {
+            self.add_given_record(reference);
+        }
+        let is_trusted = self.remove_hash_without_round(reference)
+            || facts.iter().any(|fact| matches!(fact, Fact::Record(_) | Fact::LinkedRecord(_)));
         let newest = self.newest_configuration.as_ref();
         if !is_trusted && newest.is_some_and(|newest| can_retired_keys_sign(configuration, newest))
         {
@@ -134,15 +184,24 @@ impl Evidence {
         facts.iter().try_for_each(|fact| fact.check_record(configuration, record))
     }
 
-    /// Checks the remaining evidence against the rounds that follow `state`.
-    pub(crate) async fn check_later_rounds(
+    /// Checks the remaining evidence against the rounds up to `start_round` and those that follow
+    /// `state`. Returns the newest record that the auditor gave.
+    pub(crate) async fn check_other_rounds(
         mut self,
         source: &Source,
+        start_round: Round,
         state: &LedgerState,
-    ) -> Result<(), AuditError> {
+    ) -> Result<Option<RecordReference>, AuditError> {
         let mut round = state.get_round();
         let result = match source {
-            Source::Network(client) => self.check_linked_records(client, &mut round).await,
+            Source::Network(client) => {
+                self.check_linked_records(client, start_round, &mut round).await
+            }
+            Source::Export(_)
+                if let Some((&round, _)) = self.facts.range(..=start_round).next() =>
+            {
+                return Err(AuditError::new(round, EvidenceError::BeforeExport));
+            }
             Source::Export(export) => {
                 self.check_exported_records(export, state.clone(), &mut round).await
             }
@@ -157,20 +216,25 @@ impl Evidence {
         if is_unconfirmed && matches!(source, Source::Export(_)) {
             return Err(AuditError::new(state.get_round(), EvidenceError::RetiredKeys));
         }
-        Ok(())
+        Ok(self.newest_given_record)
     }
 
     /// Sets `round` to the last round that was checked.
     async fn check_linked_records(
         &mut self,
         client: &Client,
+        start_round: Round,
         round: &mut Round,
     ) -> Result<(), AuditErrorKind> {
         if !self.hashes_without_round.is_empty() {
             let final_round = client.fetch_final_round().await?.value;
-            while !self.hashes_without_round.is_empty() && *round < final_round {
-                *round += 1;
-                self.hashes_without_round.remove(&client.fetch_record_hash(*round).await?);
+            for other_round in (*round + 1..=final_round).chain(1..=start_round) {
+                if self.hashes_without_round.is_empty() {
+                    break;
+                }
+                *round = other_round.max(*round);
+                let hash = client.fetch_record_hash(other_round).await?;
+                self.remove_hash_without_round(RecordReference { round: other_round, hash });
             }
         }
         while self.hashes_without_round.is_empty()
@@ -201,6 +265,20 @@ impl Evidence {
         Ok(())
     }
 
+    /// Returns whether the auditor gave the hash of `record` without a round.
+    fn remove_hash_without_round(&mut self, record: RecordReference) -> bool {
+        let is_given = self.hashes_without_round.remove(&record.hash);
+        if is_given {
+            self.add_given_record(record);
+        }
+        is_given
+    }
+
+    fn add_given_record(&mut self, record: RecordReference) {
+        let records = self.newest_given_record.into_iter().chain([record]);
+        self.newest_given_record = records.max_by_key(|record| record.round);
+    }
+
     fn add_fact(&mut self, round: Round, fact: Fact) {
         self.facts.entry(round).or_default().push(fact);
     }
@@ -213,11 +291,8 @@ impl Fact {
         record: &Record,
     ) -> Result<(), EvidenceError> {
         match *self {
-            Self::Record(expected) => {
-                let actual = record.header.compute_hash();
-                (actual == expected)
-                    .then_some(())
-                    .ok_or(EvidenceError::WrongRecord { expected, actual })
+            Self::Record(expected) | Self::LinkedRecord(expected) => {
+                check_hash(expected, record.header.compute_hash())
             }
             Self::Configuration(expected) => {
                 let actual = configuration.get_hash();
@@ -231,9 +306,13 @@ impl Fact {
                 let id = header.compute_id();
                 record.find_entry_index(id).ok_or(EvidenceError::OmittedTransaction(id))?;
                 let AdmissionProof::Inclusion(inclusion) = proof else { return Ok(()) };
-                let hash = inclusion.final_header.header.compute_hash();
-                Self::Record(hash).check_record(configuration, record)
+                let expected = inclusion.final_header.header.compute_hash();
+                check_hash(expected, record.header.compute_hash())
             }
         }
     }
+}
+
+fn check_hash(expected: RecordHash, actual: RecordHash) -> Result<(), EvidenceError> {
+    (actual == expected).then_some(()).ok_or(EvidenceError::WrongRecord { expected, actual })
 }

@@ -2,33 +2,40 @@
 //!
 //! ```text
 //! manifest.zkm             the range; written last, so an interrupted export has none
-//! export.incomplete        written first, locked, and removed last; lets another run start again
-//! round-R.zkr              each round from 1, with its registrations; in the range, all transactions
+//! export.incomplete        written first, locked, and removed last; lets another run continue
+//! state.zks                the state before the range, unless the export starts at the genesis
+//! round-R.zkr              each later round, with its registrations; in the range, all transactions
 //! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about
 //! ```
 
 use std::fs::{self, File, TryLockError};
+use std::io::{Read, Seek, Write};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use zkpot_client::Client;
 use zkpot_client::tasks::spawn_blocking_task;
 use zkpot_files::{
-    Access, FileError, FileFormat, IfExists, create_directory, describe_io, list_directory,
+    Access, FileError, FileErrorKind, FileFormat, IfExists, create_directory, describe_io,
+    list_directory,
 };
-use zkpot_ledger::{BenchmarkDigest, Round};
+use zkpot_ledger::{BenchmarkDigest, Configuration, ConfigurationHash, Round};
 
 use crate::source::RoundData;
-use crate::{AuditError, AuditErrorKind, Source, compute_concurrent_round_count};
+use crate::start::{ExportedState, Start};
+use crate::{AuditError, AuditErrorKind, Source, StartPoint, compute_concurrent_round_count};
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
 const CONCURRENT_WRITE_COUNT: usize = 16;
 const MANIFEST_FILE: &str = "manifest.zkm";
 const MARKER_FILE: &str = "export.incomplete";
+const STATE_FILE: &str = "state.zks";
+const TEMPORARY_PREFIX: &str = ".tmp";
 /// The names of an export's other files, and of their temporary copies, start with these.
-const DATA_FILE_PREFIXES: [&str; 3] = ["round-", "benchmark-", ".tmp"];
+const DATA_FILE_PREFIXES: [&str; 4] = [STATE_FILE, "round-", "benchmark-", TEMPORARY_PREFIX];
 
 /// Why an export failed.
 #[derive(Debug, thiserror::Error)]
@@ -48,12 +55,21 @@ pub enum ExportError {
 struct ExportManifest {
     first_round: Round,
     last_round: Round,
+    /// The round of [`STATE_FILE`], or 0.
+    state_round: Round,
 }
 
 impl FileFormat for ExportManifest {
     const NAME: &'static str = "export manifest";
     const MAGIC: [u8; 8] = *b"ZKPOTEXP";
+    const VERSION: u32 = 2;
     const MAX_LENGTH: u64 = 1024;
+
+    /// Every export of version 1 starts at the genesis.
+    fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
+        let (first_round, last_round) = borsh::from_slice(content)?;
+        Ok(Self { first_round, last_round, state_round: 0 })
+    }
 }
 
 /// An export's directory.
@@ -73,6 +89,28 @@ impl Export {
     /// Returns the rounds whose transactions it holds.
     pub fn get_rounds(&self) -> RangeInclusive<Round> {
         self.manifest.first_round..=self.manifest.last_round
+    }
+
+    pub(crate) fn get_absolute_path(&self) -> PathBuf {
+        fs::canonicalize(&self.directory).unwrap_or_else(|_| self.directory.clone())
+    }
+
+    /// Returns the verified state before its rounds, or `None` if it starts at the genesis.
+    pub(crate) fn read_start(
+        &self,
+        genesis: &Arc<Configuration>,
+        first_round: Round,
+        start_point: StartPoint,
+    ) -> Result<Option<Start>, AuditError> {
+        let round @ 1.. = self.manifest.state_round else { return Ok(None) };
+        let read = || {
+            if start_point == StartPoint::Genesis || first_round <= round {
+                return Err(AuditErrorKind::MissingRounds);
+            }
+            let exported = ExportedState::read_file(&self.directory.join(STATE_FILE))?;
+            exported.verify_from(Arc::clone(genesis), round)
+        };
+        read().map(Some).map_err(|kind| AuditError::new(round, kind))
     }
 
     pub(crate) fn get_round_path(&self, round: Round) -> PathBuf {
@@ -96,53 +134,104 @@ impl Export {
             source.load_benchmark(digest).await?.write_file(&path, IfExists::Fail)?;
         }
         let path = self.get_round_path(data.final_record.record.header.round);
-        Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Fail)))
+        Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Replace)))
     }
 }
 
-/// Creates `directory` or removes an interrupted export from it, and returns the locked marker.
-fn prepare_directory(directory: &Path) -> Result<File, ExportError> {
+/// The content of [`MARKER_FILE`].
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct ExportPlan {
+    genesis_hash: ConfigurationHash,
+    manifest: ExportManifest,
+}
+
+impl ExportPlan {
+    /// Returns whether this export has all files of `earlier`. By default a range ends with the
+    /// latest round, so a second run may have more.
+    fn continues_plan(&self, earlier: &Self) -> bool {
+        let get_start = |Self { genesis_hash, manifest }: &Self| {
+            (*genesis_hash, manifest.state_round, manifest.first_round)
+        };
+        get_start(self) == get_start(earlier)
+            && self.manifest.last_round >= earlier.manifest.last_round
+    }
+}
+
+/// Creates `directory`, or removes the files of an interrupted export that `plan` does not continue.
+/// Returns the locked marker.
+fn prepare_directory(directory: &Path, plan: ExportPlan) -> Result<File, ExportError> {
     let marker_path = directory.join(MARKER_FILE);
     let list_leftovers = || {
         let mut paths = list_directory(directory)?;
         let is_interrupted = paths.extract_if(.., |path| *path == marker_path).count() > 0;
         let is_leftover = |path: &PathBuf| {
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            is_interrupted && DATA_FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            is_interrupted && DATA_FILE_PREFIXES.iter().any(|prefix| has_prefix(path, prefix))
         };
         let is_replaceable = paths.iter().all(is_leftover);
         is_replaceable.then_some(paths).ok_or_else(|| ExportError::NotEmpty(directory.to_owned()))
     };
     list_leftovers()?;
     create_directory(directory, Access::OwnerOnly).map_err(describe_io(directory))?;
-    let marker = File::create(&marker_path).map_err(describe_io(&marker_path))?;
+    let options = File::options().read(true).write(true).create(true).truncate(false).clone();
+    let mut marker = options.open(&marker_path).map_err(describe_io(&marker_path))?;
     marker.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => ExportError::InUse(directory.to_owned()),
         TryLockError::Error(error) => describe_io(&marker_path)(error).into(),
     })?;
+    let mut content = Vec::new();
+    marker.read_to_end(&mut content).map_err(describe_io(&marker_path))?;
+    let is_resumed = borsh::from_slice(&content).is_ok_and(|old| plan.continues_plan(&old));
     // The lock's previous holder may have written more files, or the manifest.
     for path in list_leftovers()? {
-        fs::remove_file(&path).map_err(describe_io(&path))?;
+        if !is_resumed || has_prefix(&path, TEMPORARY_PREFIX) {
+            fs::remove_file(&path).map_err(describe_io(&path))?;
+        }
     }
+    let mut write_plan = || {
+        File::open(directory)?.sync_all()?;
+        marker.rewind()?;
+        marker.write_all(&borsh::to_vec(&plan)?)?;
+        marker.sync_all()
+    };
+    write_plan().map_err(describe_io(&marker_path))?;
     Ok(marker)
 }
 
-/// Downloads `rounds` into `directory`, which must be empty, absent or an interrupted export.
+fn has_prefix(path: &Path, prefix: &str) -> bool {
+    path.file_name().unwrap_or_default().to_string_lossy().starts_with(prefix)
+}
+
+/// Downloads `rounds` into `directory`, which must be empty, absent or an interrupted export. An
+/// interrupted export of the same range is continued.
 ///
-/// Balances and registrations depend on all earlier records, so those are exported too, without
-/// their proofs. `report_progress` is called after each round, from round 1 on.
+/// Balances and registrations depend on all earlier rounds, and `start_point` selects how the export
+/// includes those. `report_progress` is called after each downloaded round.
 pub async fn export_rounds(
     client: &Client,
     directory: &Path,
     rounds: RangeInclusive<Round>,
+    start_point: StartPoint,
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
-    let _lock = prepare_directory(directory)?;
-    let manifest = ExportManifest { first_round: *rounds.start(), last_round: *rounds.end() };
+    let (first_round, last_round) = rounds.into_inner();
+    let start = Start::fetch_before(client, first_round, start_point).await?;
+    let state_round = start.as_ref().map_or(0, |start| start.state.get_round());
+    let manifest = ExportManifest { first_round, last_round, state_round };
+    let genesis_hash = client.get_chain().get_trusted().get_hash();
+    let _lock = prepare_directory(directory, ExportPlan { genesis_hash, manifest })?;
+    if let Some(Start { state, .. }) = start {
+        let exported = ExportedState::fetch_evidence(client, state).await;
+        let exported = exported.map_err(|error| AuditError::new(state_round, error))?;
+        exported.write_file(&directory.join(STATE_FILE), IfExists::Replace)?;
+    }
     let export = Export { directory: directory.to_owned(), manifest };
+    // A file appears atomically, and a round's file after its benchmark's.
+    let written_rounds = (state_round + 1..=last_round).map(|round| export.get_round_path(round));
+    let written_count = written_rounds.take_while(|path| path.exists()).count() as Round;
+    let round_count = compute_concurrent_round_count(client.get_chain().get_newest());
     let source = Source::Network(client.clone());
     let writes = source
-        .load_rounds(rounds, compute_concurrent_round_count(client.get_chain().get_newest()))
+        .load_rounds(state_round + written_count + 1..=last_round, first_round, round_count)
         .then(async |(round, data)| {
             (round, async { export.start_round_write(&source, data?).await }.await)
         })
@@ -164,23 +253,41 @@ pub async fn export_rounds(
 mod tests {
     use super::*;
 
+    fn build_plan(first_round: Round, last_round: Round) -> ExportPlan {
+        let manifest = ExportManifest { first_round, last_round, state_round: 0 };
+        ExportPlan { genesis_hash: ConfigurationHash([1; 32]), manifest }
+    }
+
     #[test]
-    fn replaces_an_interrupted_export_and_nothing_else() {
+    fn continues_or_replaces_an_interrupted_export_and_nothing_else() {
         let directory = tempfile::tempdir().unwrap();
         let (path, round_path) = (directory.path(), directory.path().join("round-1.zkr"));
-        let is_refused = || matches!(prepare_directory(path), Err(ExportError::NotEmpty(_)));
-        let lock = prepare_directory(path).unwrap();
+        let prepare = || prepare_directory(path, build_plan(1, 5));
+        let is_refused = || matches!(prepare(), Err(ExportError::NotEmpty(_)));
+        let lock = prepare().unwrap();
         fs::write(&round_path, "").unwrap();
-        assert!(matches!(prepare_directory(path), Err(ExportError::InUse(_))));
+        assert!(matches!(prepare(), Err(ExportError::InUse(_))));
         drop(lock);
         for name in [MANIFEST_FILE, "notes.txt"] {
             fs::write(path.join(name), "").unwrap();
             assert!(is_refused() && round_path.exists(), "{name}");
             fs::remove_file(path.join(name)).unwrap();
         }
-        fs::write(path.join(".tmpAb12Cd"), "").unwrap();
-        prepare_directory(path).unwrap();
-        assert_eq!(list_directory(path).unwrap(), [path.join(MARKER_FILE)]);
+        let other_chain =
+            ExportPlan { genesis_hash: ConfigurationHash([2; 32]), ..build_plan(2, 5) };
+        for (plan, is_continued) in [
+            (build_plan(1, 5), true),
+            (build_plan(1, 6), true),
+            (build_plan(1, 5), false),
+            (build_plan(2, 5), false),
+            (other_chain, false),
+        ] {
+            fs::write(&round_path, "").unwrap();
+            fs::write(path.join(".tmpAb12Cd"), "").unwrap();
+            prepare_directory(path, plan).unwrap();
+            assert_eq!(round_path.exists(), is_continued, "{plan:?}");
+            assert_eq!(list_directory(path).unwrap().len(), 1 + usize::from(is_continued));
+        }
 
         fs::rename(path.join(MARKER_FILE), &round_path).unwrap();
         assert!(is_refused() && round_path.exists(), "a directory without the marker");

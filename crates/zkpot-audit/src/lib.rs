@@ -1,34 +1,41 @@
-//! Replays the ledger from the genesis, with the rules that validators apply.
+//! Replays the ledger with the rules that validators apply, and reports on it.
 //!
-//! For every round, an audit checks the finality certificate, the operators' approvals and the
-//! registrations, and recomputes the record from the previous one: hash link, configuration, ranks,
-//! rewards and balances. For the rounds in its range it also checks each submission and its proof.
+//! An audit starts from the certified state before its range, or from the genesis. For every later
+//! round it checks the finality certificate, the operators' approvals and the registrations, and
+//! recomputes the record from the previous one: hash link, configuration, ranks, rewards and balances.
+//! For the rounds in its range it also checks each submission and its proof.
 
 mod checks;
 mod evidence;
 mod export;
+mod log;
 mod source;
+mod start;
+mod summary;
 pub mod treasury;
 
-use std::fmt;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use serde::Serialize;
 use tokio::sync::OnceCell;
 use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
-use zkpot_client::{ReadError, SubmissionError};
+use zkpot_client::{ReadError, RecordReference, RequestError, SubmissionError};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, Entry, LedgerState, Outcome, PublicKey, Record,
-    RecordError, RecordHash, Round, TransactionId, WrongSchema,
+    BenchmarkDigest, ChainError, Configuration, LedgerState, Record, RecordError, RecordHash,
+    Round, TransactionId, WrongSchema,
 };
 
-use crate::checks::{ReplayedRound, SharedVerifier, replay_round};
-pub use crate::evidence::{Evidence, EvidenceError, TrustedRecord};
-pub use crate::export::{Export, ExportError, export_rounds};
-pub use crate::source::Source;
+use self::checks::{ReplayedRound, SharedVerifier, replay_round};
+pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
+pub use self::export::{Export, ExportError, export_rounds};
+use self::log::AuditLog;
+pub use self::source::Source;
+use self::start::Start;
+pub use self::start::StartPoint;
+pub use self::summary::{AuditSummary, Trust, UnverifiedRegistration, UnverifiedRegistrations};
 
 /// The submissions that are loaded ahead of the replay, and again those that are being verified.
 const CONCURRENT_SUBMISSION_COUNT: usize = 8_192;
@@ -47,7 +54,7 @@ pub struct AuditError {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum AuditErrorKind {
-    #[error("an audit starts at the genesis, but the trusted configuration is a checkpoint")]
+    #[error("an audit needs the genesis, but the trusted configuration is a checkpoint")]
     NotGenesis,
     #[error(transparent)]
     Read(#[from] ReadError),
@@ -63,6 +70,23 @@ pub enum AuditErrorKind {
     WrongTransactions,
     #[error("the export lacks signed transactions that the audit checks; export the range again")]
     MissingTransactions,
+    #[error("the export starts from the state after this round; export with --from-genesis")]
+    MissingRounds,
+    #[error("a configuration change before the range is not authentic: {0}")]
+    InvalidChange(RequestError),
+    #[error("the state has a configuration that no approved change leads to")]
+    UnapprovedConfiguration,
+    #[error(
+        "the previous record is not {expected}, with which an earlier audit ended; compare hashes \
+         with other members, and move {} if that audit was of the wrong history",
+        path.display()
+    )]
+    ContradictsPassedAudit { expected: RecordHash, path: PathBuf },
+    #[error(
+        "the record has hash {actual}, but an interrupted run of this audit verified {expected}; \
+         the next run checks the whole range"
+    )]
+    ContradictsUnfinishedAudit { expected: RecordHash, actual: RecordHash },
     #[error(transparent)]
     WrongSchema(#[from] WrongSchema),
     #[error(transparent)]
@@ -88,71 +112,15 @@ impl AuditError {
     pub fn is_incomplete(&self) -> bool {
         match &self.kind {
             AuditErrorKind::Read(error) => !matches!(error, ReadError::Fork { .. }),
-            AuditErrorKind::MissingTransactions
-            | AuditErrorKind::Evidence(EvidenceError::AfterExport | EvidenceError::RetiredKeys) => {
-                true
-            }
+            AuditErrorKind::MissingTransactions | AuditErrorKind::MissingRounds => true,
+            AuditErrorKind::Evidence(error) => matches!(
+                error,
+                EvidenceError::BeforeExport
+                    | EvidenceError::AfterExport
+                    | EvidenceError::RetiredKeys
+            ),
             _ => false,
         }
-    }
-}
-
-/// What an audit has confirmed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct AuditSummary {
-    /// The first round whose transactions were checked. Earlier records were recomputed as well.
-    pub first_round: Round,
-    /// The last round that was checked, or 0.
-    pub last_round: Round,
-    /// The hash of that round's record.
-    pub record_hash: RecordHash,
-    /// The transactions that were checked.
-    pub transaction_count: u64,
-    /// The proofs among them.
-    pub proof_count: u64,
-    /// The rewards of the range, in minor currency units.
-    pub total_rewards: u128,
-    /// What an export of release 0.1 cannot prove.
-    #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
-    pub unverified_registrations: UnverifiedRegistrations,
-}
-
-/// The registrations before the range whose signatures an export of release 0.1 lacks. Only the
-/// validators' certificates show that their senders made them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct UnverifiedRegistrations(pub Vec<UnverifiedRegistration>);
-
-/// An entry of [`UnverifiedRegistrations`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct UnverifiedRegistration {
-    /// The round whose record has it.
-    pub round: Round,
-    /// Its transaction id.
-    pub id: TransactionId,
-    /// The key that it names.
-    pub sender: PublicKey,
-}
-
-impl UnverifiedRegistrations {
-    /// Returns whether the audit verified the signature of every registration.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-}
-
-impl fmt::Display for UnverifiedRegistrations {
-    /// Writes one line, or nothing if the list is empty.
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Ok(()) };
-        writeln!(
-            formatter,
-            "Not verified: the banks' signatures on {} registrations in rounds {} to {}, which \
-             release 0.1 did not export. They decide which models a holdout round admits, and rest \
-             on the validators' certificates alone. --json lists them",
-            self.0.len(),
-            first.round,
-            last.round
-        )
     }
 }
 
@@ -167,6 +135,10 @@ pub struct Audit {
     pub rounds: RangeInclusive<Round>,
     /// What the ledger must agree with.
     pub evidence: Evidence,
+    /// Where the replay starts. An export that has every round is replayed from the genesis.
+    pub start_point: StartPoint,
+    /// The file in which this auditor notes passed audits and the progress of unfinished ones.
+    pub log_path: Option<PathBuf>,
 }
 
 /// Runs an [`Audit`] without evidence. `report_progress` is called after each round.
@@ -176,13 +148,18 @@ pub async fn audit_rounds(
     rounds: RangeInclusive<Round>,
     report_progress: impl Fn(&AuditSummary),
 ) -> Result<AuditSummary, AuditError> {
-    let audit = Audit { genesis, source, rounds, evidence: Evidence::default() };
-    audit.check_ledger(|summary, _, _| report_progress(summary)).await
+    Audit::new(genesis, source, rounds).check_ledger(|summary, _, _| report_progress(summary)).await
 }
 
 impl Audit {
+    /// Returns an audit from the state before `rounds`, without evidence or a log.
+    pub fn new(genesis: Arc<Configuration>, source: Source, rounds: RangeInclusive<Round>) -> Self {
+        let (evidence, start_point, log_path) = Default::default();
+        Self { genesis, source, rounds, evidence, start_point, log_path }
+    }
+
     /// Replays the ledger, verifying proofs on the global rayon pool. `accept_round` gets each
-    /// round that has passed, from round 1 on, with its configuration.
+    /// replayed round with its configuration. Only a passed audit confirms them.
     pub async fn check_ledger(
         self,
         accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
@@ -192,24 +169,51 @@ impl Audit {
 
     /// Like [`Self::check_ledger`], but also returns the state after the last round.
     pub async fn replay_ledger(
+        mut self,
+        accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
+    ) -> Result<(AuditSummary, LedgerState), AuditError> {
+        let (path, genesis_hash) = (self.log_path.take(), self.genesis.get_hash());
+        let mut log = AuditLog::open(path, genesis_hash, &self.source, &self.rounds);
+        let result = self.replay_with_log(&mut log, accept_round).await;
+        match &result {
+            Ok((summary, _)) => log.finish_audit(Some((summary.last_round, summary.record_hash))),
+            Err(error) if error.is_incomplete() => {}
+            Err(_) => log.finish_audit(None),
+        }
+        result
+    }
+
+    async fn replay_with_log(
         self,
+        log: &mut AuditLog,
         mut accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
     ) -> Result<(AuditSummary, LedgerState), AuditError> {
-        let Self { genesis, source, rounds, mut evidence } = self;
+        let Self { genesis, source, rounds, mut evidence, start_point, .. } = self;
         if genesis.parent_hash.is_some() {
             return Err(AuditError::new(1, AuditErrorKind::NotGenesis));
         }
-        let round_count = compute_concurrent_round_count(&genesis);
-        let mut state = LedgerState::from_genesis(genesis);
+        let start = source.load_start(&genesis, *rounds.start(), start_point).await?;
+        evidence.check_start(&start)?;
+        let Start { mut state, .. } = start;
+        let start = RecordReference { round: state.get_round(), hash: state.get_record_hash() };
+        let round_count = compute_concurrent_round_count(state.get_configuration());
         let mut summary = AuditSummary {
             first_round: *rounds.start(),
-            last_round: 0,
-            record_hash: state.get_record_hash(),
+            last_round: start.round,
+            record_hash: start.hash,
             transaction_count: 0,
             proof_count: 0,
             total_rewards: 0,
+            trusted: Trust {
+                genesis_hash: genesis.get_hash(),
+                state: (start.round > 0).then_some(start),
+                audited_since_round: log.get_audited_since_round(),
+                record: None,
+                resumed_round: log.get_resumed_round(),
+            },
             unverified_registrations: UnverifiedRegistrations::default(),
         };
+        let first_unchecked = log.get_resumed_round().map_or(*rounds.start(), |round| round + 1);
         let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)> = None;
         let start_checks = |(round, data): (Round, Result<source::RoundData, _>)| {
             let started = data.and_then(|data| {
@@ -217,13 +221,14 @@ impl Audit {
                     last_verifier.take_if(|(last_digest, _)| *last_digest != digest);
                     last_verifier.get_or_insert_with(|| (digest, Arc::default())).clone()
                 });
-                let replayed = replay_round(&mut state, data, rounds.contains(&round))?;
+                let replayed = replay_round(&mut state, data, round >= first_unchecked)?;
                 Ok(spawn_task(check_transactions(source.clone(), replayed, verifier)))
             });
             async move { started?.await }
                 .map(move |result| result.map_err(|kind| AuditError::new(round, kind)))
         };
-        let loaded_rounds = source.load_rounds(rounds.clone(), round_count);
+        let loaded_rounds =
+            source.load_rounds(start.round + 1..=*rounds.end(), first_unchecked, round_count);
         let mut checked_rounds = Box::pin(loaded_rounds.map(start_checks).buffered(round_count));
         while let Some(checked) = checked_rounds.try_next().await? {
             let ReplayedRound { context, record, unverified_registrations, .. } = checked;
@@ -233,12 +238,13 @@ impl Audit {
             result.map_err(|error| AuditError::new(round, error))?;
             (summary.last_round, summary.record_hash) = (round, record.header.compute_hash());
             if rounds.contains(&round) {
+                log.add_round(&record.header).map_err(|kind| AuditError::new(round, kind))?;
                 summary.add_record(&record);
             }
             accept_round(&summary, configuration, &record);
         }
         drop(checked_rounds);
-        evidence.check_later_rounds(&source, &state).await?;
+        summary.trusted.record = evidence.check_other_rounds(&source, start.round, &state).await?;
         Ok((summary, state))
     }
 }
@@ -262,16 +268,4 @@ async fn check_transactions(
 /// Returns how many rounds have about [`CONCURRENT_SUBMISSION_COUNT`] submissions.
 fn compute_concurrent_round_count(configuration: &Configuration) -> usize {
     (CONCURRENT_SUBMISSION_COUNT / configuration.banks.len().max(1)).clamp(2, 32)
-}
-
-impl AuditSummary {
-    fn add_record(&mut self, record: &Record) {
-        for Entry { outcome, .. } in &record.entries {
-            self.transaction_count += 1;
-            if let Outcome::Scored { reward, .. } = outcome {
-                self.proof_count += 1;
-                self.total_rewards += u128::from(*reward);
-            }
-        }
-    }
 }

@@ -9,10 +9,11 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
 use zkpot_client::{Client, Downloader};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, Body, FinalRecord, Header, Round, Transaction};
+use zkpot_ledger::{BenchmarkDigest, Body, Configuration, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
 
-use crate::{AuditErrorKind, Export};
+use crate::start::Start;
+use crate::{AuditError, AuditErrorKind, Export, StartPoint};
 
 /// The origin of records, transactions and benchmarks.
 #[derive(Clone, Debug)]
@@ -62,10 +63,26 @@ pub(crate) fn needs_transaction(header: &Header, is_in_range: bool) -> bool {
 }
 
 impl Source {
-    /// Yields the rounds from 1 to the end of `rounds`, and loads `round_count` of them at once.
+    /// Returns the verified state from which an audit of `first_round` and later rounds replays.
+    pub(crate) async fn load_start(
+        &self,
+        genesis: &Arc<Configuration>,
+        first_round: Round,
+        start_point: StartPoint,
+    ) -> Result<Start, AuditError> {
+        let start = match self {
+            Self::Network(client) => Start::fetch_before(client, first_round, start_point).await?,
+            Self::Export(export) => export.read_start(genesis, first_round, start_point)?,
+        };
+        Ok(start.unwrap_or_else(|| Start::from_genesis(Arc::clone(genesis))))
+    }
+
+    /// Yields `rounds`, with all transactions from `first_whole_round` on, and loads `round_count` of
+    /// them at once.
     pub(crate) fn load_rounds(
         &self,
         rounds: RangeInclusive<Round>,
+        first_whole_round: Round,
         round_count: usize,
     ) -> impl Stream<Item = (Round, Result<RoundData, AuditErrorKind>)> + use<> {
         let (source, mut downloader) = (self.clone(), None);
@@ -79,9 +96,9 @@ impl Source {
                 read_round(export.get_round_path(round), is_in_range).right_future()
             }
         };
-        stream::iter(1..=*rounds.end())
+        stream::iter(rounds)
             .map(move |round| {
-                spawn_task(load_round(round, rounds.contains(&round)))
+                spawn_task(load_round(round, round >= first_whole_round))
                     .map(move |data| (round, data))
             })
             .buffered(round_count)
@@ -92,7 +109,7 @@ impl Source {
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, AuditErrorKind> {
         let benchmark = match self {
-            Self::Network(client) => client.fetch_benchmark(digest).await?,
+            Self::Network(client) => client.fetch_whole_benchmark(digest).await?,
             Self::Export(export) => Benchmark::read_file(&export.get_benchmark_path(digest))?,
         };
         if benchmark.get_digest() != digest.0 {

@@ -21,7 +21,8 @@ use zkpot_api::{
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     BankId, BankResult, BenchmarkDigest, Commitment, Configuration, Digest, FinalHeader,
-    FinalRecord, InclusionProof, MAX_HEADER_LENGTH, Round, Transaction, TransactionId, Validator,
+    FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH, Round, Transaction, TransactionId,
+    Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_submission::sanitize_text;
@@ -247,6 +248,16 @@ impl Endpoint {
     /// Returns the balances after the last round that the validator reports.
     pub async fn fetch_balances(&self) -> Result<BalancesResponse, RequestError> {
         self.fetch_value(self.build_get(paths::BALANCES, &[]), MEDIUM_RESPONSE).await
+    }
+
+    /// Returns the state after `round`, the last round of a period.
+    pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, RequestError> {
+        self.fetch_value(self.build_get(paths::STATE, &[&round]), LARGE_RESPONSE).await
+    }
+
+    /// Returns the hash of that state.
+    pub async fn fetch_state_hash(&self, round: Round) -> Result<Digest, RequestError> {
+        self.fetch_value(self.build_get(paths::STATE_HASH, &[&round]), SMALL_RESPONSE).await
     }
 
     /// Returns the validator's metrics in the OpenMetrics text format.

@@ -26,6 +26,7 @@ mod receipt;
 mod record_hashes;
 mod release;
 mod round_benchmark;
+mod round_source;
 mod send_log;
 mod session;
 mod submit;
@@ -49,6 +50,7 @@ pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
 pub use submit::SubmitReport;
 pub use transaction_pages::Downloader;
+pub use transitions::follow_change;
 pub use zkpot_submission::{
     Answer, ON_TIME_MARGIN, RequestError, RequestRecord, SubmissionMachine, SubmitOptions,
     SubmitOutcome, is_invalid,

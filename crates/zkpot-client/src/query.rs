@@ -193,7 +193,17 @@ impl Client {
         min_hedge_delay: Duration,
         fetch: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T, ReadError> {
-        let endpoints = self.order_endpoints();
+        self.query_in_order(&self.order_endpoints(), resource, min_hedge_delay, fetch).await
+    }
+
+    /// Like [`Client::query_any`], but asks `endpoints` in their order.
+    pub(crate) async fn query_in_order<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        endpoints: &[Arc<Endpoint>],
+        resource: String,
+        min_hedge_delay: Duration,
+        fetch: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T, ReadError> {
         let response_time = endpoints[0].get_response_time().unwrap_or_default();
         let mut hedge_delay = (min_hedge_delay + 2 * response_time).min(MAX_HEDGE_DELAY);
         let measure = |endpoint: Arc<Endpoint>| {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zkpot_api::BalancesResponse;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, RecordHash,
-    RecordHeader, Round, Transaction, TransactionId, Verified,
+    ACTIVATION_DELAY, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, LedgerState,
+    RecordHash, RecordHeader, Round, Transaction, TransactionId, Verified,
 };
 
 use crate::linking::{UNLINKED_RECORD, check_same_record};
@@ -231,6 +231,16 @@ impl Client {
             Ok(response)
         };
         self.query_existing("the balances".to_owned(), HEDGE_DELAY, fetch).await
+    }
+
+    /// Returns the state after `round`, which is the last of a period and has rules version 3.
+    pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, ReadError> {
+        let header = &self.fetch_header(round).await?.header;
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let state = endpoint.fetch_state(round).await?;
+            state.verify_commitment(header).map(|()| state).map_err(RequestError::from_invalid)
+        };
+        self.query_any(format!("the state after round {round}"), BULK_HEDGE_DELAY, fetch).await
     }
 
     /// Returns a record's header as one validator reports it, after checking its certificate.

@@ -170,7 +170,7 @@ impl Session {
 
     /// Returns the path of a file whose content depends on the chain. A restored chain repeats the
     /// round numbers of its predecessor, so it has its own directory.
-    pub(crate) fn get_chain_path(&self, name: impl AsRef<Path>) -> PathBuf {
+    pub fn get_chain_path(&self, name: impl AsRef<Path>) -> PathBuf {
         let chain = self.client.get_chain();
         match chain.get_trusted() {
             trusted if trusted.predecessor.is_none() => self.get_state_path(name),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,6 +13,7 @@ use zkpot_ledger::{Ed25519, FinalRecord, Record, Round, Transaction, Transaction
 
 use crate::query::is_absence;
 use crate::reads::{BULK_HEDGE_DELAY, check_answer};
+use crate::round_source::RoundSource;
 use crate::tasks::{spawn_blocking_task, spawn_task};
 use crate::{Client, Endpoint, ReadError, RequestError};
 
@@ -20,6 +22,8 @@ const CONCURRENT_REQUEST_COUNT: usize = 32;
 /// takes about half of [`BULK_HEDGE_DELAY`].
 const INITIAL_PAGE_LENGTH: usize = 2;
 const MAX_PAGE_LENGTH: usize = 64;
+/// The hedge delay of a round's first page, for which a validator may have to decode its shards.
+const RECONSTRUCTION_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The requests that replace one page at a validator of release 0.1.
 const CONCURRENT_SINGLE_REQUEST_COUNT: usize = 4;
 
@@ -60,51 +64,82 @@ impl Downloader {
         let (round, mut query) =
             (record.header.round, TransactionQuery { skip_submissions, ..Default::default() });
         let mut ids: Vec<_> = query.select_ids(record).collect();
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let source = Arc::new(RoundSource::new(self.client.clone(), ids.len()));
+        // The first page waits for any reconstruction, so its time says nothing about the link.
+        let (slot, page_ids) = (self.acquire_slot().await, self.take_page_ids(&mut ids));
+        let hedge_delay =
+            if skip_submissions { BULK_HEDGE_DELAY } else { RECONSTRUCTION_HEDGE_DELAY };
+        let start_time = Instant::now();
+        let mut transactions = fetch_range(&source, round, query, &page_ids, hedge_delay).await?;
+        self.page_length
+            .fetch_max(estimate_page_length(page_ids.len(), start_time), Ordering::Relaxed);
+        query.first_index += page_ids.len();
+        drop(slot);
+
         let (mut pages, guard) = (FuturesOrdered::new(), self.round_lock.lock().await);
         while !ids.is_empty() {
-            let (slot, downloader) = (self.acquire_slot().await, Arc::clone(self));
-            let page_length = self.page_length.load(Ordering::Relaxed).min(ids.len());
-            let page_ids: Vec<_> = ids.drain(..page_length).collect();
+            let (slot, page_ids) = (self.acquire_slot().await, self.take_page_ids(&mut ids));
+            let (downloader, source, page_length) =
+                (Arc::clone(self), Arc::clone(&source), page_ids.len());
             pages.push_back(spawn_task(async move {
-                let _slot = slot;
-                downloader.fetch_range(round, query, &page_ids).await
+                let (_slot, start_time) = (slot, Instant::now());
+                let page = fetch_range(&source, round, query, &page_ids, BULK_HEDGE_DELAY).await?;
+                downloader.adapt_page_length(page_length, start_time);
+                Ok::<_, ReadError>(page)
             }));
             query.first_index += page_length;
         }
         drop(guard);
-        pages.try_concat().await
+        transactions.extend(pages.try_concat().await?);
+        Ok(transactions)
+    }
+
+    fn take_page_ids(&self, ids: &mut Vec<TransactionId>) -> Vec<TransactionId> {
+        ids.drain(..self.page_length.load(Ordering::Relaxed).min(ids.len())).collect()
     }
 
     async fn acquire_slot(&self) -> OwnedSemaphorePermit {
         Arc::clone(&self.request_slots).acquire_owned().await.expect("the semaphore stays open")
     }
 
-    /// Returns the transactions `ids`, which start at `query.first_index`.
-    async fn fetch_range(
-        &self,
-        round: Round,
-        query: TransactionQuery,
-        ids: &[TransactionId],
-    ) -> Result<Vec<Transaction>, ReadError> {
-        let (start_time, mut transactions) = (Instant::now(), Vec::new());
-        while let remaining_ids @ [first_id, ..] = &ids[transactions.len()..] {
-            let first_index = query.first_index + transactions.len();
-            let query = TransactionQuery { first_index, limit: Some(remaining_ids.len()), ..query };
-            let fetch = |endpoint| fetch_page(endpoint, round, query, remaining_ids.to_vec());
-            let resource = format!("transaction {first_id} of round {round}");
-            transactions.extend(self.client.query_any(resource, BULK_HEDGE_DELAY, fetch).await?);
-        }
-        let scale = (BULK_HEDGE_DELAY / 2).div_duration_f64(start_time.elapsed());
-        let page_length = (ids.len() as f64 * scale) as usize;
+    fn adapt_page_length(&self, page_length: usize, start_time: Instant) {
         // A round's last page can be short, and says nothing about a longer one unless it was slow.
-        match scale < 1.0 {
-            true => self.page_length.fetch_min(page_length.max(1), Ordering::Relaxed),
-            false => {
-                self.page_length.fetch_max(page_length.min(MAX_PAGE_LENGTH), Ordering::Relaxed)
+        match estimate_page_length(page_length, start_time) {
+            estimate if estimate < page_length => {
+                self.page_length.fetch_min(estimate, Ordering::Relaxed)
             }
+            estimate => self.page_length.fetch_max(estimate, Ordering::Relaxed),
         };
-        Ok(transactions)
     }
+}
+
+/// Returns the length that takes half of [`BULK_HEDGE_DELAY`], if `page_length` transactions have
+/// taken the time since `start_time`.
+fn estimate_page_length(page_length: usize, start_time: Instant) -> usize {
+    let scale = (BULK_HEDGE_DELAY / 2).div_duration_f64(start_time.elapsed());
+    ((page_length as f64 * scale) as usize).clamp(1, MAX_PAGE_LENGTH)
+}
+
+/// Returns the transactions `ids`, which start at `query.first_index`.
+async fn fetch_range(
+    source: &RoundSource,
+    round: Round,
+    query: TransactionQuery,
+    ids: &[TransactionId],
+    hedge_delay: Duration,
+) -> Result<Vec<Transaction>, ReadError> {
+    let mut transactions = Vec::new();
+    while let remaining_ids @ [first_id, ..] = &ids[transactions.len()..] {
+        let first_index = query.first_index + transactions.len();
+        let query = TransactionQuery { first_index, limit: Some(remaining_ids.len()), ..query };
+        let fetch = |endpoint| fetch_page(endpoint, round, query, remaining_ids.to_vec());
+        let resource = format!("transaction {first_id} of round {round}");
+        transactions.extend(source.query_pinned(resource, hedge_delay, fetch).await?);
+    }
+    Ok(transactions)
 }
 
 /// Returns the authentic transactions of a prefix of `ids` that is not empty.

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, Change, Configuration, ConfigurationHash, ConfigurationTransition,
-    Ed25519, FinalHeader, InclusionProof, Settings,
+    ACTIVATION_DELAY, Body, Change, Configuration, ConfigurationChain, ConfigurationHash,
+    ConfigurationTransition, Ed25519, FinalHeader, InclusionProof, Round, Settings,
 };
 
 use crate::query::is_absence;
-use crate::reads::{HEDGE_DELAY, check_answer};
+use crate::reads::{BULK_HEDGE_DELAY, HEDGE_DELAY, check_answer};
 use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector};
 
 impl Client {
@@ -36,6 +36,33 @@ impl Client {
         Ok(())
     }
 
+    /// Returns the verified entry of each known change that takes effect by `last_round`, oldest
+    /// first.
+    pub async fn fetch_approved_changes(
+        &self,
+        last_round: Round,
+    ) -> Result<Vec<InclusionProof>, ReadError> {
+        let (chain, mut changes) = (&self.get_chain(), Vec::new());
+        let known = chain.get_history().iterate_hashes();
+        let known: Vec<_> = known.take_while(|(round, _)| *round <= last_round).collect();
+        while let remaining @ [(round, hash), ..] = &known[changes.len()..] {
+            let parent = &self.get_configuration(round - 1);
+            let fetch = |endpoint: Arc<Endpoint>| async move {
+                let mut page = self.fetch_changes(&endpoint, parent).await?;
+                page.truncate(remaining.len());
+                check_answer(!page.is_empty(), "an empty page")?;
+                for (change, (_, hash)) in page.iter().zip(remaining) {
+                    check_answer(get_result(change) == Some(*hash), "another change")?;
+                    verify_change(chain, change.clone())?;
+                }
+                Ok(page)
+            };
+            let resource = format!("the approvals of configuration {hash}");
+            changes.extend(self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await?);
+        }
+        Ok(changes)
+    }
+
     /// Checks the approvals of the configurations that release 0.1 stored without that check.
     pub(crate) async fn check_stored_approvals(&self) -> Result<(), ReadError> {
         while let Some(round) = self.get_chain().get_history().find_unapproved_round() {
@@ -45,7 +72,7 @@ impl Client {
                 let mut changes = self.fetch_changes(&endpoint, parent).await?.into_iter();
                 let change = changes.find(|change| get_result(change) == Some(child.get_hash()));
                 let change = change.ok_or_else(|| RequestError::from_invalid("no such change"))?;
-                self.verify_change(change)
+                verify_change(&self.get_chain(), change)
             };
             let resource = format!("the approvals of configuration {}", child.get_hash());
             let (transition, change) = self.query_existing(resource, HEDGE_DELAY, fetch).await?;
@@ -85,39 +112,47 @@ impl Client {
         if get_result(&change).is_some_and(|hash| self.is_known_configuration(hash)) {
             return Ok(());
         }
-        let (transition, change) = self.verify_change(change)?;
+        let (transition, change) = verify_change(&self.get_chain(), change)?;
         self.update_chain(|chain| chain.extend_approved(&transition, change))
             .map_err(RequestError::from_invalid)
-    }
-
-    /// Checks that operators approved `change`, and that its record schedules its result.
-    fn verify_change(
-        &self,
-        change: InclusionProof,
-    ) -> Result<(ConfigurationTransition, Change), RequestError> {
-        let scheduled_hash = get_result(&change);
-        let change = self.get_chain().verify_inclusion(change);
-        let InclusionProof { final_header, entry, .. } =
-            change.map_err(RequestError::from_invalid)?.into_inner();
-        let Body::Change(signed_change) = entry.header.body else {
-            return Err(RequestError::from_invalid("the entry is not a configuration change"));
-        };
-        let round = final_header.header.round;
-        let parent = self.get_configuration(round);
-        let configuration = (signed_change.verify_approvals(&parent, &Ed25519))
-            .and_then(|_| {
-                signed_change.change.apply_to(&parent, round.saturating_add(ACTIVATION_DELAY))
-            })
-            .map_err(|error| RequestError::from_invalid(format!("round {round}: {error}")))?;
-        let is_scheduled = scheduled_hash == Some(configuration.get_hash());
-        check_answer(is_scheduled, "a change whose result the record does not schedule")?;
-        let configuration = Arc::new(configuration);
-        Ok((ConfigurationTransition { final_header, configuration }, signed_change.change))
     }
 
     pub(crate) fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
         self.get_chain().contains_configuration(hash)
     }
+}
+
+/// Appends the result of `change` to `chain`, if the operators approved it and its record is final.
+pub fn follow_change(
+    chain: &mut ConfigurationChain,
+    change: InclusionProof,
+) -> Result<(), RequestError> {
+    let (transition, change) = verify_change(chain, change)?;
+    chain.extend_approved(&transition, change).map_err(RequestError::from_invalid)
+}
+
+/// Checks that operators approved `change`, and that its record schedules its result.
+fn verify_change(
+    chain: &ConfigurationChain,
+    change: InclusionProof,
+) -> Result<(ConfigurationTransition, Change), RequestError> {
+    let scheduled_hash = get_result(&change);
+    let change = chain.verify_inclusion(change);
+    let InclusionProof { final_header, entry, .. } =
+        change.map_err(RequestError::from_invalid)?.into_inner();
+    let Body::Change(signed_change) = entry.header.body else {
+        return Err(RequestError::from_invalid("the entry is not a configuration change"));
+    };
+    let round = final_header.header.round;
+    let committee = chain.get_committee(round).map_err(RequestError::from_invalid)?;
+    let parent = committee.get_configuration();
+    let configuration = (signed_change.verify_approvals(parent, &Ed25519))
+        .and_then(|_| signed_change.change.apply_to(parent, round.saturating_add(ACTIVATION_DELAY)))
+        .map_err(|error| RequestError::from_invalid(format!("round {round}: {error}")))?;
+    let is_scheduled = scheduled_hash == Some(configuration.get_hash());
+    check_answer(is_scheduled, "a change whose result the record does not schedule")?;
+    let configuration = Arc::new(configuration);
+    Ok((ConfigurationTransition { final_header, configuration }, signed_change.change))
 }
 
 /// Returns the configuration that the record of `change` schedules.

@@ -1,10 +1,12 @@
 //! What several commands print: progress, warnings, and the outcome of a transaction.
 
+use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use zkpot_bank::{OutcomeName, SendReport};
 use zkpot_client::{Client, QuorumRead};
+use zkpot_ledger::Round;
 use zkpot_output::{Output, get_exit_code};
 
 /// Returns a progress bar over `count` items of `unit`, which shows only on a terminal.
@@ -14,6 +16,13 @@ pub fn create_progress_bar(count: u64, unit: &'static str) -> ProgressBar {
         .with_prefix(unit)
         .with_style(style.expect("the template is constant and valid"))
         .with_finish(ProgressFinish::AndClear)
+}
+
+/// Returns a function that shows the progress through `rounds`, given the last completed round.
+pub fn track_rounds(rounds: &RangeInclusive<Round>) -> impl Fn(Round) + use<> {
+    let previous_round = rounds.start().saturating_sub(1);
+    let progress = create_progress_bar(rounds.end().saturating_sub(previous_round), "round");
+    move |round| progress.set_position(round.saturating_sub(previous_round))
 }
 
 /// Returns the value of a read, and says if too few validators answered to rule out a stale one.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use zkpot_api::AdmissionProof;
 use zkpot_audit::treasury::{ReportKind, write_report};
 use zkpot_audit::{
-    Audit, AuditError, AuditErrorKind, AuditSummary, Evidence, EvidenceError, Source,
+    Audit, AuditError, AuditErrorKind, AuditSummary, Evidence, EvidenceError, Source, StartPoint,
     TrustedRecord, export_rounds,
 };
 use zkpot_client::prove_submission;
@@ -35,7 +35,7 @@ pub fn sign_registration(
     Transaction::sign(key, configuration.chain_id, round, body, Bytes::new())
 }
 
-/// Audits `rounds` from the validators and from an export, and returns the equal results.
+/// Audits `rounds` from the genesis, both from the validators and from an export, and returns the equal results.
 async fn run_audit(
     cluster: &MockCluster,
     rounds: RangeInclusive<Round>,
@@ -43,12 +43,16 @@ async fn run_audit(
 ) -> Result<AuditSummary, AuditError> {
     let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
     let exported_rounds = *rounds.start()..=cluster.lock_ledger().records.len() as Round;
+    let start_point = StartPoint::Genesis;
     let audit_source = |source| {
         let (genesis, evidence) = (Arc::clone(&cluster.genesis), evidence.clone());
-        Audit { genesis, source, rounds: rounds.clone(), evidence }.check_ledger(|_, _, _| {})
+        Audit { evidence, start_point, ..Audit::new(genesis, source, rounds.clone()) }
+            .check_ledger(|_, _, _| {})
     };
     let online = audit_source(Source::Network(client.clone())).await;
-    if let Ok(export) = export_rounds(&client, directory.path(), exported_rounds, |_| {}).await {
+    if let Ok(export) =
+        export_rounds(&client, directory.path(), exported_rounds, start_point, |_| {}).await
+    {
         let offline = audit_source(Source::Export(export)).await;
         assert_eq!(format!("{offline:?}"), format!("{online:?}"));
     } else {
@@ -60,7 +64,14 @@ async fn run_audit(
 #[tokio::test]
 async fn an_export_that_retired_keys_can_sign_needs_a_trusted_record() {
     let (cluster, directory) = (start_with_retired_keys().await, tempfile::tempdir().unwrap());
-    let export = export_rounds(&cluster.create_client(), directory.path(), 1..=9, |_| {}).await;
+    let export = export_rounds(
+        &cluster.create_client(),
+        directory.path(),
+        1..=9,
+        StartPoint::Genesis,
+        |_| {},
+    )
+    .await;
     let (client, source) = (cluster.create_client(), Source::Export(export.unwrap()));
     client.fetch_final_round().await.unwrap();
     for trusted_round in [8, 9] {
@@ -68,7 +79,7 @@ async fn an_export_that_retired_keys_can_sign_needs_a_trusted_record() {
         let (genesis, mut evidence) = (Arc::clone(&cluster.genesis), Evidence::default());
         evidence.add_verified_history(&client, 9);
         evidence.add_record(TrustedRecord { round: None, hash });
-        let audit = Audit { genesis, source: source.clone(), rounds: 1..=9, evidence };
+        let audit = Audit { evidence, ..Audit::new(genesis, source.clone(), 1..=9) };
         let error = audit.check_ledger(|_, _, _| {}).await.err();
         assert_eq!(error.map(|error| error.is_incomplete()), (trusted_round == 8).then_some(true));
     }
@@ -98,6 +109,10 @@ async fn clients_and_range_audits_refuse_a_change_that_lacks_one_approval() {
         let result = run_audit(&cluster, 2..=2, &Evidence::default()).await;
         let failure = result.err().map(|error| (error.round, error.is_incomplete()));
         assert_eq!(failure, (!is_approved).then_some((1, false)));
+        let source = Source::Network(cluster.create_client());
+        let from_state = Audit::new(Arc::clone(&cluster.genesis), source, 2..=2);
+        let error = from_state.check_ledger(|_, _, _| {}).await.err();
+        assert_eq!(error.map(|error| (error.round, error.is_incomplete())), failure);
 
         // Release 0.1 stored such a transition without checking its approvals.
         cluster.lock_ledger().append_round(&[]);
@@ -171,12 +186,19 @@ async fn trusted_hashes_and_receipts_expose_a_rebuilt_history() {
 async fn an_export_that_ends_before_a_trusted_record_does_not_pass() {
     let (cluster, directory) = (MockCluster::start(3).await, tempfile::tempdir().unwrap());
     (0..2).for_each(|_| cluster.lock_ledger().append_round(&[]));
-    let export = export_rounds(&cluster.create_client(), directory.path(), 1..=1, |_| {}).await;
+    let export = export_rounds(
+        &cluster.create_client(),
+        directory.path(),
+        1..=1,
+        StartPoint::Genesis,
+        |_| {},
+    )
+    .await;
     let (mut evidence, hash) =
         (Evidence::default(), cluster.lock_ledger().states[2].get_record_hash());
     evidence.add_record(TrustedRecord { round: Some(2), hash });
     let (genesis, source) = (Arc::clone(&cluster.genesis), Source::Export(export.unwrap()));
-    let audit = Audit { genesis, source, rounds: 1..=1, evidence };
+    let audit = Audit { evidence, ..Audit::new(genesis, source, 1..=1) };
     let error = audit.check_ledger(|_, _, _| {}).await.unwrap_err();
     assert!(matches!(error.kind, AuditErrorKind::Evidence(EvidenceError::AfterExport)), "{error}");
 }
@@ -248,13 +270,20 @@ async fn an_export_of_newer_rules_without_an_earlier_registration_is_incomplete(
         sign_registration(&cluster.genesis, &cluster.get_consortium().bank_keys[0], 1);
     cluster.lock_ledger().append_round(&[registration]);
     cluster.lock_ledger().append_round(&[]);
-    let export = export_rounds(&cluster.create_client(), directory.path(), 2..=2, |_| {}).await;
+    let export = export_rounds(
+        &cluster.create_client(),
+        directory.path(),
+        2..=2,
+        StartPoint::Genesis,
+        |_| {},
+    )
+    .await;
     let final_record = cluster.lock_ledger().records[0].clone();
     let mut file = borsh::to_vec(&(*b"ZKPOTRND", 1u32, final_record, None::<()>)).unwrap();
     file.extend(<sha2::Sha256 as sha2::Digest>::digest(&file));
     std::fs::write(directory.path().join("round-1.zkr"), file).unwrap();
     let (genesis, source) = (Arc::clone(&cluster.genesis), Source::Export(export.unwrap()));
-    let audit = Audit { genesis, source, rounds: 2..=2, evidence: Evidence::default() };
+    let audit = Audit::new(genesis, source, 2..=2);
     let error = audit.check_ledger(|_, _, _| {}).await.unwrap_err();
     assert!(
         error.is_incomplete() && error.to_string().contains("export the range again"),

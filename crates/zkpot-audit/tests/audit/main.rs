@@ -7,4 +7,5 @@ mod mock;
 mod proofs;
 #[path = "../../../zkpot-client/tests/client/retired_keys.rs"]
 mod retired_keys;
+mod start;
 mod statements;

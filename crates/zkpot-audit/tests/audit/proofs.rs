@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use zkpot_audit::treasury::{ReportKind, write_report};
 use zkpot_audit::{
-    AuditError, AuditErrorKind, AuditSummary, Export, Source, audit_rounds, export_rounds,
+    Audit, AuditError, AuditErrorKind, AuditSummary, Export, Source, StartPoint, audit_rounds,
+    export_rounds,
 };
 use zkpot_client::{SubmissionError, prove_submission};
 use zkpot_ledger::testing::TestConsortium;
@@ -69,6 +70,23 @@ async fn passes_an_honest_ledger_despite_faulty_validators() {
 }
 
 #[tokio::test]
+async fn a_resumed_audit_counts_the_verified_proofs_without_verifying_them_again() {
+    let ((cluster, _), directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let run_logged_audit = || {
+        let source = Source::Network(cluster.create_client());
+        let audit = Audit::new(Arc::clone(&cluster.genesis), source, 1..=2);
+        let log_path = Some(directory.path().join("audits.zka"));
+        Audit { log_path, ..audit }.check_ledger(|_, _, _| {})
+    };
+    assert_eq!(run_logged_audit().await.unwrap_err().round, 2);
+    cluster.lock_ledger().append_round(&[]);
+    cluster.lock_ledger().benchmark = None;
+    let summary = run_logged_audit().await.unwrap();
+    assert_eq!((summary.proof_count, summary.trusted.resumed_round), (2, Some(1)));
+    assert_eq!(run_logged_audit().await.unwrap_err().round, 1);
+}
+
+#[tokio::test]
 async fn finds_a_copied_proof_that_a_quorum_finalized() {
     let (cluster, transactions) = start_cluster().await;
     let Transaction { signed_header, proof } = transactions[0].clone();
@@ -109,7 +127,9 @@ async fn reports_a_changed_byte_of_an_export_with_its_round() {
     let (cluster, transactions) = start_cluster().await;
     cluster.lock_ledger().append_round(&transactions);
     let directory = tempfile::tempdir().unwrap();
-    export_rounds(&cluster.create_client(), directory.path(), 2..=2, |_| {}).await.unwrap();
+    export_rounds(&cluster.create_client(), directory.path(), 2..=2, StartPoint::Genesis, |_| {})
+        .await
+        .unwrap();
     cluster.set_behaviours(&[Paused; 7]);
     let source = Source::Export(Export::open(directory.path()).unwrap());
     assert_eq!(run_audit(&cluster, source.clone(), 2).await.unwrap().proof_count, 2);

@@ -65,7 +65,7 @@ async fn reads_a_record_only_for_an_absence_under_old_rules_or_without_the_route
         [(3, true, 0), (2, true, 100), (3, false, 299)]
     {
         let cluster = start_cluster(rules_version).await;
-        cluster.lock_ledger().has_history_routes = has_route;
+        cluster.lock_ledger().has_results_route = has_route;
         for kind in [ReportKind::Statement, ReportKind::Payouts] {
             check_report(&cluster, kind, 0).await.unwrap();
         }

@@ -83,7 +83,12 @@ impl Client {
         })
     }
 
-    async fn fetch_whole_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
+    /// Like [`Client::fetch_benchmark`], but from one validator, so that only that one has to
+    /// reconstruct a pruned holdout.
+    pub async fn fetch_whole_benchmark(
+        &self,
+        digest: BenchmarkDigest,
+    ) -> Result<Benchmark, ReadError> {
         let download_permits = &Semaphore::new(1);
         let fetch = |endpoint: Arc<Endpoint>| async move {
             // A silent validator is passed over here, and holds no permit.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use clap::Args;
-use zkpot_audit::{Audit, Evidence, Export, Source, TrustedRecord};
+use zkpot_audit::{Audit, Evidence, Export, Source, StartPoint, TrustedRecord};
 use zkpot_client::{Session, StoredReceipt};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;
@@ -13,9 +13,25 @@ use zkpot_ledger::Round;
 use super::RangeArguments;
 
 #[derive(Args)]
+pub struct StartArgument {
+    /// Start from the genesis and every earlier record, instead of the certified state before the
+    /// range.
+    #[arg(long)]
+    from_genesis: bool,
+}
+
+impl StartArgument {
+    pub fn get_start_point(&self) -> StartPoint {
+        if self.from_genesis { StartPoint::Genesis } else { StartPoint::State }
+    }
+}
+
+#[derive(Args)]
 pub struct AuditArguments {
     #[command(flatten)]
     range: RangeArguments,
+    #[command(flatten)]
+    start: StartArgument,
     /// Audit this directory from `ledger export`, without a network.
     #[arg(long, value_name = "DIRECTORY")]
     export: Option<PathBuf>,
@@ -30,7 +46,10 @@ pub struct AuditArguments {
 impl AuditArguments {
     /// Returns whether any option besides the range is given.
     pub fn needs_audit(&self) -> bool {
-        self.export.is_some() || !self.trusted_records.is_empty() || !self.receipts.is_empty()
+        self.start.from_genesis
+            || self.export.is_some()
+            || !self.trusted_records.is_empty()
+            || !self.receipts.is_empty()
     }
 
     /// Asks the validators for the range.
@@ -59,6 +78,8 @@ impl AuditArguments {
             Source::Network(_) => *rounds.end(),
         };
         evidence.add_verified_history(client, last_round);
-        Ok(Audit { genesis, source, rounds, evidence })
+        let (start_point, log_path) =
+            (self.start.get_start_point(), Some(session.get_chain_path("audits.zka")));
+        Ok(Audit { genesis, source, rounds, evidence, start_point, log_path })
     }
 }

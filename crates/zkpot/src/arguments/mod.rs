@@ -11,5 +11,5 @@ pub use self::config::ConfigArgument;
 pub use self::passphrase::{EncryptArgument, PassphraseArgument, get_keyring, read_model_file};
 pub use self::range::RangeArguments;
 pub use self::table::TableArguments;
-pub use audit::AuditArguments;
+pub use audit::{AuditArguments, StartArgument};
 pub use send::SendArguments;

@@ -12,7 +12,7 @@ use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::{AuditArguments, ConfigArgument};
 use crate::runtime::block_on;
-use crate::terminal::create_progress_bar;
+use crate::terminal::track_rounds;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -27,16 +27,14 @@ impl Arguments {
         let session = self.config.open_session()?;
         let report = block_on(async {
             let audit = self.audit.prepare_audit(&session).await?;
-            let (progress, start_time) =
-                (create_progress_bar(*audit.rounds.end(), "round"), Instant::now());
-            let result = audit.check_ledger(|summary, _, _| {
-                progress.set_message(format!("({} proofs verified)", summary.proof_count));
-                progress.set_position(summary.last_round);
-            });
+            let (report_progress, start_time) = (track_rounds(&audit.rounds), Instant::now());
+            let result =
+                audit.check_ledger(move |summary, _, _| report_progress(summary.last_round));
             Ok(match result.await {
-                Ok(summary) => {
-                    Report::Passed { summary, seconds: start_time.elapsed().as_secs_f64() }
-                }
+                Ok(summary) => Report::Passed {
+                    summary: summary.into(),
+                    seconds: start_time.elapsed().as_secs_f64(),
+                },
                 Err(error) if error.is_incomplete() => {
                     Report::Incomplete { round: error.round, error: error.kind.to_string() }
                 }
@@ -56,7 +54,7 @@ impl Arguments {
 enum Report {
     Passed {
         #[serde(flatten)]
-        summary: AuditSummary,
+        summary: Box<AuditSummary>,
         seconds: f64,
     },
     /// The round's data is wrong.
@@ -74,7 +72,7 @@ impl fmt::Display for Report {
             Self::Passed { summary, seconds } => {
                 let AuditSummary {
                     first_round, last_round, transaction_count, proof_count, ..
-                } = summary;
+                } = &**summary;
                 writeln!(
                     formatter,
                     "The audit of rounds {first_round} to {last_round} passed in {seconds:.1} s"
@@ -85,7 +83,7 @@ impl fmt::Display for Report {
                 )?;
                 writeln!(formatter, "Rewards:      {}", summary.total_rewards)?;
                 writeln!(formatter, "Last record:  {}", summary.record_hash)?;
-                write!(formatter, "{}", summary.unverified_registrations)
+                write!(formatter, "{}{}", summary.trusted, summary.unverified_registrations)
             }
             Self::Failed { round, error } => {
                 writeln!(formatter, "The audit failed in round {round}: {error}")

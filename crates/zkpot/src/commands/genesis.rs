@@ -14,7 +14,7 @@ use zkpot_output::Output;
 use crate::arguments::{AuditArguments, ConfigArgument};
 use crate::configuration_report::ConfigurationReport;
 use crate::runtime::block_on;
-use crate::terminal::create_progress_bar;
+use crate::terminal::track_rounds;
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -59,8 +59,8 @@ impl RestoreArguments {
         let session = self.config.open_session()?;
         let (_, state) = block_on(async {
             let audit = self.audit.prepare_audit(&session).await?;
-            let progress = create_progress_bar(*audit.rounds.end(), "round");
-            let replay = audit.replay_ledger(|_, _, _| progress.inc(1));
+            let report_progress = track_rounds(&audit.rounds);
+            let replay = audit.replay_ledger(|summary, _, _| report_progress(summary.last_round));
             replay.await.context("the audit did not pass, so nothing was written")
         })?;
         let start_time_ms = self.start_time.as_millisecond().try_into().unwrap_or(0);

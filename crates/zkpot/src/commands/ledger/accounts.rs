@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use zkpot_audit::UnverifiedRegistrations;
+use zkpot_audit::AuditSummary;
 use zkpot_audit::treasury::{ReportKind, ReportWriter, Totals, write_report};
 use zkpot_bank::{AccountScope, find_bank};
 use zkpot_client::{Session, prepare_output_path};
@@ -15,7 +15,7 @@ use zkpot_output::Output;
 
 use super::export::Report;
 use crate::arguments::{AuditArguments, ConfigArgument};
-use crate::terminal::create_progress_bar;
+use crate::terminal::{create_progress_bar, track_rounds};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -36,19 +36,22 @@ impl Arguments {
         prepare_output_path(&self.output)?;
         let (session, mut csv) = (self.config.open_session()?, Vec::new());
         let is_audited = self.audit.needs_audit();
-        let (rounds, totals, unverified_registrations) = match is_audited {
+        let (rounds, totals, audit) = match is_audited {
             true => self.write_audited_rows(&session, kind, &mut csv).await?,
             false => self.write_linked_rows(&session, kind, &mut csv).await?,
         };
         write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
         let predecessor = session.get_client().get_configuration(0).predecessor.clone();
+        let (trusted, unverified_registrations) =
+            audit.map(|audit| (audit.trusted, audit.unverified_registrations)).unzip();
         output.print_report(&Report {
             first_round: *rounds.start(),
             last_round: *rounds.end(),
             record_hash: totals.record_hash,
             newest_record: session.get_client().get_newest_record().filter(|_| !is_audited),
             is_audited,
-            unverified_registrations,
+            trusted,
+            unverified_registrations: unverified_registrations.unwrap_or_default(),
             output: self.output,
             totals: Some(totals),
             opening_balance: predecessor.map(|value| value.balances.0.iter().sum()),
@@ -60,7 +63,7 @@ impl Arguments {
         session: &Session,
         kind: ReportKind,
         csv: &mut Vec<u8>,
-    ) -> anyhow::Result<(RangeInclusive<Round>, Totals, UnverifiedRegistrations)> {
+    ) -> anyhow::Result<(RangeInclusive<Round>, Totals, Option<AuditSummary>)> {
         let rounds = self.audit.fetch_range(session).await?;
         let AccountScope { rounds, bank_id } =
             AccountScope::new(session, rounds, self.bank.as_deref())?;
@@ -68,7 +71,7 @@ impl Arguments {
         let totals = write_report(session.get_client(), kind, rounds.clone(), bank_id, csv, |_| {
             progress.inc(1)
         });
-        Ok((rounds, totals.await?, UnverifiedRegistrations::default()))
+        Ok((rounds, totals.await?, None))
     }
 
     /// Takes each record from the audit, so that the rows rest on exactly the bytes that it checked.
@@ -77,21 +80,21 @@ impl Arguments {
         session: &Session,
         kind: ReportKind,
         csv: &mut Vec<u8>,
-    ) -> anyhow::Result<(RangeInclusive<Round>, Totals, UnverifiedRegistrations)> {
+    ) -> anyhow::Result<(RangeInclusive<Round>, Totals, Option<AuditSummary>)> {
         let audit = self.audit.prepare_audit(session).await?;
         let (rounds, mut last_configuration) = (audit.rounds.clone(), audit.genesis.clone());
-        let progress = create_progress_bar(*rounds.end(), "round");
+        let report_progress = track_rounds(&rounds);
         let (mut writer, mut result) = (ReportWriter::new(kind, self.bank.clone(), csv)?, Ok(()));
         let check = audit.check_ledger(|_, configuration, record| {
             if result.is_ok() && rounds.contains(&record.header.round) {
                 result = writer.add_record(configuration, record);
             }
             last_configuration.clone_from(configuration);
-            progress.inc(1);
+            report_progress(record.header.round);
         });
         let summary = check.await.context("the audit did not pass, so nothing was written")?;
         result?;
         self.bank.as_deref().map(|name| find_bank(&last_configuration, name)).transpose()?;
-        Ok((rounds, writer.finish_report()?, summary.unverified_registrations))
+        Ok((rounds, writer.finish_report()?, Some(summary)))
     }
 }

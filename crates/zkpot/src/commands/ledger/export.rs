@@ -6,15 +6,15 @@ use std::path::PathBuf;
 use clap::Args;
 use serde::Serialize;
 use zkpot_audit::treasury::Totals;
-use zkpot_audit::{UnverifiedRegistrations, export_rounds};
+use zkpot_audit::{Trust, UnverifiedRegistrations, export_rounds};
 use zkpot_client::{RecordReference, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{RecordHash, Round};
 use zkpot_output::Output;
 
-use crate::arguments::{ConfigArgument, RangeArguments};
+use crate::arguments::{ConfigArgument, RangeArguments, StartArgument};
 use crate::configuration_report::ConfigurationReport;
-use crate::terminal::{accept_read, create_progress_bar};
+use crate::terminal::{accept_read, track_rounds};
 
 #[derive(Args)]
 pub struct RoundsArguments {
@@ -22,6 +22,8 @@ pub struct RoundsArguments {
     config: ConfigArgument,
     #[command(flatten)]
     range: RangeArguments,
+    #[command(flatten)]
+    start: StartArgument,
     /// The directory to create, with mode 0700.
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
@@ -32,10 +34,9 @@ impl RoundsArguments {
         let session = self.config.connect_session().await?;
         let rounds = self.range.resolve_range(&session).await?;
         let (first_round, last_round) = rounds.clone().into_inner();
-        let progress = create_progress_bar(last_round, "round");
-        let report_progress = move |round| progress.set_position(round);
-        let client = session.get_client();
-        export_rounds(client, &self.output, rounds, report_progress).await?;
+        let (client, report_progress) = (session.get_client(), track_rounds(&rounds));
+        let start_point = self.start.get_start_point();
+        export_rounds(client, &self.output, rounds, start_point, report_progress).await?;
         let record_hash = match last_round {
             0 => None,
             _ => Some(client.fetch_record_hash(last_round).await?),
@@ -46,6 +47,7 @@ impl RoundsArguments {
             record_hash,
             newest_record: client.get_newest_record(),
             is_audited: false,
+            trusted: None,
             unverified_registrations: UnverifiedRegistrations::default(),
             output: self.output,
             totals: None,
@@ -85,6 +87,8 @@ pub struct Report {
     /// The record that it was linked to.
     pub newest_record: Option<RecordReference>,
     pub is_audited: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trusted: Option<Trust>,
     #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
     pub unverified_registrations: UnverifiedRegistrations,
     pub output: PathBuf,
@@ -99,9 +103,9 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { first_round, last_round, record_hash, newest_record, output, totals, .. } = self;
         writeln!(formatter, "Wrote rounds {first_round} to {last_round} to {}", output.display())?;
-        if self.is_audited {
+        if let Some(trusted) = &self.trusted {
             writeln!(formatter, "The audit of these rounds passed")?;
-            write!(formatter, "{}", self.unverified_registrations)?;
+            write!(formatter, "{trusted}{}", self.unverified_registrations)?;
         }
         if let Some(totals) = totals {
             writeln!(

@@ -1,0 +1,120 @@
+//! What a passed audit has confirmed, and what it has taken on trust.
+
+use std::fmt;
+
+use serde::Serialize;
+use zkpot_client::RecordReference;
+use zkpot_ledger::{
+    ConfigurationHash, Entry, Outcome, PublicKey, Record, RecordHash, Round, TransactionId,
+};
+
+/// What an audit has confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AuditSummary {
+    /// The first round whose transactions were checked.
+    pub first_round: Round,
+    /// The last round that was checked, or 0.
+    pub last_round: Round,
+    /// The hash of that round's record.
+    pub record_hash: RecordHash,
+    /// The transactions that were checked.
+    pub transaction_count: u64,
+    /// The proofs among them.
+    pub proof_count: u64,
+    /// The rewards of the range, in minor currency units.
+    pub total_rewards: u128,
+    /// What these results rest on.
+    pub trusted: Trust,
+    /// What an export of release 0.1 cannot prove.
+    #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
+    pub unverified_registrations: UnverifiedRegistrations,
+}
+
+impl AuditSummary {
+    pub(crate) fn add_record(&mut self, record: &Record) {
+        for Entry { outcome, .. } in &record.entries {
+            self.transaction_count += 1;
+            if let Outcome::Scored { reward, .. } = outcome {
+                self.proof_count += 1;
+                self.total_rewards += u128::from(*reward);
+            }
+        }
+    }
+}
+
+/// The registrations before the range whose signatures an export of release 0.1 lacks. Only the
+/// validators' certificates show that their senders made them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct UnverifiedRegistrations(pub Vec<UnverifiedRegistration>);
+
+/// An entry of [`UnverifiedRegistrations`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct UnverifiedRegistration {
+    /// The round whose record has it.
+    pub round: Round,
+    /// Its transaction id.
+    pub id: TransactionId,
+    /// The key that it names.
+    pub sender: PublicKey,
+}
+
+impl UnverifiedRegistrations {
+    /// Returns whether the audit verified the signature of every registration.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl fmt::Display for UnverifiedRegistrations {
+    /// Writes one line, or nothing if the list is empty.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Ok(()) };
+        writeln!(
+            formatter,
+            "Not verified: the banks' signatures on {} registrations in rounds {} to {}, which \
+             release 0.1 did not export. They decide which models a holdout round admits, and rest \
+             on the validators' certificates alone. --json lists them",
+            self.0.len(),
+            first.round,
+            last.round
+        )
+    }
+}
+
+/// What an audit relied on without checking it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Trust {
+    /// The genesis, from which the audit followed the operators' approvals.
+    pub genesis_hash: ConfigurationHash,
+    /// The certified record whose state the audit started from, or `None` for the genesis. The
+    /// balances and registrations in that state were not recomputed.
+    pub state: Option<RecordReference>,
+    /// The first round of this auditor's consecutive earlier audits, which end just before the range.
+    pub audited_since_round: Option<Round>,
+    /// The newest of the record hashes that the auditor gave. It determines all earlier records, and
+    /// later ones rest on the validators' certificates.
+    pub record: Option<RecordReference>,
+    /// The last round whose transactions an interrupted run of this audit had checked.
+    pub resumed_round: Option<Round>,
+}
+
+impl fmt::Display for Trust {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Trusted:\n  the genesis {}", self.genesis_hash)?;
+        if let Some(record) = self.state {
+            writeln!(formatter, "  the balances and registrations after the record {record}")?;
+        }
+        if let Some(round) = self.audited_since_round {
+            writeln!(formatter, "  earlier audits of all rounds from {round} up to this range")?;
+        }
+        if let Some(round) = self.resumed_round {
+            writeln!(formatter, "  an interrupted run's checks of the proofs up to round {round}")?;
+        }
+        match self.record {
+            Some(record) => writeln!(formatter, "  the given record {record}"),
+            None => {
+                writeln!(formatter, "  that no quorum of validator keys signed another history")
+            }
+        }
+    }
+}
