@@ -39,6 +39,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [View timeouts with slow disks](slow-disks.md)
 - [Recovery and catch-up](recovery.md)
 - [Restored quorums](restored-quorums.md)
+- [State snapshots](state-snapshots.md)
 - [Peer transport and client limits](transport.md)
 - [The cost of an idle validator](idle-cost.md)
 

@@ -122,6 +122,7 @@ groups:
         expr: >-
           zkpot_backfilled_round < zkpot_reported_round - 1
           and changes(zkpot_backfilled_round[30m]) == 0
+          unless changes(zkpot_first_stored_round[30m]) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

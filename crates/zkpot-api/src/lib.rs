@@ -19,7 +19,7 @@ pub use manifest::Manifest;
 pub use reads::{
     AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
     MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
-    get_max_configuration_page_length, prove_applied_change,
+    get_max_configuration_page_length,
 };
 pub use status::{Availability, GatewayStatus, PeerStatus, Status};
 pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::ToSchema;
 use zkpot_ledger::{
-    Balances, ChangeResult, Configuration, FinalHeader, FinalRecord, InclusionProof,
-    MAX_HEADER_LENGTH, Outcome, Record, Round, TransactionId,
+    Balances, Configuration, FinalHeader, InclusionProof, MAX_HEADER_LENGTH, Record, Round,
+    TransactionId,
 };
 
 /// The most record headers in one response.
@@ -27,13 +27,6 @@ pub fn get_max_configuration_page_length(parent: &Configuration) -> usize {
     // than its own length, and a record's header with its certificate is shorter still.
     let last_length = parent_length.max(CONFIGURATION_PAGE_LENGTH) + 2 * MAX_HEADER_LENGTH;
     CONFIGURATION_PAGE_LENGTH + last_length
-}
-
-/// Returns the element of a page of changes for `record`, if it applies a change.
-pub fn prove_applied_change(record: &FinalRecord) -> Option<InclusionProof> {
-    let mut entries = record.record.entries.iter();
-    let entry = entries.find(|entry| entry.outcome == Outcome::Change(ChangeResult::Applied))?;
-    record.prove_inclusion(entry.header.compute_id())
 }
 
 /// A range of rounds.

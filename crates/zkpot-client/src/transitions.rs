@@ -103,7 +103,7 @@ impl Client {
         let header = self.get_chain().verify_header(header).map_err(RequestError::from_invalid)?;
         let round = RoundSelector::Number(header.header.round);
         let record = endpoint.fetch_record(round, Duration::ZERO).await?;
-        Ok(Vec::from_iter(zkpot_api::prove_applied_change(&record)))
+        Ok(Vec::from_iter(record.prove_applied_change()))
     }
 
     fn add_change(&self, change: InclusionProof) -> Result<(), RequestError> {

@@ -139,12 +139,26 @@ impl Backfill {
         self.advance_backfilled_round();
     }
 
+    /// Forgets the open rounds' transactions, because an adopted state skips their records.
+    pub fn discard_open_rounds(&mut self) {
+        self.rounds.retain(|round, _| *round <= self.final_round);
+    }
+
+    /// Stops looking for the transactions up to `last_round`.
+    pub fn skip_rounds(&mut self, last_round: Round) {
+        self.backfilled_round = last_round;
+        self.rounds.retain(|round, _| *round > last_round);
+    }
+
     pub fn handle_scan(&mut self, result: Option<(Round, MissingIds)>, context: &Context) {
         self.is_scanning = false;
         let Some((round, ids)) = result else {
             self.next_scan_at = context.clock.get_time() + 16 * context.parameters.request_timeout;
             return;
         };
+        if round <= self.backfilled_round {
+            return;
+        }
         self.backfilled_round = round - 1;
         self.rounds.retain(|tracked_round, _| *tracked_round >= round);
         self.rounds.entry(round).or_insert_with(|| MissingTransactions::new(ids));
@@ -173,7 +187,7 @@ impl Backfill {
         }
     }
 
-    /// `stored_round` is the last round whose record is durable, and so can be scanned.
+    /// Every record up to `stored_round` is durable, and so can be scanned.
     pub fn request_missing_data(&mut self, stored_round: Round, context: &mut Context) {
         self.advance_backfilled_round();
         let first_round = self.backfilled_round + 1;

@@ -7,7 +7,9 @@ use std::time::Duration;
 use zkpot_ledger::{PublicKey, Round, TransactionId};
 
 use crate::clock::LatencyEstimate;
-use crate::{Effect, Message, ReportingState, RequestId, Response, Verdict, Write};
+use crate::{
+    Effect, HistoryCoverage, Message, ReportingState, RequestId, Response, Verdict, Write,
+};
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
 const MAX_HELD_COUNT: usize = 1 << 16;
@@ -26,6 +28,8 @@ pub(crate) enum LocalEvent {
     RecordStored(Round),
     /// This reporting state is durable.
     ReportingStateStored(ReportingState),
+    /// The writes that lead to this coverage are durable.
+    CoverageStored(HistoryCoverage),
 }
 
 #[derive(Debug)]

@@ -60,6 +60,9 @@ pub enum Event {
     RewardsConfirmed(Round),
     /// The second verifier rejects the proof of this transaction, whose verdict was valid.
     ProofDisputed(Round, TransactionId),
+    /// A correct validator has pruned the proofs up to this round, so the replica stops fetching
+    /// them. It has effect only as far as the records are stored, so the host repeats it.
+    HistoryPruned(Round),
 }
 
 impl Event {

@@ -10,7 +10,7 @@
 //! | `requests`, `round::admission` | A: votes and acks |
 //! | `round::sealing` | S: closing a round and fixing each validator's manifest |
 //! | [`Agreement`], `round::decision` | C: deciding the record |
-//! | `catch_up`, `recovery`, `backfill`, `round::store` | R: obtaining what was missed |
+//! | `catch_up`, `sync`, `recovery`, `backfill`, `round::store` | R: obtaining what was missed |
 //! | `reporting` | P: reporting, and V: changes of the validator set |
 //! | `effects` | D: nothing signed leaves before the writes that precede it are durable |
 //! | `peers`, `clock` | F: failure detection, and W: jumps of the wall clock |
@@ -24,6 +24,7 @@ mod context;
 mod effects;
 mod event;
 mod id_set;
+mod memory_storage;
 mod message;
 mod parameters;
 mod peers;
@@ -34,8 +35,10 @@ mod reporting;
 mod requests;
 mod rollback;
 mod round;
+mod sources;
 mod status;
 mod storage;
+mod sync;
 mod timer;
 mod timestamp;
 mod token_bucket;
@@ -46,19 +49,20 @@ pub use checker::{CheckedEvent, Checker};
 pub use context::Identity;
 pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict, VerificationJob};
 pub use id_set::IdSet;
+pub use memory_storage::MemoryStorage;
 pub use message::{
-    BallotCertificate, Heartbeat, MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION,
-    Proposal, RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary, SignedBallot,
-    TrafficClass, WIRE_VERSION,
+    BallotCertificate, Heartbeat, MAX_RECENT_HASH_COUNT, MAX_TRANSACTIONS_PER_REQUEST, Message,
+    NEWEST_WIRE_VERSION, Proposal, RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary,
+    SignedBallot, StateQuery, TrafficClass, WIRE_VERSION,
 };
 pub use parameters::{InvalidParameters, Parameters};
 pub use refusal::Refusal;
 pub use replica::Replica;
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
 pub use storage::{
-    DataOrigin, DurableState, History, JournalEntry, MemoryStorage, Read, ReadResult,
-    ReportingState, Write,
+    DataOrigin, DurableState, History, JournalEntry, Read, ReadResult, ReportingState, Write,
 };
+pub use sync::{HistoryCoverage, HistoryPage};
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;

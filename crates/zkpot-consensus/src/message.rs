@@ -1,6 +1,7 @@
 //! What validators send each other. The link authenticates the sender; nothing else is trusted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View};
 use zkpot_ledger::{
     Admission, BootId, Certificate, Digest, FinalRecord, PublicKey, RecordHash, Round, Signature,
@@ -16,6 +17,8 @@ pub const NEWEST_WIRE_VERSION: u32 = 4;
 
 /// The most ids in a [`Message::TransactionRequest`].
 pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
+/// The most hashes in a [`Message::StateSummary`].
+pub const MAX_RECENT_HASH_COUNT: usize = 8;
 /// The most ids in a [`RoundMessage::AdmissionRequest`].
 pub(crate) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
 
@@ -76,6 +79,18 @@ pub enum Message {
     WriteLatency(u32) = 9,
     /// The sender may have forgotten rounds, so it cannot answer the recipient's request of this boot.
     Restored(BootId),
+    /// Asks which states the recipient can confirm.
+    StateQuery(StateQuery) = 20,
+    /// The query's challenge, and the hashes of the sender's last records that meet its conditions.
+    StateSummary(Digest, Vec<RecordHash>),
+    /// Asks for the latest state. The sender knows the configuration with this activation round.
+    SnapshotRequest(Round),
+    /// An encoded [`StateSnapshot`](zkpot_ledger::StateSnapshot), or no bytes.
+    Snapshot(Bytes),
+    /// Asks for the last records of the rounds from the first to the second.
+    HistoryRequest(Round, Round),
+    /// An encoded [`HistoryPage`](crate::HistoryPage).
+    History(Bytes),
 }
 
 impl Message {
@@ -84,7 +99,13 @@ impl Message {
         match self {
             Self::Round(_, RoundMessage::Announcement(_))
             | Self::WriteLatency(_)
-            | Self::Restored(_) => 4,
+            | Self::Restored(_)
+            | Self::StateQuery(_)
+            | Self::StateSummary(..)
+            | Self::SnapshotRequest(_)
+            | Self::Snapshot(_)
+            | Self::HistoryRequest(..)
+            | Self::History(_) => 4,
             _ => WIRE_VERSION,
         }
     }
@@ -97,11 +118,17 @@ impl Message {
             | Self::WriteLatency(_)
             | Self::Restored(_)
             | Self::RecordRequest(_)
+            | Self::StateQuery(_)
+            | Self::StateSummary(..)
+            | Self::SnapshotRequest(_)
+            | Self::HistoryRequest(..)
             | Self::TransactionRequest(..)
             | Self::RecoveryRequest(_) => TrafficClass::Control,
-            Self::Records(_) | Self::Transactions(..) | Self::RecoveryAnswer(..) => {
-                TrafficClass::CatchUp
-            }
+            Self::Records(_)
+            | Self::Snapshot(_)
+            | Self::History(_)
+            | Self::Transactions(..)
+            | Self::RecoveryAnswer(..) => TrafficClass::CatchUp,
         }
     }
 }
@@ -209,6 +236,19 @@ pub enum BallotCertificate {
     Notarize(Certificate<Notarize>),
     Nullify(Certificate<Nullify>),
     Finalize(Certificate<Finalize>),
+}
+
+/// A distant validator's question to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateQuery {
+    /// An unpredictable value that no other peer gets.
+    pub challenge: Digest,
+    /// The sender's last final round.
+    pub final_round: Round,
+    /// The hash of that round's record, which the recipient's history must contain.
+    pub record_hash: RecordHash,
+    /// The first round whose state the sender would adopt.
+    pub min_round: Round,
 }
 
 /// A starting validator's question to one peer.

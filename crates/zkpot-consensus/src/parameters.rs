@@ -57,6 +57,8 @@ pub struct Parameters {
     pub max_transactions_per_sender: usize,
     /// The most bytes of proofs that await a verdict.
     pub max_pending_proof_bytes: usize,
+    /// A validator that is more rounds behind starts from a peer's state, instead of replaying them.
+    pub max_replay_round_count: u32,
 }
 
 /// A relation between [`Parameters`] that does not hold.
@@ -81,6 +83,7 @@ impl Default for Parameters {
             backup_delay: Duration::from_millis(20),
             max_transactions_per_sender: 8,
             max_pending_proof_bytes: 512 << 20,
+            max_replay_round_count: 16,
         }
     }
 }
@@ -130,6 +133,7 @@ impl Parameters {
                 self.max_pending_proof_bytes >= 2 * MAX_PROOF_LENGTH,
                 "max_pending_proof_bytes holds two proofs of the greatest length",
             ),
+            (self.max_replay_round_count >= 2, "max_replay_round_count >= 2, the open rounds"),
         ];
         relations.into_iter().try_for_each(|(is_satisfied, relation)| {
             is_satisfied.then_some(()).ok_or(InvalidParameters(relation))

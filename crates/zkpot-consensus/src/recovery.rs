@@ -143,15 +143,20 @@ impl Recovery {
     }
 
     /// Ends the recovery and returns true if, in both open rounds, this validator and the complete
-    /// answers make a quorum. Otherwise it repeats the requests that are due.
-    pub fn try_finish(&mut self, rounds: &mut OpenRounds, context: &mut Context) -> bool {
+    /// answers make a quorum, and it `may_finish`. Otherwise it repeats the requests that are due.
+    pub fn try_finish(
+        &mut self,
+        may_finish: bool,
+        rounds: &mut OpenRounds,
+        context: &mut Context,
+    ) -> bool {
         let complete_answers: BTreeMap<_, _> =
             self.answers.iter().filter(|(_, received)| received.is_complete(rounds)).collect();
         let has_answered = |key: &PublicKey| complete_answers.contains_key(key);
         let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
         let has_quorum = rounds.iter().all(|round| round.scope.is_quorum(is_counted));
         self.rollback_guard.update_suspicion(has_answered, &rounds.get_next().scope, context);
-        if has_quorum && self.rollback_guard.get_suspicion().is_none() {
+        if may_finish && has_quorum && self.rollback_guard.get_suspicion().is_none() {
             for ReceivedAnswer { answer, .. } in complete_answers.values() {
                 for (number, summary) in answer.iterate_summaries() {
                     if let Some((round, manifest)) =

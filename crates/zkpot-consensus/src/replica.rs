@@ -1,9 +1,12 @@
 //! The state machine of one validator: it routes each input, and then advances every part.
 
+mod records;
+mod synchronization;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{FinalHeader, FinalRecord, LedgerState, PublicKey, Round, TransactionId};
+use zkpot_ledger::{FinalHeader, LedgerState, PublicKey, TransactionId};
 
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
@@ -16,10 +19,11 @@ use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
 use crate::rollback::{MAX_RESTART_LAG, RollbackGuard};
 use crate::round::OpenRounds;
-use crate::storage::{Query, QueryResult, list_transactions};
+use crate::storage::{Query, QueryResult};
+use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::verification::Job;
 use crate::{
-    CheckedEvent, Checker, DurableState, Effect, Event, IdSet, Identity,
+    CheckedEvent, Checker, DurableState, Effect, Event, Identity, MAX_RECENT_HASH_COUNT,
     MAX_TRANSACTIONS_PER_REQUEST, Message, Parameters, Read, ReadResult, Status, Timestamp,
     Verdict, Write,
 };
@@ -35,6 +39,8 @@ pub struct Replica {
     rounds: OpenRounds,
     recovery: Option<Recovery>,
     catch_up: CatchUp,
+    state_fetcher: StateFetcher,
+    history_fetcher: HistoryFetcher,
     backfill: Backfill,
     reporter: Reporter,
     requests: RequestRouter,
@@ -51,6 +57,7 @@ impl Replica {
     ) -> Self {
         let DurableState {
             ledger,
+            coverage,
             reporting_state,
             journal,
             stored_transactions,
@@ -67,6 +74,8 @@ impl Replica {
                 now.monotonic,
             ))),
             catch_up: CatchUp::default(),
+            state_fetcher: StateFetcher::default(),
+            history_fetcher: HistoryFetcher::new(coverage),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             reporter: Reporter::new(reporting_state, final_round, &journal),
             requests: RequestRouter::default(),
@@ -158,6 +167,7 @@ impl Replica {
             final_round: reporter.stored_round,
             reported_round: reporter.stored.reported_round,
             backfilled_round: reporter.stored.backfilled_round,
+            first_stored_round: self.history_fetcher.stored_coverage.get_first_stored_round(),
             pending_verification_count: context.verifications.get_count(),
             missing_transaction_count: self.backfill.count_missing_transactions(),
             invalid_admission: reporter.get_invalid_admission(),
@@ -254,6 +264,13 @@ impl Replica {
             Event::ReadCompleted(ReadResult(QueryResult::NextTransactions(result))) => {
                 self.backfill.handle_scan(result, context);
             }
+            Event::ReadCompleted(ReadResult(QueryResult::CheckedSnapshot(peer, result))) => {
+                self.state_fetcher.handle_checked_snapshot(peer, result);
+            }
+            Event::ReadCompleted(ReadResult(QueryResult::CheckedHistory(peer, records))) => {
+                self.history_fetcher.handle_checked_page(peer, records, context);
+            }
+            Event::HistoryPruned(round) => self.skip_pruned_rounds(round),
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
             Event::RewardsConfirmed(round) => self.reporter.handle_confirmation(round),
             Event::ProofDisputed(round, id) => {
@@ -284,7 +301,28 @@ impl Replica {
             Message::RecordRequest(first_round) => {
                 self.start_read(peer, Query::Records { peer, first_round });
             }
+            // Rule R11 [M]: retired keys could certify them.
+            Message::Records(_) if self.state_fetcher.is_active() => {}
             Message::Records(records) => self.handle_records(peer, records)?,
+            Message::StateQuery(query) => {
+                let last_round = self.reporter.stored_round;
+                self.start_read(peer, Query::StateSummary { peer, query, last_round });
+            }
+            Message::StateSummary(challenge, hashes) => {
+                InvalidMessage::check_id_count(hashes.len(), MAX_RECENT_HASH_COUNT)?;
+                self.state_fetcher.handle_summary(peer, challenge, hashes);
+            }
+            Message::SnapshotRequest(known_round) => {
+                let state = Box::new(self.ledger.clone());
+                self.start_read(peer, Query::Snapshot { peer, state, known_round });
+            }
+            Message::Snapshot(snapshot) => {
+                self.state_fetcher.handle_snapshot(peer, snapshot, &self.ledger, context);
+            }
+            Message::HistoryRequest(first_round, last_round) => {
+                self.start_read(peer, Query::History { peer, rounds: first_round..=last_round });
+            }
+            Message::History(page) => self.history_fetcher.handle_page(peer, page, context),
             Message::TransactionRequest(round, ids) => {
                 InvalidMessage::check_id_count(ids.len(), MAX_TRANSACTIONS_PER_REQUEST)?;
                 self.start_read(peer, Query::Transactions { peer, round, ids });
@@ -319,34 +357,6 @@ impl Replica {
         }
     }
 
-    /// Applies the records that extend the ledger, checking each one (rule R2).
-    fn handle_records(
-        &mut self,
-        peer: PublicKey,
-        records: Vec<FinalRecord>,
-    ) -> Result<(), InvalidMessage> {
-        for FinalRecord { record, certificate } in records {
-            if record.header.round <= self.ledger.get_round() {
-                continue;
-            }
-            let checker = &self.rounds.get_next().scope.checker;
-            let certificate = checker.check_certificate(certificate)?.into_inner();
-            if certificate.claim.record_hash != record.header.compute_hash() {
-                return Err(InvalidMessage::MismatchedCertificate("record"));
-            }
-            if record.header.previous_hash != self.ledger.get_record_hash() {
-                // Rule R10: a quorum has continued another history.
-                let header = FinalHeader { header: record.header, certificate };
-                self.conflicting_header = Some(Arc::new(header));
-                break;
-            }
-            let state = self.ledger.apply_record(&record)?;
-            self.apply_record(FinalRecord { record, certificate }, state);
-            self.catch_up.record_progress(peer, self.context.clock.get_time());
-        }
-        Ok(())
-    }
-
     fn handle_verdict(&mut self, id: TransactionId, verdict: Verdict) {
         let Context { verifications, effects, .. } = &mut self.context;
         let Some(Job { transaction, is_stored, .. }) =
@@ -375,47 +385,9 @@ impl Replica {
         }
     }
 
-    /// Makes `record`, which leads to `state`, the last final one.
-    fn apply_record(&mut self, record: FinalRecord, state: LedgerState) {
-        let get_configuration_hashes = |state: &LedgerState| {
-            [state.get_configuration(), state.get_newest_configuration()].map(|c| c.get_hash())
-        };
-        let is_reconfigured =
-            get_configuration_hashes(&state) != get_configuration_hashes(&self.ledger);
-        self.ledger = state.clone();
-        let (round, context) = (state.get_round(), &mut self.context);
-        let final_round = self.rounds.open_next_round(&state, context);
-        let committee = final_round.scope.get_committee().clone();
-        let mut missing_ids = list_transactions(&record.record);
-        let ids: IdSet = missing_ids.keys().copied().collect();
-        let [stored_ids, verified_ids] = final_round.close_round(&ids, context);
-        tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
-
-        let discarded_transactions =
-            stored_ids.into_iter().filter(|id| !ids.contains(id)).collect();
-        self.requests.handle_record(ids, context.clock.get_time());
-        missing_ids.retain(|id, _| !verified_ids.contains(id));
-        self.backfill.handle_record(round, missing_ids);
-        let is_needed = |job_round: Round, id: &TransactionId| {
-            job_round > round || self.backfill.is_missing(job_round, id)
-        };
-        context.verifications.retain_jobs(is_needed, &mut context.effects);
-        let record = Arc::new(record);
-        self.reporter.require_confirmation(&record);
-        context.effects.queue_write(Write::Record { record, state, discarded_transactions });
-        context.effects.notify_when_durable(LocalEvent::RecordStored(round));
-        self.reporter.handle_record(
-            committee,
-            self.rounds.get_next().scope.get_committee(),
-            &mut context.effects,
-        );
-        if is_reconfigured {
-            self.update_peers();
-        }
-    }
-
     fn update_peers(&mut self) {
-        let validators = self.reporter.list_peers(&self.ledger, &self.context);
+        let newer = self.state_fetcher.list_validators();
+        let validators = self.reporter.list_peers(&self.ledger, &newer, &self.context);
         let keys = validators.iter().map(|validator| validator.public_key).collect();
         self.context.peers.set_keys(&keys, self.context.clock.get_time());
         self.context.effects.emit_effect(Effect::SetPeers(validators));
@@ -454,6 +426,7 @@ impl Replica {
                     .into_iter()
                     .for_each(|round| round.handle_vote_sent(id, &self.context));
             }
+            LocalEvent::CoverageStored(coverage) => self.history_fetcher.stored_coverage = coverage,
             LocalEvent::RecordStored(round) => self.reporter.stored_round = round,
             LocalEvent::ReportingStateStored(reporting_state) => {
                 self.reporter.handle_state_stored(reporting_state, &mut self.context);
@@ -476,13 +449,23 @@ impl Replica {
         let (final_round, stored_round) = (self.ledger.get_round(), self.reporter.stored_round);
         // The next record waits for the last one's write, so a slow disk cannot fill the memory.
         let is_stored = stored_round == final_round;
-        if is_stored && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger) {
+        if is_stored && self.synchronize_state() {
+            return true;
+        }
+        // Rule R11 [M]: retired keys could also forge a decision, or the answers that end recovery.
+        let (is_seeking_state, context) = (self.state_fetcher.is_active(), &mut self.context);
+        if is_stored
+            && !(is_seeking_state && context.is_recovering)
+            && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger)
+        {
             self.apply_record(record, state);
             return true;
         }
         let rounds = &mut self.rounds;
-        let has_recovered =
-            self.recovery.take_if(|state| is_stored && state.try_finish(rounds, context)).is_some();
+        let has_recovered = self
+            .recovery
+            .take_if(|state| is_stored && state.try_finish(!is_seeking_state, rounds, context))
+            .is_some();
         if has_recovered {
             tracing::info!(final_round, "recovered");
             context.is_recovering = false;
@@ -490,10 +473,13 @@ impl Replica {
             self.reporter.handle_recovery_ended(final_round);
         }
         let next_round = self.rounds.get_next();
-        if is_stored {
+        if is_stored && !is_seeking_state {
             self.catch_up.request_records(final_round, next_round.is_voting(context), context);
         }
-        self.backfill.request_missing_data(stored_round, context);
+        self.history_fetcher.request_page(context);
+        let contiguous_round =
+            self.history_fetcher.stored_coverage.find_contiguous_round(stored_round);
+        self.backfill.request_missing_data(contiguous_round, context);
         let has_dropped_peer = self.reporter.advance_reporting(
             next_round.scope.get_committee(),
             &self.backfill,

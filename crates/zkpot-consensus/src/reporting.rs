@@ -66,13 +66,19 @@ impl Reporter {
         }
     }
 
-    /// Returns the validators of both open rounds and the retired ones, without this one.
-    pub fn list_peers(&self, ledger: &LedgerState, context: &Context) -> Vec<Validator> {
+    /// Returns the validators of both open rounds, the retired ones and `newer`, without this one.
+    pub fn list_peers(
+        &self,
+        ledger: &LedgerState,
+        newer: &[Validator],
+        context: &Context,
+    ) -> Vec<Validator> {
         let retired = self.current.retired_validators.iter().map(|(_, validator)| validator);
         // Of two entries for one key the later one wins, so an address changes on activation.
         let validators = retired
             .chain(&ledger.get_newest_configuration().validators)
-            .chain(&ledger.get_configuration().validators);
+            .chain(&ledger.get_configuration().validators)
+            .chain(newer);
         let mut peers: BTreeMap<_, _> = validators.map(|entry| (entry.public_key, entry)).collect();
         peers.remove(&context.own_key);
         peers.into_values().cloned().collect()
@@ -93,12 +99,19 @@ impl Reporter {
             self.handle_dispute(round, id, effects);
         }
         if committee.get_configuration_hash() != next.get_configuration_hash() {
-            let validators = committee.get_configuration().validators.iter();
-            let leaving = validators.filter(|entry| next.find_index(&entry.public_key).is_none());
-            let retired = leaving.map(|validator| (committee.get_round(), validator.clone()));
-            self.current.retired_validators.extend(retired);
+            let retired =
+                committee.get_configuration().list_retired_validators(next.get_configuration());
+            self.add_retired_validators(retired);
         }
         self.last_committee = Some(committee);
+    }
+
+    /// Keeps `validators` as peers, each until a quorum holds its last round (rule V3).
+    pub fn add_retired_validators(
+        &mut self,
+        validators: impl IntoIterator<Item = (Round, Validator)>,
+    ) {
+        self.current.retired_validators.extend(validators);
     }
 
     /// Stops reporting at `round`, because the proof of its transaction `id` is invalid (rule P2).

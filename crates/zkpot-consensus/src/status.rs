@@ -28,6 +28,8 @@ pub struct Status {
     pub reported_round: Round,
     /// Every transaction up to this round is verified and stored.
     pub backfilled_round: Round,
+    /// Every final record from this round on is stored. The earlier ones are being fetched.
+    pub first_stored_round: Round,
     /// The proofs that await a verdict or a benchmark.
     pub pending_verification_count: usize,
     /// The transactions that are being fetched, in the open rounds, the last final one and the

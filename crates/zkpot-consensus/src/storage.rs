@@ -1,21 +1,29 @@
 //! What a replica asks its host to store, and what it needs back.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
-    BankId, Configuration, Digest, FinalRecord, LedgerState, Outcome, PublicKey, Record,
-    RecordHash, Round, Signed, Transaction, TransactionId, Validator,
+    BankId, CertifiedState, Configuration, Digest, FinalHeader, FinalRecord, LedgerState, Outcome,
+    PublicKey, Record, RecordHash, Round, Settings, SignatureScheme, Signed, StateSnapshot,
+    Transaction, TransactionId, Validator,
 };
 
-use crate::{Admission, BallotCertificate, IdSet, Message, SignedBallot};
+use crate::sync::{
+    EarlierRecord, build_history_page, build_snapshot, check_history_page, list_recent_hashes,
+};
+use crate::{
+    Admission, BallotCertificate, HistoryCoverage, IdSet, Message, SignedBallot, StateQuery,
+};
 
 /// A reply stops growing at this many bytes, so that one read holds a bounded amount of memory.
 const TARGET_REPLY_LENGTH: usize = 1 << 20;
 /// The most records that one read visits.
-const MAX_RECORDS_PER_READ: usize = 128;
+pub(crate) const MAX_RECORDS_PER_READ: usize = 128;
 
 /// One change to the durable state.
 #[derive(Clone, Debug)]
@@ -37,6 +45,19 @@ pub enum Write {
     },
     /// Replace the reporting state.
     ReportingState(ReportingState),
+    /// Replace the ledger state with a later one, and delete the journals up to its round. The
+    /// transactions of the skipped rounds stay. The state's own record follows in the same batch.
+    State(LedgerState),
+    /// Store the last record that a [`Write::State`] has skipped, and delete the transactions of its
+    /// round that it does not list.
+    EarlierRecord {
+        /// The record.
+        record: Arc<FinalRecord>,
+        /// The configuration that it schedules.
+        scheduled: Option<Arc<Configuration>>,
+    },
+    /// Replace [`HistoryCoverage::skipped_round`].
+    SkippedRound(Round),
 }
 
 /// A fact about an open round. The host stores it without interpreting it.
@@ -67,7 +88,7 @@ pub enum JournalEntry {
 pub struct ReportingState {
     /// The highest round that readers may have seen.
     pub reported_round: Round,
-    /// Every transaction up to this round is verified and stored.
+    /// Every transaction up to this round is verified and stored, unless it was skipped as pruned.
     pub backfilled_round: Round,
     /// Former validators that are still peers, each with the last round in which it was a member.
     pub retired_validators: Vec<(Round, Validator)>,
@@ -76,8 +97,10 @@ pub struct ReportingState {
 /// All that a replica reads at start. Its size does not grow with the ledger.
 #[derive(Clone, Debug)]
 pub struct DurableState {
-    /// The state of the last [`Write::Record`].
+    /// The state of the last [`Write::Record`] or [`Write::State`].
     pub ledger: LedgerState,
+    /// The rounds up to the ledger's that the disk lacks.
+    pub coverage: HistoryCoverage,
     /// The last [`Write::ReportingState`].
     pub reporting_state: ReportingState,
     /// The journals of the rounds after the ledger's, each in the order of writing. After damage,
@@ -107,6 +130,7 @@ impl DurableState {
     pub fn from_genesis(genesis: Arc<Configuration>) -> Self {
         Self {
             ledger: LedgerState::from_genesis(genesis),
+            coverage: HistoryCoverage::default(),
             reporting_state: ReportingState::default(),
             journal: Vec::new(),
             stored_transactions: Vec::new(),
@@ -123,6 +147,16 @@ pub trait History {
     /// Returns the record of `round`.
     fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>>;
 
+    /// Returns the header of `round`.
+    fn read_header(&self, round: Round) -> Option<FinalHeader>;
+
+    /// Returns the first round of the genesis and of each configuration that a stored record
+    /// schedules, in ascending order.
+    fn list_activation_rounds(&self) -> Vec<Round>;
+
+    /// Returns the configuration that starts in one of those rounds.
+    fn read_settings(&self, activation_round: Round) -> Option<Settings>;
+
     /// Returns a stored transaction of an open or final round.
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction>;
 }
@@ -133,10 +167,49 @@ pub struct Read(pub(crate) Query);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
-    Records { peer: PublicKey, first_round: Round },
-    Transactions { peer: PublicKey, round: Round, ids: Vec<TransactionId> },
-    OwnTransactions { round: Round, ids: Vec<TransactionId> },
-    NextTransactions { first_round: Round, last_round: Round },
+    Records {
+        peer: PublicKey,
+        first_round: Round,
+    },
+    Transactions {
+        peer: PublicKey,
+        round: Round,
+        ids: Vec<TransactionId>,
+    },
+    OwnTransactions {
+        round: Round,
+        ids: Vec<TransactionId>,
+    },
+    NextTransactions {
+        first_round: Round,
+        last_round: Round,
+    },
+    StateSummary {
+        peer: PublicKey,
+        query: StateQuery,
+        last_round: Round,
+    },
+    Snapshot {
+        peer: PublicKey,
+        state: Box<LedgerState>,
+        known_round: Round,
+    },
+    History {
+        peer: PublicKey,
+        rounds: RangeInclusive<Round>,
+    },
+    CheckSnapshot {
+        peer: PublicKey,
+        snapshot: Bytes,
+        known: Arc<Configuration>,
+        scheme: &'static dyn SignatureScheme,
+    },
+    CheckHistory {
+        peer: PublicKey,
+        page: Bytes,
+        rounds: RangeInclusive<Round>,
+        scheme: &'static dyn SignatureScheme,
+    },
 }
 
 /// The result of a [`Read`].
@@ -150,6 +223,10 @@ pub(crate) enum QueryResult {
     /// The transactions of a round, before which the scanned rounds are empty. `None` if the first
     /// record could not be read.
     NextTransactions(Option<(Round, MissingIds)>),
+    /// A peer's snapshot, if it is valid.
+    CheckedSnapshot(PublicKey, Option<Box<CertifiedState>>),
+    /// The records of a peer's page, or none if it is invalid.
+    CheckedHistory(PublicKey, Vec<EarlierRecord>),
 }
 
 impl Read {
@@ -174,8 +251,38 @@ impl Read {
             Query::NextTransactions { first_round, last_round } => QueryResult::NextTransactions(
                 find_next_transactions(history, first_round, last_round),
             ),
+            Query::StateSummary { peer, query, last_round } => {
+                let hashes = list_recent_hashes(history, query, last_round);
+                QueryResult::Reply(peer, Box::new(Message::StateSummary(query.challenge, hashes)))
+            }
+            Query::Snapshot { peer, state, known_round } => {
+                let snapshot = build_snapshot(history, *state, known_round).map(encode_reply);
+                QueryResult::Reply(peer, Box::new(Message::Snapshot(snapshot.unwrap_or_default())))
+            }
+            Query::History { peer, rounds } => {
+                let page = encode_reply(build_history_page(history, rounds));
+                QueryResult::Reply(peer, Box::new(Message::History(page)))
+            }
+            Query::CheckSnapshot { peer, snapshot, known, scheme } => {
+                let verify = |snapshot: StateSnapshot| {
+                    let result = snapshot.verify_from(&known, scheme);
+                    result
+                        .inspect_err(|error| tracing::warn!(%peer, %error, "discarded a snapshot"))
+                        .ok()
+                };
+                let certified = borsh::from_slice(&snapshot).ok().and_then(verify);
+                QueryResult::CheckedSnapshot(peer, certified.map(Box::new))
+            }
+            Query::CheckHistory { peer, page, rounds, scheme } => {
+                let records = check_history_page(history, &page, rounds, scheme);
+                QueryResult::CheckedHistory(peer, records.unwrap_or_default())
+            }
         })
     }
+}
+
+fn encode_reply(content: impl BorshSerialize) -> Bytes {
+    borsh::to_vec(&content).expect("ledger types have a total Borsh encoding").into()
 }
 
 /// Transactions to verify, each submission with the bank id that its proof is bound to.
@@ -221,76 +328,4 @@ pub(crate) fn collect_reply<T: BorshSerialize>(items: impl Iterator<Item = T>) -
         }
     }
     reply
-}
-
-/// Storage in memory, for simulations and as the reference for what each [`Write`] means.
-#[derive(Clone, Debug)]
-pub struct MemoryStorage {
-    ledger: LedgerState,
-    reporting_state: ReportingState,
-    journal: Vec<(Round, JournalEntry)>,
-    records: BTreeMap<Round, Arc<FinalRecord>>,
-    transactions: BTreeMap<(Round, TransactionId), Transaction>,
-}
-
-impl MemoryStorage {
-    /// Creates an empty disk.
-    pub fn new(genesis: Arc<Configuration>) -> Self {
-        let DurableState { ledger, reporting_state, journal, .. } =
-            DurableState::from_genesis(genesis);
-        Self {
-            ledger,
-            reporting_state,
-            journal,
-            records: BTreeMap::new(),
-            transactions: BTreeMap::new(),
-        }
-    }
-
-    /// Applies one write.
-    pub fn apply_write(&mut self, write: Write) {
-        match write {
-            Write::Journal(round, entry) => self.journal.push((round, entry)),
-            Write::Transaction(round, id, transaction) => {
-                self.transactions.insert((round, id), transaction);
-            }
-            Write::Record { record, state, discarded_transactions } => {
-                let final_round = state.get_round();
-                self.journal.retain(|(round, _)| *round != final_round);
-                for id in discarded_transactions {
-                    self.transactions.remove(&(final_round, id));
-                }
-                self.records.insert(final_round, record);
-                self.ledger = state;
-            }
-            Write::ReportingState(reporting_state) => self.reporting_state = reporting_state,
-        }
-    }
-
-    /// Returns what a replica starts from.
-    pub fn load_state(&self) -> DurableState {
-        let first_open_key = (self.ledger.get_round() + 1, TransactionId([0; 32]));
-        DurableState {
-            ledger: self.ledger.clone(),
-            reporting_state: self.reporting_state.clone(),
-            journal: self.journal.clone(),
-            stored_transactions: self
-                .transactions
-                .range(first_open_key..)
-                .map(|(key, _)| *key)
-                .collect(),
-            max_reported_round: self.reporting_state.reported_round,
-            origin: DataOrigin::Original,
-        }
-    }
-}
-
-impl History for MemoryStorage {
-    fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>> {
-        self.records.get(&round).cloned()
-    }
-
-    fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {
-        self.transactions.get(&(round, id)).cloned()
-    }
 }

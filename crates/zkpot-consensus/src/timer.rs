@@ -20,7 +20,7 @@ pub(crate) enum Timer {
     Proposal,
     /// A round's state is sent again (rules C8 and R1).
     Resend,
-    /// A request for missing data is due, or has timed out (rules R1, R2 and R6).
+    /// A request for missing data is due, or has timed out (rules R1, R2, R6, R11 and R12).
     Fetch,
     /// A recovery stops waiting for absent validators (rule R9).
     Recovery,

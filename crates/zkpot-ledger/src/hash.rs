@@ -47,6 +47,7 @@ pub enum Domain {
     State = 20,
     Registrations = 21,
     RankedBanks = 22,
+    StateChallenge = 23,
     Intent = 29,
     Notice = 30,
     Token = 31,

@@ -42,6 +42,7 @@ mod schema;
 mod scoring;
 mod settings;
 mod signature_batch;
+mod snapshot;
 mod state;
 mod tally;
 #[cfg(feature = "test-support")]
@@ -89,6 +90,7 @@ pub use schedule::{
 pub use schema::{ScheduledSchema, WrongSchema};
 pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
 pub use signature_batch::BatchEquation;
+pub use snapshot::{CertifiedState, CommitteeChange, SnapshotError, StateSnapshot};
 pub use state::{LedgerState, RecordError};
 pub use tally::{Tally, Threshold};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};

@@ -269,6 +269,14 @@ impl FinalRecord {
         self.prove_inclusion_with(transaction_id, &OnceLock::new())
     }
 
+    /// Returns the proof of the configuration change that the record applied, if there is one.
+    pub fn prove_applied_change(&self) -> Option<InclusionProof> {
+        let mut entries = self.record.entries.iter();
+        let entry =
+            entries.find(|entry| entry.outcome == Outcome::Change(ChangeResult::Applied))?;
+        self.prove_inclusion(entry.header.compute_id())
+    }
+
     /// Like [`Self::prove_inclusion`], but keeps this record's `tree` for the next call.
     pub fn prove_inclusion_with(
         &self,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
-use zkpot_ledger::{Balances, Outcome, PublicKey, Round, UnsupportedRules, Validator};
+use zkpot_ledger::{Balances, LedgerState, Outcome, PublicKey, Round, UnsupportedRules, Validator};
 
 use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::BenchmarkStore;
@@ -329,12 +329,11 @@ impl Driver {
                 if outcomes.any(|outcome| matches!(outcome, Outcome::Scored { reward: 1.., .. })) {
                     self.unconfirmed_rounds.insert(state.get_round());
                 }
-                if self.unreported_balances.len() == MAX_UNREPORTED_BALANCE_COUNT {
-                    self.unreported_balances.pop_front();
-                }
-                let balances = Arc::clone(state.get_balances());
-                self.unreported_balances.push_back((state.get_round(), balances));
-                self.services.workers.handle_final_round(state.get_round());
+                self.observe_state(state);
+            }
+            Write::State(state) => {
+                self.services.metrics.adopted_states.inc();
+                self.observe_state(state);
             }
             Write::Transaction(round, id, transaction) if *round > ledger.get_round() => {
                 let configuration = match *round - ledger.get_round() {
@@ -346,6 +345,14 @@ impl Driver {
             }
             _ => {}
         }
+    }
+
+    fn observe_state(&mut self, state: &LedgerState) {
+        if self.unreported_balances.len() == MAX_UNREPORTED_BALANCE_COUNT {
+            self.unreported_balances.pop_front();
+        }
+        self.unreported_balances.push_back((state.get_round(), Arc::clone(state.get_balances())));
+        self.services.workers.handle_final_round(state.get_round());
     }
 
     fn publish_state(&mut self) {

@@ -33,6 +33,7 @@ mod repair;
 mod requests;
 mod signal;
 mod signatures;
+mod states;
 mod storage;
 mod supervisor;
 #[cfg(test)]

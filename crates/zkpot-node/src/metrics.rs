@@ -72,6 +72,10 @@ define_metrics! {
     reported_round: Gauge = Gauge::default(),
     /// Every proof up to this round is verified and stored.
     backfilled_round: Gauge = Gauge::default(),
+    /// Every record from this round on is stored. It falls to 1 after a start from a peer's state.
+    first_stored_round: Gauge = Gauge::default(),
+    /// The states that were adopted from a peer.
+    adopted_states: Counter = Counter::default(),
     /// The transactions admitted to the open rounds.
     admitted_transactions: Gauge = Gauge::default(),
     /// The proofs that await a verdict or a benchmark.

@@ -24,6 +24,7 @@ use crate::origin::OriginTracker;
 use crate::repair::{RepairMailbox, RepairSettings, start_repairer};
 use crate::requests::RequestBacklog;
 use crate::signatures::ValidatorScheme;
+use crate::states::PeriodStates;
 use crate::storage::{
     DataDirectory, DirectoryIdentity, Origin, StorageService, StoreFiles, StoreWriter,
 };
@@ -221,7 +222,11 @@ impl Node {
             exchange_benchmarks(Arc::clone(&benchmarks), transport.clone(), benchmark_deliveries);
         supervisor.spawn_task(peer_runtime, "benchmark exchange", exchange);
 
+        let states =
+            Arc::new(PeriodStates::new(self.directory.get_state_directory(), Arc::clone(&store)));
+        Arc::clone(&states).start_thread(Arc::clone(&self.repair_mailbox), supervisor)?;
         let settings = ApiSettings {
+            states,
             access,
             uplink_mbit_s: config.get_uplink_mbit_s(),
             identity: tls_identity,

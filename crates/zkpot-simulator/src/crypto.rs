@@ -26,7 +26,7 @@ impl Signer for PlainSigner {
 
 /// The scheme of [`PlainSigner`].
 #[derive(Debug)]
-pub(crate) struct PlainScheme;
+pub struct PlainScheme;
 
 impl SignatureScheme for PlainScheme {
     fn is_valid(&self, digest: &Digest, key: &PublicKey, signature: &Signature) -> bool {

@@ -35,6 +35,7 @@ pub use campaign::{CampaignReport, Failure, run_campaign, run_seed};
 pub use cluster::{BankProcess, Cluster, Setup};
 pub use consortium::{Membership, get_validator_signer};
 pub use coverage::{Counter, Coverage};
+pub use crypto::PlainScheme;
 pub use host_set::{HostIndex, HostSet};
 pub use message_kind::MessageKind;
 pub use network::{LinkFault, LinkRule};

@@ -23,6 +23,10 @@ pub enum MessageKind {
     Records,
     Transactions,
     Recovery,
+    /// The requests and replies for a state, and for its confirmation.
+    State,
+    /// The requests and replies for the records before an adopted state.
+    History,
 }
 
 impl MessageKind {
@@ -42,6 +46,11 @@ impl MessageKind {
             Message::Heartbeat(_) | Message::WriteLatency(_) => Self::Heartbeat,
             Message::Round(_, message) => Self::classify_round_message(message),
             Message::RecordRequest(_) | Message::Records(_) => Self::Records,
+            Message::StateQuery(_)
+            | Message::StateSummary(..)
+            | Message::SnapshotRequest(_)
+            | Message::Snapshot(_) => Self::State,
+            Message::HistoryRequest(..) | Message::History(_) => Self::History,
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,
             Message::RecoveryRequest(_) | Message::RecoveryAnswer(..) | Message::Restored(_) => {
                 Self::Recovery

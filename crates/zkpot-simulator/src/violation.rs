@@ -15,6 +15,8 @@ pub enum Violation {
     Fork { round: Round, first: RecordHash, second: RecordHash },
     #[error("host {host} stored an invalid record of round {round}: {cause}")]
     InvalidRecord { host: HostIndex, round: Round, cause: String },
+    #[error("host {host} adopted a state of round {round} that the records do not lead to")]
+    InvalidState { host: HostIndex, round: Round },
     #[error("host {host} stored round {actual}, expected round {expected}")]
     Gap { host: HostIndex, expected: Round, actual: Round },
     #[error("a receipt exists for {id:.8}, but the record of round {round} lacks it")]

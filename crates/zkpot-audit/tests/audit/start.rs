@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use tokio::sync::Notify;
-use zkpot_api::{AdmissionProof, prove_applied_change};
+use zkpot_api::AdmissionProof;
 use zkpot_audit::{
     Audit, AuditError, AuditErrorKind, AuditSummary, EvidenceError, Source, StartPoint,
     TrustedRecord, export_rounds,
@@ -167,7 +167,7 @@ async fn refuses_a_state_whose_configuration_the_operators_did_not_approve() {
     };
     for has_change in [false, true] {
         let changes: Vec<InclusionProof> =
-            prove_applied_change(&record).into_iter().filter(|_| has_change).collect();
+            record.prove_applied_change().into_iter().filter(|_| has_change).collect();
         let file = (*b"ZKPOTXST", 1u32, changes, record.to_final_header(), &state);
         write_with_checksum(&directory.path().join("state.zks"), borsh::to_vec(&file).unwrap());
         let error = run_audit(audit.clone()).await.unwrap_err();

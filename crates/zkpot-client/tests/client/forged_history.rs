@@ -159,7 +159,7 @@ fn postpone_rotation(cluster: &MockCluster) {
     let committee = Committee::new(round, Arc::clone(genesis), &Ed25519);
     let record = ledger.consortium.finalize_record(&committee, record);
     ledger.rotated_keys[0] = genesis.validators[0].public_key;
-    ledger.replaced_change = zkpot_api::prove_applied_change(&record);
+    ledger.replaced_change = record.prove_applied_change();
 }
 
 #[tokio::test]

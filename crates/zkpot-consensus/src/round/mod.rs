@@ -224,6 +224,11 @@ impl OpenRound {
         [self.store.stored_ids, self.store.verified_ids]
     }
 
+    /// Ends a round that is final, but whose record this validator lacks.
+    fn abandon_round(mut self, context: &mut Context) {
+        self.admitter.end_requests(|_| Response::Unknown, context);
+    }
+
     /// Loads what this validator wrote before it stopped.
     fn restore_entry(&mut self, entry: JournalEntry) {
         let Self { scope, store, decider, .. } = self;

@@ -105,8 +105,22 @@ impl OpenRounds {
 
     /// Opens the second round after `ledger`'s, and returns the one that has become final.
     pub fn open_next_round(&mut self, ledger: &LedgerState, context: &mut Context) -> OpenRound {
+        self.replace_first_round(open_round(ledger, 2, context), context)
+    }
+
+    /// Replaces both rounds with those after an adopted state (rule R11).
+    pub fn reopen_rounds(&mut self, ledger: &LedgerState, context: &mut Context) {
+        self.later_journal.retain(|(round, _)| *round > ledger.get_round());
+        for offset in [1, 2] {
+            self.replace_first_round(open_round(ledger, offset, context), context)
+                .abandon_round(context);
+        }
+    }
+
+    /// Appends `opened` with its part of the journal, and removes the first round.
+    fn replace_first_round(&mut self, opened: OpenRound, context: &mut Context) -> OpenRound {
         self.rounds.swap(0, 1);
-        let final_round = mem::replace(&mut self.rounds[1], open_round(ledger, 2, context));
+        let final_round = mem::replace(&mut self.rounds[1], opened);
         let opened = &mut self.rounds[1];
         let opened_round = opened.scope.get_round();
         let entries = self.later_journal.extract_if(.., |(round, _)| *round == opened_round);

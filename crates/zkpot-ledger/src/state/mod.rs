@@ -113,6 +113,11 @@ impl LedgerState {
         &self.configuration
     }
 
+    /// Returns the configuration that the last applied record schedules, if there is one.
+    pub fn get_scheduled_configuration(&self) -> Option<&Arc<Configuration>> {
+        self.scheduled_configuration.as_ref()
+    }
+
     /// Returns the configuration of the round after the next.
     pub fn get_newest_configuration(&self) -> &Arc<Configuration> {
         self.scheduled_configuration.as_ref().unwrap_or(&self.configuration)

@@ -176,7 +176,12 @@ impl Api {
             return Err(describe_unknown_outcome());
         }
         let proof = self.run_read(client, move |api| api.prove_inclusion(round, id)).await;
-        let proof = proof.map_err(|failure| failure.0)?.ok_or_else(|| {
+        // A record that is still being fetched may contain the transaction.
+        let proof = proof.map_err(|failure| match failure.0.code {
+            ErrorCode::Recovering => describe_unknown_outcome(),
+            _ => failure.0,
+        });
+        let proof = proof?.ok_or_else(|| {
             ApiError::new(
                 ErrorCode::Late,
                 format!("round {round} is final without this transaction"),

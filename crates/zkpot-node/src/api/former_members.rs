@@ -41,12 +41,10 @@ impl Api {
             members.add_configuration(&self.genesis);
             *cached_round = self.genesis.activation_round;
         }
-        for round in self.store.get_activation_rounds() {
-            if round > *cached_round {
-                let transition = self.store.read_transition::<(FinalHeader, Settings)>(round);
-                members.add_configuration(&self.check_read(transition)?.1);
-                *cached_round = round;
-            }
+        for round in self.list_activation_rounds(*cached_round)? {
+            let transition = self.store.read_transition::<(FinalHeader, Settings)>(round);
+            members.add_configuration(&self.check_read(transition)?.1);
+            *cached_round = round;
         }
         Ok(members.find_member(key))
     }

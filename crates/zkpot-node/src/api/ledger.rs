@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use zkpot_api::{
     AdjacentEntries, ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
     ErrorCode, FormerMember, MAX_WAIT_MS, Manifest, PageQuery, TRANSACTION_PAGE_LENGTH,
-    TransactionQuery, WaitQuery, paths, prove_applied_change,
+    TransactionQuery, WaitQuery, paths,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
@@ -113,6 +113,14 @@ impl Api {
         Ok(round)
     }
 
+    /// Returns the activation rounds after `after_round`, unless the list could have a gap.
+    pub(super) fn list_activation_rounds(&self, after_round: Round) -> ApiResult<Vec<Round>> {
+        self.store.list_activation_rounds_after(after_round).ok_or_else(|| {
+            let message = format!("this validator is still fetching the configurations after round {after_round}; ask another");
+            Failure::new(ErrorCode::Recovering, message)
+        })
+    }
+
     pub(super) fn get_reported_round(&self) -> Result<Round, ApiError> {
         check_recovered(self.view.ledger.borrow().reported_round)
     }
@@ -120,7 +128,7 @@ impl Api {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
-struct RoundPath {
+pub(super) struct RoundPath {
     /// A round number or `latest`.
     round: String,
 }
@@ -133,7 +141,7 @@ pub(super) struct TransactionPath {
 }
 
 /// The round of a [`RoundPath`], once it is reported within the time of the [`WaitQuery`].
-pub(super) struct ReportedRound(Round);
+pub(super) struct ReportedRound(pub Round);
 
 impl FromRequestParts<Arc<Api>> for ReportedRound {
     type Rejection = Failure;
@@ -146,8 +154,13 @@ impl FromRequestParts<Arc<Api>> for ReportedRound {
     }
 }
 
-fn refuse_round(round: Round) -> Failure {
-    Failure::new(ErrorCode::NotFound, format!("round {round} has no record"))
+/// The store lacks a reported round only before an adopted state. `not_found` would deny its entries.
+pub(super) fn refuse_round(round: Round) -> Failure {
+    if round == 0 {
+        return Failure::new(ErrorCode::NotFound, "round 0 has no record");
+    }
+    let message = format!("this validator is still fetching round {round}; ask another");
+    Failure::new(ErrorCode::Recovering, message)
 }
 
 fn refuse_transaction(round: Round, id: TransactionId) -> Failure {
@@ -410,8 +423,7 @@ pub(super) async fn list_transitions(
     responder: Responder,
 ) -> ApiResult<Response> {
     let reported_round = api.get_reported_round()?;
-    let mut activation_rounds = api.store.get_activation_rounds();
-    activation_rounds.retain(|round| Some(*round) > query.after_round);
+    let activation_rounds = api.list_activation_rounds(query.after_round.unwrap_or(0))?;
     api.run_read(&client, move |api| {
         let (mut transitions, mut page_length) = (Vec::new(), 0);
         for activation_round in activation_rounds {
@@ -447,14 +459,13 @@ pub(super) async fn list_changes(
     responder: Responder,
 ) -> ApiResult<Response> {
     let reported_round = api.get_reported_round()?;
-    let rounds = (api.store.get_activation_rounds().into_iter())
-        .filter(move |activation_round| Some(*activation_round) > query.after_round)
+    let rounds = (api.list_activation_rounds(query.after_round.unwrap_or(0))?.into_iter())
         .map(|activation_round| activation_round - ACTIVATION_DELAY)
         .take_while(move |round| *round <= reported_round);
     api.run_read(&client, move |api| {
         let (mut changes, mut page_length) = (Vec::new(), 0);
         for round in rounds {
-            let change = prove_applied_change(&api.load_record(round)?.0.final_record);
+            let change = api.load_record(round)?.0.final_record.prove_applied_change();
             page_length += borsh::object_length(&change).unwrap_or(CONFIGURATION_PAGE_LENGTH);
             changes.extend(change);
             if page_length >= CONFIGURATION_PAGE_LENGTH {

@@ -15,6 +15,7 @@ mod response;
 mod server;
 mod short_reads;
 mod statements;
+mod states;
 mod stream;
 mod upload;
 
@@ -51,6 +52,7 @@ use crate::budget::EvictingBudget;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::requests::RequestBacklog;
+use crate::states::PeriodStates;
 use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
 use crate::view::ReplicaView;
@@ -80,6 +82,7 @@ pub(crate) struct ApiSettings {
     pub view: Arc<ReplicaView>,
     pub genesis: Arc<Configuration>,
     pub store: Arc<Store>,
+    pub states: Arc<PeriodStates>,
     pub benchmarks: Arc<BenchmarkStore>,
     pub transport: Transport,
     pub metrics: Arc<Metrics>,
@@ -154,6 +157,8 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_transaction))
         .routes(routes!(ledger::list_transactions))
         .routes(routes!(ledger::get_balances))
+        .routes(routes!(states::get_state))
+        .routes(routes!(states::get_state_hash))
         .routes(routes!(ledger::list_transitions))
         .routes(routes!(registrations::get_admitted_commitment))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))

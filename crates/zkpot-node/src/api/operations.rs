@@ -182,6 +182,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     set_gauge(&metrics.final_round, status.final_round);
     set_gauge(&metrics.reported_round, status.reported_round);
     set_gauge(&metrics.backfilled_round, status.backfilled_round);
+    set_gauge(&metrics.first_stored_round, status.first_stored_round);
     let admitted_counts = status.open_rounds.iter().map(|round| round.admitted_count);
     set_gauge(&metrics.admitted_transactions, admitted_counts.sum::<usize>());
     set_gauge(&metrics.pending_verifications, status.pending_verification_count);

@@ -6,6 +6,7 @@ use zkpot_api::{ApiError, ErrorCode, FormerMember, PageQuery, paths};
 use zkpot_ledger::{BankId, BankResult};
 
 use super::ApiState;
+use super::ledger::refuse_round;
 use super::request::{PathParameters, QueryParameters};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
@@ -41,9 +42,8 @@ pub(super) async fn list_bank_results(
     api.run_read(&client, move |api| {
         let (mut results, mut entry_count) = (Vec::new(), 0);
         for round in rounds {
-            let final_record = api.check_read(api.store.read_record(round))?.ok_or_else(|| {
-                Failure::new(ErrorCode::NotFound, format!("round {round} has no record"))
-            })?;
+            let final_record =
+                api.check_read(api.store.read_record(round))?.ok_or_else(|| refuse_round(round))?;
             results.push(final_record.prove_bank_result(bank_id, bank_count));
             entry_count += final_record.record.entries.len();
             if entry_count >= MAX_ENTRY_COUNT {

@@ -36,7 +36,7 @@ impl Repairer {
         };
         let (mut damaged_ids, mut first_error) = (BTreeSet::new(), None);
         let mut length = borsh::object_length(&record).ok()?;
-        let is_backfilled = round <= self.store.get_backfilled_round();
+        let is_backfilled = self.store.is_backfilled(round);
         for id in record.entries.iter().map(|entry| entry.header.compute_id()) {
             let error = match self.store.read_transaction(round, id) {
                 Ok(Some(transaction)) => {

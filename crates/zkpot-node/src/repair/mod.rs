@@ -194,11 +194,15 @@ impl Repairer {
         if self.store.is_packed(round) {
             return self.check_packed_round(round);
         }
+        if !self.store.has_record(round) {
+            // The replica is fetching it.
+            return Some(0);
+        }
         let (record, length) = self.repair_round(round)?;
         self.store.record_repair(round);
         let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());
         let digest = record.header.benchmark.map(|benchmark| benchmark.digest);
-        let is_stored = has_proof && round <= self.store.get_backfilled_round();
+        let is_stored = has_proof && self.store.is_backfilled(round);
         let Some(digest) = digest.filter(|d| is_stored && Some(*d) != self.scrubbed_benchmark)
         else {
             return Some(length);

@@ -18,6 +18,7 @@ const SEGMENT_LENGTH: u64 = 1 << 30;
 const LOG_DIRECTORY: &str = "log";
 pub(super) const WATERMARK_FILE: &str = "watermark";
 const PACK_DIRECTORY: &str = "packs";
+const STATE_DIRECTORY: &str = "states";
 const BENCHMARK_DIRECTORY: &str = "benchmarks";
 
 /// The owner of a data directory. Its `VERSION` is that of the whole storage format.
@@ -75,7 +76,7 @@ impl DataDirectory {
         }
         // NFS shares a lock between hosts only if it is on a regular file that is open for writing.
         let file_lock = lock_file(File::options().write(true).open(&identity_path)?)?;
-        for name in [LOG_DIRECTORY, PACK_DIRECTORY, BENCHMARK_DIRECTORY] {
+        for name in [LOG_DIRECTORY, PACK_DIRECTORY, STATE_DIRECTORY, BENCHMARK_DIRECTORY] {
             create_directory(&path.join(name), Access::OwnerOnly)?;
         }
         Ok(Self { path: path.to_owned(), identity: expected, _locks: [directory_lock, file_lock] })
@@ -96,6 +97,10 @@ impl DataDirectory {
 
     pub fn get_origin_file(&self) -> OriginFile {
         OriginFile::new(&self.path)
+    }
+
+    pub fn get_state_directory(&self) -> PathBuf {
+        self.path.join(STATE_DIRECTORY)
     }
 
     pub fn get_benchmark_directory(&self) -> PathBuf {

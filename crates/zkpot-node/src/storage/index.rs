@@ -11,6 +11,7 @@
 //! After the first damage, an [`Index`] refuses every operation, and the store replaces it.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use redb::{
     BackendError, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
 };
-use zkpot_consensus::ReportingState;
+use zkpot_consensus::{HistoryCoverage, ReportingState};
 use zkpot_ledger::{LedgerState, Round, TransactionId};
 
 use super::StorageError;
@@ -84,10 +85,19 @@ pub(super) struct Snapshot {
     pub reporting_state: ReportingState,
     /// The journal entries of the open rounds, in the order of writing.
     pub journal: Vec<(Round, Location)>,
-    /// The transactions of the open rounds.
+    /// The transactions of the open rounds, and of those whose records an adopted state has skipped.
     pub open_transactions: BTreeMap<(Round, TransactionId), Location>,
     /// The activation round of each configuration after the genesis, in ascending order.
     pub activation_rounds: Vec<Round>,
+    #[borsh(deserialize_with = "decode_coverage")]
+    pub coverage: HistoryCoverage,
+}
+
+/// Decodes the last field of a value. The storage formats 1 and 2 end before it.
+pub(super) fn decode_coverage(reader: &mut impl io::Read) -> io::Result<HistoryCoverage> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(HistoryCoverage::default()) } else { borsh::from_slice(&bytes) }
 }
 
 pub(super) struct Index {
@@ -287,7 +297,7 @@ impl Index {
             Ok(Err(error)) if self.is_damaged() => Err(self.mark_damaged(error)),
             Ok(Err(redb::Error::Io(error))) if error.raw_os_error().is_some() => Err(error.into()),
             Ok(Err(redb::Error::PreviousIo)) => {
-                Err(std::io::Error::other("an earlier write to the index failed").into())
+                Err(io::Error::other("an earlier write to the index failed").into())
             }
             Ok(Err(error)) => Err(self.mark_damaged(error)),
             Err(_) => Err(self.mark_damaged("redb panicked")),

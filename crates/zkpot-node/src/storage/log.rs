@@ -47,6 +47,10 @@ pub(super) enum Key {
     Transition(Round),
     /// A `ReplayCheckpoint`. The journal entries that follow it replace all earlier ones.
     ReplayCheckpoint,
+    /// A `LedgerState` from a peer. The records up to its round follow in descending order.
+    AdoptedState,
+    /// The `skipped_round` of the `HistoryCoverage`.
+    SkippedRound,
 }
 
 /// Where a value is in the log.

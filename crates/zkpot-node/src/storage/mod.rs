@@ -74,7 +74,7 @@ struct Head {
 impl Store {
     /// Returns what the replica starts from, without the damaged values of the open rounds.
     pub fn load_state(&self) -> Result<DurableState, StorageError> {
-        let Snapshot { ledger, mut reporting_state, open_transactions, .. } =
+        let Snapshot { ledger, mut reporting_state, open_transactions, coverage, .. } =
             self.head.lock().snapshot.clone();
         // After damage to a record, the ledger ends before it.
         let max_reported_round = reporting_state.reported_round;
@@ -92,12 +92,15 @@ impl Store {
             .collect::<Result<_, StorageError>>()?;
         let mut stored_transactions = Vec::new();
         for ((round, id), location) in open_transactions {
-            if self.read_if_intact(Key::Transaction(round, id), location)?.is_some() {
+            if round > ledger.get_round()
+                && self.read_if_intact(Key::Transaction(round, id), location)?.is_some()
+            {
                 stored_transactions.push((round, id));
             }
         }
         Ok(DurableState {
             ledger,
+            coverage,
             reporting_state,
             journal,
             stored_transactions,
@@ -121,7 +124,28 @@ impl Store {
         self.head.lock().snapshot.log_length
     }
 
-    /// Returns the round up to which every transaction has been verified and stored.
+    /// Returns whether `round` is final and its record is stored, if perhaps damaged.
+    pub fn has_record(&self, round: Round) -> bool {
+        self.head.lock().snapshot.has_record(round)
+    }
+
+    /// Returns the round from which every final record is stored.
+    pub fn get_first_stored_round(&self) -> Round {
+        self.head.lock().snapshot.coverage.get_first_stored_round()
+    }
+
+    /// Returns the round up to which transactions may be absent, because the peers had pruned them.
+    pub fn get_skipped_round(&self) -> Round {
+        self.head.lock().snapshot.coverage.skipped_round
+    }
+
+    /// Returns whether the absence of one of the transactions of `round` is damage.
+    pub fn is_backfilled(&self, round: Round) -> bool {
+        // The writes are in the opposite order, so no skipped round passes as backfilled.
+        round <= self.get_backfilled_round() && round > self.get_skipped_round()
+    }
+
+    /// Returns the round up to which every transaction has been verified and stored, or skipped.
     pub fn get_backfilled_round(&self) -> Round {
         let backfilled_round = self.head.lock().snapshot.reporting_state.backfilled_round;
         backfilled_round.max(self.get_pruned_round())
@@ -164,7 +188,11 @@ impl Store {
         round: Round,
         id: TransactionId,
     ) -> Result<Option<Transaction>, StorageError> {
-        let is_backfilled = round <= self.get_backfilled_round();
+        // A skipped round can have transactions that its record does not list.
+        if !self.has_record(round) {
+            return Ok(None);
+        }
+        let is_backfilled = self.is_backfilled(round);
         let transaction = self.read_transaction(round, id)?;
         if transaction.is_none()
             && is_backfilled
@@ -186,6 +214,13 @@ impl Store {
     /// Returns the activation round of each configuration after the genesis, in ascending order.
     pub fn get_activation_rounds(&self) -> Vec<Round> {
         self.head.lock().snapshot.activation_rounds.clone()
+    }
+
+    /// Returns those after `after_round`, or `None` if a record that is not stored yet may add one.
+    pub fn list_activation_rounds_after(&self, after_round: Round) -> Option<Vec<Round>> {
+        let Snapshot { activation_rounds, coverage, .. } = &self.head.lock().snapshot;
+        let later_rounds = activation_rounds.iter().copied().filter(|round| *round > after_round);
+        (!coverage.lacks_configuration(after_round)).then(|| later_rounds.collect())
     }
 
     /// Returns the `ConfigurationTransition` of one of those rounds, decoded as `T`.
@@ -296,7 +331,7 @@ impl Store {
         key: Key,
         read_pack: impl FnOnce(&Packs, Round) -> Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
-        if !(1..=self.head.lock().snapshot.ledger.get_round()).contains(&round) {
+        if !self.has_record(round) {
             return Ok(None);
         }
         let read_log = || self.read_required(round, kind, key);
@@ -322,7 +357,7 @@ impl Store {
         id: TransactionId,
     ) -> Result<Option<Location>, StorageError> {
         let head = self.head.lock();
-        if !(1..=head.snapshot.ledger.get_round()).contains(&round) {
+        if !head.snapshot.has_record(round) {
             return Ok(head.snapshot.open_transactions.get(&(round, id)).copied());
         }
         let location =

@@ -106,10 +106,10 @@ impl Store {
         last_round: Round,
         host: &mut impl PruningHost,
     ) -> Result<(), StorageError> {
-        if last_round > self.get_last_record().0 {
-            return Err(StorageError::MissingValue { kind: "record", round: last_round });
-        }
         let first_round = self.get_pruned_round() + 1;
+        if let Some(round) = (first_round..=last_round).find(|round| !self.has_record(*round)) {
+            return Err(StorageError::MissingValue { kind: "record", round });
+        }
         (first_round..=last_round)
             .try_for_each(|round| pause_after(host, self.packs.verify_round(round)?))
     }
@@ -254,7 +254,11 @@ impl Key {
     /// Returns `None` for a value that the next checkpoint replaces.
     fn get_round(self) -> Option<Round> {
         match self {
-            Self::Journal(_) | Self::ReportingState | Self::ReplayCheckpoint => None,
+            Self::Journal(_)
+            | Self::ReportingState
+            | Self::ReplayCheckpoint
+            | Self::AdoptedState
+            | Self::SkippedRound => None,
             Self::Transaction(round, _)
             | Self::Record(round)
             | Self::Header(round)

@@ -9,11 +9,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_consensus::ReportingState;
+use zkpot_consensus::{HistoryCoverage, ReportingState};
 use zkpot_ledger::{ACTIVATION_DELAY, Configuration, FinalRecord, LedgerState, Record, Round};
 
 use super::disk::DiskFile;
-use super::index::{Index, IndexChanges, Kind, Snapshot};
+use super::index::{Index, IndexChanges, Kind, Snapshot, decode_coverage};
 use super::log::{Frame, Item, Key, read_frames};
 use super::packs::Packs;
 use super::pruning::PruningState;
@@ -31,6 +31,8 @@ pub(super) struct ReplayCheckpoint {
     ledger: LedgerState,
     reporting_state: ReportingState,
     activation_rounds: Vec<Round>,
+    #[borsh(deserialize_with = "decode_coverage")]
+    coverage: HistoryCoverage,
 }
 
 /// An intact log needs no ledger state, because the records determine it.
@@ -61,6 +63,7 @@ impl Store {
             journal: Vec::new(),
             open_transactions: BTreeMap::new(),
             activation_rounds: Vec::new(),
+            coverage: HistoryCoverage::default(),
         });
         snapshot.log_length = snapshot.log_length.max(pruning_state.current.log_offset);
         let head = Head {
@@ -101,9 +104,9 @@ impl Store {
     }
 
     pub(super) fn get_checkpoint(&self) -> ReplayCheckpoint {
-        let Snapshot { ledger, reporting_state, activation_rounds, .. } =
+        let Snapshot { ledger, reporting_state, activation_rounds, coverage, .. } =
             self.head.lock().snapshot.clone();
-        ReplayCheckpoint { ledger, reporting_state, activation_rounds }
+        ReplayCheckpoint { ledger, reporting_state, activation_rounds, coverage }
     }
 
     pub(super) fn is_index_overdue(&self) -> bool {
@@ -141,13 +144,16 @@ impl Store {
                 Key::Record(round) => {
                     if round == snapshot.ledger.get_round() + 1 {
                         let (record, state) = get_result(&snapshot.ledger, item)?;
-                        if record.record.header.scheduled_configuration_hash.is_some() {
-                            snapshot.activation_rounds.push(round + ACTIVATION_DELAY);
-                        }
+                        snapshot.add_activation_round(&record.record);
                         snapshot.ledger = state;
                         head.close_round(&record.record);
                     } else {
-                        head.close_round(&decode_value::<FinalRecord>(value, location)?.record);
+                        let FinalRecord { record, .. } = decode_value(value, location)?;
+                        if snapshot.coverage.lacks_record(round) {
+                            snapshot.coverage.add_record(round);
+                            snapshot.add_activation_round(&record);
+                        }
+                        head.close_round(&record);
                     }
                     head.unindexed.locations.insert((round, Kind::Record), location);
                 }
@@ -156,6 +162,10 @@ impl Store {
                 }
                 Key::Transition(round) => {
                     head.unindexed.locations.insert((round, Kind::Transition), location);
+                }
+                Key::AdoptedState => snapshot.adopt_state(decode_value(value, location)?),
+                Key::SkippedRound => {
+                    snapshot.coverage.skipped_round = decode_value(value, location)?
                 }
                 Key::ReplayCheckpoint => head.apply_checkpoint(decode_value(value, location)?),
             }
@@ -175,7 +185,7 @@ impl Head {
         let ids = record.entries.iter().map(|entry| entry.header.compute_id());
         let locations = ids.filter_map(|id| Some((id, *open_transactions.get(&(round, id))?)));
         self.unindexed.transactions.entry(round).or_default().extend(locations);
-        open_transactions.retain(|(other_round, _), _| *other_round > round);
+        open_transactions.retain(|(other_round, _), _| *other_round != round);
         // After a gap, the validator may have to open these rounds again, if its peers still have.
         let closed_round = ledger.get_round().max(round.saturating_sub(ACTIVATION_DELAY));
         journal.retain(|(other_round, _)| *other_round > closed_round);
@@ -187,6 +197,7 @@ impl Head {
         if round >= snapshot.ledger.get_round() {
             (snapshot.ledger, snapshot.activation_rounds) =
                 (checkpoint.ledger, checkpoint.activation_rounds);
+            snapshot.coverage = checkpoint.coverage;
             snapshot.set_reporting_state(checkpoint.reporting_state);
         }
         snapshot.journal.clear();
@@ -196,8 +207,10 @@ impl Head {
     /// Removes the transactions up to `last_round` from the open ones. After a gap, a backfilled
     /// transaction is among them although its record preceded it, and it moves to history.
     fn close_transactions(&mut self, last_round: Round) {
-        let closed =
-            self.snapshot.open_transactions.extract_if(.., |(round, _), _| *round <= last_round);
+        let Snapshot { open_transactions, coverage, .. } = &mut self.snapshot;
+        // Only its record can show which transactions of a skipped round to keep.
+        let is_closed = |round| round <= last_round && !coverage.lacks_record(round);
+        let closed = open_transactions.extract_if(.., |(round, _), _| is_closed(*round));
         for ((round, id), location) in closed {
             if round <= self.max_record_round {
                 self.unindexed.transactions.entry(round).or_default().insert(id, location);
@@ -207,6 +220,27 @@ impl Head {
 }
 
 impl Snapshot {
+    pub(super) fn has_record(&self, round: Round) -> bool {
+        (1..=self.ledger.get_round()).contains(&round) && !self.coverage.lacks_record(round)
+    }
+
+    fn adopt_state(&mut self, state: LedgerState) {
+        // The run that wrote it may have skipped records that are readable now.
+        if state.get_round() > self.ledger.get_round() {
+            self.coverage.add_state(self.ledger.get_round(), &state);
+            self.ledger = state;
+        }
+    }
+
+    fn add_activation_round(&mut self, record: &Record) {
+        let activation_round = record.header.round + ACTIVATION_DELAY;
+        if record.header.scheduled_configuration_hash.is_some()
+            && let Err(index) = self.activation_rounds.binary_search(&activation_round)
+        {
+            self.activation_rounds.insert(index, activation_round);
+        }
+    }
+
     /// After a gap the replica reports from the gap on again, but recovery needs the highest round.
     fn set_reporting_state(&mut self, state: ReportingState) {
         let reported_round = state.reported_round.max(self.reporting_state.reported_round);

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use zkpot_consensus::{Event, History, Read, Write};
-use zkpot_ledger::{FinalRecord, Round, Transaction, TransactionId};
+use zkpot_ledger::{FinalHeader, FinalRecord, Round, Settings, Transaction, TransactionId};
 
 use super::{Repair, StorageError, Store, StoreWriter};
 use crate::NodeError;
@@ -104,7 +104,9 @@ fn run_writer(
         let has_history = match commit {
             Commit::Writes(writes) => {
                 let start = Instant::now();
-                let has_record = writes.iter().any(|write| matches!(write, Write::Record { .. }));
+                let has_record = writes.iter().any(|write| {
+                    matches!(write, Write::Record { .. } | Write::EarlierRecord { .. })
+                });
                 writer =
                     writer.commit_writes(writes, || inbox.send_event(Event::WriteCompleted))?;
                 metrics.commit_seconds.observe(start.elapsed().as_secs_f64());
@@ -168,6 +170,24 @@ impl StoredHistory {
 impl History for StoredHistory {
     fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>> {
         self.unwrap_or_report(self.store.read_record(round)).map(Arc::new)
+    }
+
+    fn read_header(&self, round: Round) -> Option<FinalHeader> {
+        self.unwrap_or_report(self.store.read_header(round))
+    }
+
+    fn list_activation_rounds(&self) -> Vec<Round> {
+        [vec![self.store.get_genesis().activation_round], self.store.get_activation_rounds()]
+            .concat()
+    }
+
+    fn read_settings(&self, activation_round: Round) -> Option<Settings> {
+        let genesis = self.store.get_genesis();
+        if activation_round == genesis.activation_round {
+            return Some(Settings::clone(genesis));
+        }
+        let transition = self.store.read_transition::<(FinalHeader, Settings)>(activation_round);
+        self.unwrap_or_report(transition.map(|(_, settings)| Some(settings)))
     }
 
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {

@@ -84,13 +84,15 @@ impl StoreWriter {
             let EncodedWrites { mut frame, journal, results } = encode_writes(writes);
             let offset = self.commit_frame(&mut frame)?;
             self.journal.extend(journal);
-            if let Some((_, state)) = results.last() {
-                self.journal.retain(|(round, _)| *round > state.get_round());
-            }
+            let (previous_round, _) = self.store.get_last_record();
             let mut results = results.into_iter();
             self.store.apply_frame(offset, &frame, |_, _| {
                 Ok(results.next().expect("encode_writes returns one result per record"))
             })?;
+            let (last_round, _) = self.store.get_last_record();
+            if last_round > previous_round {
+                self.journal.retain(|(round, _)| *round > last_round);
+            }
         }
         acknowledge();
         self.log.write_watermark()?;
@@ -179,11 +181,14 @@ fn encode_writes(writes: Vec<Write>) -> EncodedWrites {
             }
             // A transaction is indexed only if the record lists it, which discards the others.
             Write::Record { record, state, discarded_transactions: _ } => {
-                let scheduled = record.record.header.scheduled_configuration_hash;
-                let scheduled = scheduled.map(|_| Arc::clone(state.get_newest_configuration()));
-                add_record(&mut frame, &record, scheduled);
+                add_record(&mut frame, &record, state.get_scheduled_configuration().cloned());
                 results.push((record, state));
             }
+            Write::State(state) => frame.add_item(Key::AdoptedState, &encode_value(&state)),
+            Write::EarlierRecord { record, scheduled } => {
+                add_record(&mut frame, &record, scheduled)
+            }
+            Write::SkippedRound(round) => frame.add_item(Key::SkippedRound, &encode_value(&round)),
         }
     }
     EncodedWrites { frame, journal, results }

@@ -17,6 +17,7 @@ mod reads;
 mod repair;
 mod restore;
 mod saturation;
+mod state_sync;
 mod streams;
 mod uploads;
 

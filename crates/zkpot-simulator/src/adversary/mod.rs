@@ -178,6 +178,8 @@ pub(crate) struct Adversary {
     recordings: Vec<Rc<Message>>,
     /// The first recovery answer of each responder for each requester.
     old_answers: BTreeMap<(HostIndex, HostIndex), Rc<Message>>,
+    /// The first snapshot that a Byzantine replica has sent.
+    old_snapshot: Option<bytes::Bytes>,
 }
 
 impl Adversary {
@@ -191,6 +193,7 @@ impl Adversary {
             withheld: Default::default(),
             recordings: Vec::new(),
             old_answers: BTreeMap::new(),
+            old_snapshot: None,
         }
     }
 

@@ -4,7 +4,10 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use rand::RngExt;
-use zkpot_consensus::{Heartbeat, Message, RecoveryAnswer, RecoveryRequest, RoundSummary};
+use rand::seq::IndexedMutRandom;
+use zkpot_consensus::{
+    Heartbeat, HistoryPage, Message, RecoveryAnswer, RecoveryRequest, RoundSummary,
+};
 use zkpot_ledger::{BootId, FinalRecord, Outcome, Round, Signer, TransactionId};
 
 use super::{Adversary, Behavior};
@@ -48,6 +51,26 @@ impl Adversary {
                 let index = random.random_range(0..records.len());
                 alter_record(&mut records[index], random);
                 (Counter::FalseRecordSent, Message::Records(records))
+            }
+            Message::StateSummary(challenge, _) if random.random_bool(0.3) => {
+                (Counter::MessageWithheld, Message::StateSummary(*challenge, Vec::new()))
+            }
+            Message::Snapshot(snapshot) if !snapshot.is_empty() => {
+                let old_snapshot = self.old_snapshot.get_or_insert_with(|| snapshot.clone());
+                if old_snapshot != snapshot && random.random() {
+                    (Counter::OldSnapshotSent, Message::Snapshot(old_snapshot.clone()))
+                } else {
+                    let mut bytes = snapshot.to_vec();
+                    bytes[random.random_range(0..snapshot.len())] ^= 1;
+                    (Counter::FalseSnapshotSent, Message::Snapshot(bytes.into()))
+                }
+            }
+            Message::History(page) => {
+                let mut page: HistoryPage =
+                    borsh::from_slice(page).expect("a replica has encoded it");
+                alter_record(page.records.choose_mut(random)?, random);
+                let page = borsh::to_vec(&page).expect("a page has a Borsh encoding");
+                (Counter::FalseHistorySent, Message::History(page.into()))
             }
             Message::Transactions(round, transactions) => {
                 let mut transactions = transactions.clone();

@@ -315,8 +315,12 @@ impl Cluster {
             return Ok(());
         }
         let mut hosts = (reachable & self.setup.list_correct_validators()).iter();
-        let Some(host) = hosts.find(|&host| self.monitor.get_host(host).reported_round >= round)
-        else {
+        // A validator that has started from a state refuses the read until it has fetched the record.
+        let serves_record = |&host: &HostIndex| {
+            self.monitor.get_host(host).reported_round >= round
+                && !self.hosts[host].disk.get_coverage().lacks_record(round)
+        };
+        let Some(host) = hosts.find(serves_record) else {
             self.schedule_bank_task(TICK_MS, BankTask::ReadRecord(index));
             return Ok(());
         };

@@ -319,7 +319,7 @@ impl Cluster {
         let process = self.hosts[index].process.as_mut();
         for write in process.and_then(|p| p.outstanding_batch.take()).into_iter().flatten() {
             match &write {
-                Write::Record { record, .. } => {
+                Write::Record { record, .. } | Write::EarlierRecord { record, .. } => {
                     let claim = record.certificate.claim;
                     let round = record.certificate.round;
                     self.write_trace(format_args!("{index} stores record {round}: {claim:?}"));
@@ -330,14 +330,24 @@ impl Cluster {
             if is_correct {
                 self.check_write(index, &write)?;
             }
-            let round = if let Write::Record { state, .. } = &write {
-                Some(state.get_round())
-            } else {
-                None
+            let round = match &write {
+                Write::Record { record, .. } | Write::EarlierRecord { record, .. } => {
+                    Some(record.record.header.round)
+                }
+                _ => None,
             };
+            let adopted_round =
+                if let Write::State(state) = &write { state.get_round() } else { 0 };
+            // The state opens the rounds that its own record and the one before it would.
+            for round in adopted_round.saturating_sub(1).max(1)..=adopted_round {
+                self.hosts[index].record_times_ms.insert(round, self.queue.get_time_ms());
+            }
+            let is_newest = matches!(write, Write::Record { .. });
             self.hosts[index].disk.apply_write(write);
             if let Some(round) = round.filter(|_| is_correct) {
-                self.hosts[index].record_times_ms.insert(round, self.queue.get_time_ms());
+                if is_newest {
+                    self.hosts[index].record_times_ms.insert(round, self.queue.get_time_ms());
+                }
                 self.check_stored_proofs(index, round)?;
             }
         }

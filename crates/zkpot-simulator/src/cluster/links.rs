@@ -25,6 +25,10 @@ pub(super) struct Links {
     lossy_links: Vec<HostSet>,
     /// The hosts that connect to twins instead of the first instances.
     pub twin_peers: HostSet,
+    /// The validators whose addresses a test controls.
+    intercepted_hosts: HostSet,
+    /// What was sent to those, with its sender and its addressee.
+    intercepted_messages: Vec<(HostIndex, HostIndex, Message)>,
 }
 
 impl Links {
@@ -36,6 +40,8 @@ impl Links {
             connections: vec![HostSet::EMPTY; hosts.len()],
             lossy_links: vec![HostSet::EMPTY; hosts.len()],
             twin_peers: HostSet::EMPTY,
+            intercepted_hosts: HostSet::EMPTY,
+            intercepted_messages: Vec::new(),
         }
     }
 
@@ -101,6 +107,9 @@ impl Cluster {
         if kind != MessageKind::Heartbeat {
             self.write_trace(format_args!("{sender} sends to {addressees:?}: {message:?}"));
         }
+        for addressee in (addressees & self.links.intercepted_hosts).iter() {
+            self.links.intercepted_messages.push((sender, addressee, message.clone()));
+        }
         let is_crashing = match self.hosts[sender].armed_crash.map(|crash| crash.trigger) {
             Some(CrashTrigger::DuringSend(kinds)) if kinds.contains(kind) => {
                 recipients = recipients.draw_subset(&mut self.random);
@@ -152,6 +161,28 @@ impl Cluster {
             for recipient in (recipients & self.links.connections[instance]).iter() {
                 self.transmit_message(instance, recipient, Rc::clone(&message));
             }
+        }
+    }
+
+    /// Keeps a copy of everything that is sent to the addresses of `hosts`, even while they are down.
+    pub fn intercept_messages(&mut self, hosts: HostSet) {
+        self.links.intercepted_hosts = hosts;
+    }
+
+    /// Returns the sender, the addressee and the content of each copy since the last call.
+    pub fn take_intercepted_messages(&mut self) -> Vec<(HostIndex, HostIndex, Message)> {
+        std::mem::take(&mut self.links.intercepted_messages)
+    }
+
+    /// Delivers `message` as someone who holds the key of `validator` can, from any address.
+    pub fn impersonate_validator(
+        &mut self,
+        validator: HostIndex,
+        recipient: HostIndex,
+        message: Message,
+    ) {
+        if self.accepts_peer(recipient, validator) {
+            self.schedule_input(0, recipient, Input::Message(validator, Rc::new(message)));
         }
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct RoundLog {
     /// Empty until the previous round is final.
     proposer_order: Vec<ValidatorIndex>,
     record: Option<Arc<FinalRecord>>,
+    /// The state after `record`.
+    state: Option<LedgerState>,
     signatures: SignatureLog,
 }
 
@@ -44,9 +46,18 @@ impl RoundLog {
     fn new(context: Arc<RoundContext>) -> Self {
         let validators = context.get_configuration().validators.iter();
         let hosts: Vec<_> = validators.filter_map(|v| find_validator(&v.public_key)).collect();
-        let (proposer_order, record, signatures) = Default::default();
+        let (proposer_order, record, state, signatures) = Default::default();
         let members = HostSet::of(hosts.iter().copied());
-        Self { context, hosts, members, finalized_at_ms: None, proposer_order, record, signatures }
+        Self {
+            context,
+            hosts,
+            members,
+            finalized_at_ms: None,
+            proposer_order,
+            record,
+            state,
+            signatures,
+        }
     }
 
     /// Returns whether `hosts` include a quorum of the committee.
@@ -211,7 +222,9 @@ impl Monitor {
                 self.observe_transaction(host, *id, transaction)
             }
             Write::Record { record, state, .. } => self.observe_record(host, record, state),
-            Write::ReportingState(_) => Ok(()),
+            Write::State(state) => self.observe_adopted_state(host, state),
+            Write::EarlierRecord { record, .. } => self.observe_earlier_record(host, record),
+            Write::ReportingState(_) | Write::SkippedRound(_) => Ok(()),
         }
     }
 

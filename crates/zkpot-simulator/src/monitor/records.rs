@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zkpot_ledger::{ChangeResult, Entry, FinalRecord, LedgerState, Outcome, Round};
 
-use super::Monitor;
+use super::{Monitor, RoundLog};
 use crate::{Counter, HostIndex, HostSet, Violation};
 
 impl Monitor {
@@ -38,18 +38,62 @@ impl Monitor {
             (log.record, log.finalized_at_ms) = (Some(Arc::clone(final_record)), Some(self.now_ms));
             let next_state = self.ledger.apply_record(&final_record.record);
             self.ledger = next_state.map_err(|error| reject(error.to_string()))?;
+            self.get_round_mut(round).state = Some(self.ledger.clone());
             self.open_rounds();
             self.check_new_record(final_record)?;
         }
         if round == self.ledger.get_round() && *state != self.ledger {
             return Err(reject("the stored state differs from the recomputed one".to_owned()));
         }
+        self.advance_stored_round(host, round);
+        Ok(())
+    }
 
+    /// Checks rule R11: a correct validator has computed the same state from the records.
+    pub(super) fn observe_adopted_state(
+        &mut self,
+        host: HostIndex,
+        state: &LedgerState,
+    ) -> Result<(), Violation> {
+        let (previous_round, round) = (self.hosts[host].stored_round, state.get_round());
+        let log = self.get_round(round).filter(|log| log.state.as_ref() == Some(state));
+        let log = log
+            .filter(|_| round > previous_round)
+            .ok_or(Violation::InvalidState { host, round })?;
+        let has_new_committee = log.members != self.rounds[previous_round as usize].members;
+        self.coverage.increment(Counter::StateAdopted);
+        self.coverage.increment_if(Counter::StateAdoptedAfterCommitteeChange, has_new_committee);
+        self.advance_stored_round(host, round);
+        Ok(())
+    }
+
+    /// Checks rule R12: the record is the round's, and a client would accept its certificate.
+    pub(super) fn observe_earlier_record(
+        &mut self,
+        host: HostIndex,
+        final_record: &FinalRecord,
+    ) -> Result<(), Violation> {
+        let round = final_record.record.header.round;
+        let reject = |cause: String| Violation::InvalidRecord { host, round, cause };
+        let is_same = |log: &&RoundLog| {
+            log.record.as_ref().is_some_and(|first| first.record == final_record.record)
+        };
+        let log = self
+            .get_round(round)
+            .filter(is_same)
+            .ok_or_else(|| reject("another record is final".to_owned()))?;
+        let verified = log.context.get_committee().verify_record(final_record.clone());
+        verified.map_err(|error| reject(error.to_string()))?;
+        self.coverage
+            .increment_if(Counter::EarlierRecordStored, round < self.hosts[host].stored_round);
+        Ok(())
+    }
+
+    fn advance_stored_round(&mut self, host: HostIndex, round: Round) {
         let log = &mut self.hosts[host];
         log.stored_round = round;
         log.highest_stored_round = log.highest_stored_round.max(round);
         log.highest_active_round = log.highest_active_round.max(round);
-        Ok(())
     }
 
     /// Checks that `host`, whose recovery had ended by `recovered_at_ms`, may show the rounds up to

@@ -5,11 +5,11 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use zkpot_ledger::Round;
 
-use super::{Generator, draw_one};
+use super::{Generator, MIN_REPLAY_ROUND_COUNT, draw_one};
 use crate::monitor::MAX_TRANSIENT_JUMP_MS;
 use crate::{
     Action, BankFault, Behavior, Crash, CrashTrigger, DiskFault, FOREVER_MS, HostSet, LinkFault,
-    LinkRule, MessageKind, Submission, TransactionKind,
+    LinkRule, MessageKind, Setup, Submission, TransactionKind,
 };
 
 /// The largest offset of a clock without a fault.
@@ -54,6 +54,13 @@ impl Generator {
                 self.add_action(0, Action::DeclareHealthy(validators - minority));
                 self.add_random_faults(minority, minority);
             }
+            _ if self.scenario.setup.parameters.max_replay_round_count
+                == MIN_REPLAY_ROUND_COUNT
+                && self.round_count > 4 =>
+            {
+                self.add_long_absences();
+                self.add_random_faults(validators, minority);
+            }
             2 => self.add_rotating_quorum(),
             3 | 4 => self.add_contested_agreement(),
             5 => self.add_action(0, Action::DeclareHealthy(correct)),
@@ -87,6 +94,35 @@ impl Generator {
             };
             self.add_action(time_ms, action);
             time_ms += period_ms;
+        }
+    }
+
+    /// Lets validators fall so far behind that they start from a state, amid other faults.
+    fn add_long_absences(&mut self) {
+        let Setup { round_duration_ms, .. } = self.scenario.setup;
+        let validators = self.scenario.setup.list_correct_validators();
+        let mut time_ms = self.random.random_range(0..2 * round_duration_ms);
+        while time_ms < self.scenario.end_time_ms {
+            let hosts = validators.draw_hosts(&mut self.random, self.fault_limit);
+            let duration_ms =
+                self.random.random_range(3 * round_duration_ms..5 * round_duration_ms);
+            let action = match self.random.random_range(0..3) {
+                0 => Action::Isolate(hosts, duration_ms),
+                1 => Action::Pause(hosts, duration_ms),
+                _ => Action::Crash(
+                    hosts,
+                    Crash::from_downtime(duration_ms).with_disk_fault(self.draw_disk_fault()),
+                ),
+            };
+            self.add_action(time_ms, action);
+            time_ms += duration_ms;
+            let kinds = self.draw_kinds(MessageKind::State | MessageKind::History);
+            let (rule, fault_ms) =
+                (self.draw_link_rule(validators).with_kinds(kinds), self.draw_duration());
+            self.add_action(time_ms, Action::DisturbLinks(rule, fault_ms));
+            let disk_fault = self.draw_disk_fault();
+            let crash = self.draw_crash(hosts, disk_fault);
+            self.add_action(time_ms, crash);
         }
     }
 

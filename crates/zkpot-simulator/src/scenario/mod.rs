@@ -17,6 +17,9 @@ use self::banks::BankMix;
 pub(crate) use self::faults::MAX_CLOCK_ERROR_MS;
 use crate::{Action, Behavior, Cluster, HostSet, Membership, Random, Setup, Violation};
 
+/// With this limit, a validator that is three rounds behind starts from a state.
+const MIN_REPLAY_ROUND_COUNT: u32 = 2;
+
 /// A period of faults, followed by one in which the cluster must make progress.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -90,6 +93,9 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     setup.max_request_delay_ms = draw_one(random, &[0, 0, 10, 300]);
     // The low limits make a few proofs a burst, in which validators vote before they verify.
     setup.parameters.max_verify_first_count = draw_one(random, &[0, 1, 4, 64]);
+    if !setup.seed.is_multiple_of(4) {
+        setup.parameters.max_replay_round_count = MIN_REPLAY_ROUND_COUNT;
+    }
     setup.genesis_rules_version = draw_one(random, &[1, 2, 2, 3, 3, 3, 3, 3, 3, 3]);
     if setup.genesis_rules_version == NEWEST_RULES_VERSION {
         setup.settlement_interval_seconds = draw_one(random, &[None, None, None, Some(1), Some(3)]);

@@ -11,7 +11,7 @@ use crate::cluster::{
     AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
 };
 
-const OPERATOR: &str = "--config operator-0/operator.toml";
+pub const OPERATOR: &str = "--config operator-0/operator.toml";
 
 /// Proposes `edits`, lets each of `approval_count` operators sign a copy, and merges the copies
 /// into the file `name`.
@@ -84,7 +84,7 @@ fn a_genesis_from_public_keys_runs() {
     );
 }
 
-fn format_validator(validator: &Validator) -> String {
+pub fn format_validator(validator: &Validator) -> String {
     let Validator { name, public_key, operator_key, peer_address, api_url } = validator;
     format!(
         "{{ name = '{name}', public_key = '{public_key}', operator_key = '{operator_key}', \

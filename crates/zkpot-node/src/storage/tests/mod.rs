@@ -1,5 +1,6 @@
 //! The store against its reference, under crashes, failed operations and damage.
 
+mod adoption;
 mod archive;
 mod damage;
 mod directory;

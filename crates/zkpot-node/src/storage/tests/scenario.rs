@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zkpot_consensus::{DurableState, History, JournalEntry, MemoryStorage, ReportingState, Write};
+use zkpot_consensus::{
+    DurableState, History, HistoryCoverage, JournalEntry, MemoryStorage, ReportingState, Write,
+};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
     Configuration, Ed25519, FinalRecord, LedgerState, Round, Transaction, TransactionId,
@@ -17,6 +19,7 @@ use crate::storage::{StorageError, Store, StoreWriter};
 #[derive(Debug, PartialEq)]
 pub struct Content {
     ledger: LedgerState,
+    coverage: HistoryCoverage,
     reporting_state: ReportingState,
     pub journal: Vec<(Round, JournalEntry)>,
     stored_transactions: Vec<(Round, TransactionId)>,
@@ -163,9 +166,17 @@ impl Scenario {
 }
 
 fn build_content(
-    DurableState { ledger, reporting_state, journal, stored_transactions, .. }: DurableState,
+    DurableState { ledger, coverage, reporting_state, journal, stored_transactions, .. }: DurableState,
     records: Vec<Option<FinalRecord>>,
     transactions: Vec<Option<Transaction>>,
 ) -> Content {
-    Content { ledger, reporting_state, journal, stored_transactions, records, transactions }
+    Content {
+        ledger,
+        coverage,
+        reporting_state,
+        journal,
+        stored_transactions,
+        records,
+        transactions,
+    }
 }

@@ -1,0 +1,16 @@
+//! Starting from a peer's state (rule R11), and fetching the skipped records afterwards (rule R12).
+//! See `journal/state-snapshots.md`.
+//!
+//! States and old records are large, so they travel encoded, and a [`Read`](crate::Read) decodes and
+//! checks them off the replica's thread.
+
+mod coverage;
+mod history;
+mod replies;
+mod state;
+
+pub use self::coverage::HistoryCoverage;
+pub(crate) use self::history::{EarlierRecord, HistoryFetcher, check_history_page};
+pub use self::replies::HistoryPage;
+pub(crate) use self::replies::{build_history_page, build_snapshot, list_recent_hashes};
+pub(crate) use self::state::StateFetcher;

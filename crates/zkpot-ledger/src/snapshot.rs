@@ -1,0 +1,139 @@
+//! A state with the evidence that lets a validator start from it.
+//!
+//! The evidence grows with the changes of the validator set only. It cannot show that no later change
+//! exists, so a validator also has the result confirmed by f + 1 of its signers.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    ACTIVATION_DELAY, Body, ChainError, ChangeError, ChangeResult, Committee, Configuration,
+    ConfigurationChain, FinalRecord, InclusionProof, LedgerState, Outcome, Round, Settings,
+    SignatureScheme, Validator,
+};
+
+/// An applied change that edits the validators.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CommitteeChange {
+    /// The configuration that it edits. The operators' approvals cover its hash.
+    pub parent: Settings,
+    /// The change, in its record.
+    pub inclusion: InclusionProof,
+}
+
+/// The state after one record, as a peer sent it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StateSnapshot {
+    /// The changes from the validators that the recipient knows to those of `configuration`.
+    pub committee_changes: Vec<CommitteeChange>,
+    /// The configuration of the record's round.
+    pub configuration: Settings,
+    /// The record.
+    pub record: FinalRecord,
+    /// The state after it.
+    pub state: LedgerState,
+}
+
+/// A [`StateSnapshot`] that validators appointed by the operators have certified.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct CertifiedState {
+    /// The validators that the changes removed, each with its last round as a member.
+    pub retired_validators: Vec<(Round, Validator)>,
+    /// The activation round of the newest configuration that the recipient knew or operators named.
+    pub approved_round: Round,
+    /// The signers of the record.
+    pub committee: Committee,
+    /// The record.
+    pub record: Arc<FinalRecord>,
+    /// The state after it.
+    pub state: LedgerState,
+}
+
+/// Why a [`StateSnapshot`] is not authentic.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum SnapshotError {
+    #[error("the configuration of round {0} does not continue the known validator set")]
+    UnknownCommittee(Round),
+    #[error("the entry of round {0} is not an applied configuration change")]
+    NotAppliedChange(Round),
+    #[error(transparent)]
+    InvalidChange(#[from] ChangeError),
+    #[error(transparent)]
+    InvalidRecord(#[from] ChainError),
+}
+
+impl StateSnapshot {
+    /// Follows the validator set from that of `known`, and checks the record and the state.
+    pub fn verify_from(
+        self,
+        known: &Arc<Configuration>,
+        scheme: &'static dyn SignatureScheme,
+    ) -> Result<CertifiedState, SnapshotError> {
+        let (mut retired_validators, mut approved_round) = (Vec::new(), known.activation_round);
+        let mut known = Arc::clone(known);
+        for CommitteeChange { parent, inclusion } in self.committee_changes {
+            let parent = validate_descendant(parent, &known)?;
+            known = Arc::new(apply_recorded_change(&parent, inclusion, scheme)?);
+            retired_validators.extend(parent.list_retired_validators(&known));
+            approved_round = parent.activation_round;
+        }
+        let chain =
+            ConfigurationChain::new(validate_descendant(self.configuration, &known)?, scheme);
+        let record = Arc::new(chain.verify_record(self.record)?.into_inner());
+        self.state.verify_commitment(&record.record.header)?;
+        let committee = chain.get_committee(self.state.get_round())?;
+        Ok(CertifiedState {
+            retired_validators,
+            approved_round,
+            committee,
+            record,
+            state: self.state,
+        })
+    }
+}
+
+impl Configuration {
+    /// Returns the validators that `successor` lacks, each with its last round as a member.
+    pub fn list_retired_validators(&self, successor: &Self) -> Vec<(Round, Validator)> {
+        let is_retired =
+            |entry: &&Validator| successor.find_validator_index(&entry.public_key).is_none();
+        let retired = self.validators.iter().filter(is_retired);
+        retired.map(|entry| (successor.activation_round - 1, entry.clone())).collect()
+    }
+}
+
+/// Checks that `settings` are those of `known` or of a later configuration with the same validators.
+fn validate_descendant(
+    settings: Settings,
+    known: &Configuration,
+) -> Result<Arc<Configuration>, SnapshotError> {
+    if (settings.chain_id, &settings.validators) != (known.chain_id, &known.validators)
+        || settings.activation_round < known.activation_round
+    {
+        return Err(SnapshotError::UnknownCommittee(settings.activation_round));
+    }
+    Ok(Arc::new(Configuration::validate(settings, Some(known)).map_err(ChangeError::from)?))
+}
+
+/// Returns the successor of `parent`, if its validators recorded the change and its operators
+/// approved it.
+fn apply_recorded_change(
+    parent: &Arc<Configuration>,
+    inclusion: InclusionProof,
+    scheme: &'static dyn SignatureScheme,
+) -> Result<Configuration, SnapshotError> {
+    let chain = ConfigurationChain::new(Arc::clone(parent), scheme);
+    let InclusionProof { final_header, entry, .. } =
+        chain.verify_inclusion(inclusion)?.into_inner();
+    let round = final_header.header.round;
+    let (Body::Change(signed), Outcome::Change(ChangeResult::Applied)) =
+        (entry.header.body, entry.outcome)
+    else {
+        return Err(SnapshotError::NotAppliedChange(round));
+    };
+    signed.verify_approvals(parent, scheme)?;
+    Ok(signed.change.apply_to(parent, round.saturating_add(ACTIVATION_DELAY))?)
+}
