@@ -46,6 +46,32 @@ the new file has in that column.
 
 Files that release 0.2 had already released have only their exact hashes.
 
+## Duplicates, parts of the benchmark, and rearranged columns
+
+A [trial](independent-trial-0.3.md) got four more kinds of files accepted. None of the new checks stores anything, so the history's writes are unchanged.
+
+- **Duplicates.** Nothing compared a file with itself. Its share of duplicates is now compared with the benchmark's: in all columns, without times, and in each half of the columns.
+- **Rounded copies.** Samples find a benchmark in a file, but not a file in a larger benchmark, and they need a grid with few collisions. A `--schema-from` benchmark is at hand in full, so the
+  file's rows are also looked up in it. Only cells with exactly one row count, because unrelated rows hit those with a probability of at most 1/e at any density.
+- **Negated and swapped columns.** A lower limit on the AUC had refused ordinary drift. The new test asks whether undoing the edit explains the difference. In a prototype, drift
+  improved the fit of the values by a factor of up to 12, and of values and correlations together by up to 4.3. The limits are 25 and 10.
+
+Files came from the card data's training part, and were checked by `benchmark create --holdout`. The limits were set on these same files.
+
+| Files | Refused |
+| --- | --- |
+| 24 two-hour slices, each day, eight hours and three samples, against four references (the benchmark, its first day, 2,000 rows, four hours of daytime) | 8 of 120, none by a new check |
+| 3,000 rows with one column negated; with two adjacent ones swapped | 28 of 28 each; 7 each by the earlier checks |
+| The same edits in 20,000 rows of day 2, which has drifted | **18 and 20 of 28**; 7 and 10 by the earlier checks |
+| 500, 3,000 or 50,000 rows of the benchmark, rounded to 0 to 4 decimals and with other times | 12 of 12 |
+| A file of which 50% is rounded rows of the benchmark | refused |
+| The same with 10, 20 or 30% | **accepted** |
+| 30 rows 100 times, also with new times; every row twice; every fraud three times | 4 of 4 |
+
+The earlier trials had missed the slices from 2 to 6 at night. All 16 were refused, because V12 is then 0.86 from its usual distribution. Those values are a part of the benchmark's own, while an offset leaves
+its range, so the distance now counts only then. Four of the remaining 8 are nights against a reference of daytime only. The other four are from 2 to 4 at night, and have ten times the benchmark's frauds,
+partly because the training part has twice the true rate. V12 also stops predicting the labels there.
+
 ## Withdrawal and empty rounds
 
 Release 0.2 announced up to eight files in one round and released them together. At a launch, four files got a cut-off before any registration, and a

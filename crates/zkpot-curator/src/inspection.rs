@@ -8,6 +8,7 @@ use zkpot_train::generate_secret;
 use zkpot_train::table::{TableOptions, read_schema_dataset};
 
 use crate::comparison::find_departures;
+use crate::history::describe_copied_rows;
 use crate::{CuratorError, History};
 
 /// A file with a larger share of repeated rows is a mistake rather than a coincidence.
@@ -97,7 +98,10 @@ impl Inspector {
             self.benchmarks.iter().filter(|other| other.get_schema() == rows.get_schema());
         let lists =
             benchmarks.map(|expected| find_departures(expected, rows, &self.drifting_columns));
-        let mut departures = Vec::from_iter(history.find_similar_benchmark(rows)?);
+        let find_copy =
+            || self.benchmarks.iter().find_map(|known| describe_copied_rows(known, rows));
+        let mut departures =
+            Vec::from_iter(history.find_similar_benchmark(rows)?.or_else(find_copy));
         departures.extend(lists.min_by_key(Vec::len).unwrap_or_default());
         if departures.len() > MAX_LISTED_DEPARTURE_COUNT {
             let unlisted_count = departures.drain(MAX_LISTED_DEPARTURE_COUNT..).count();

@@ -22,7 +22,7 @@ pub use comparison::find_departures;
 pub use curator::Curator;
 pub use error::CuratorError;
 pub use event::Event;
-pub use history::History;
+pub use history::{History, describe_copied_rows};
 pub use inspection::{Inspector, NewRows};
 pub use intake::{Intake, count_refused_files};
 pub use store::open_history;

@@ -19,19 +19,26 @@ impl Share {
     /// Returns the statistic of the G-test that both shares have one probability. Unlike a normal
     /// approximation, it suits the few frauds of a small file.
     pub fn compute_g_statistic(self, other: Self) -> f64 {
-        let pooled = Self { count: self.count + other.count, total: self.total + other.total };
-        2.0 * (self.compute_log_likelihood() + other.compute_log_likelihood()
-            - pooled.compute_log_likelihood())
+        let [first, second] = [self, other].map(|share| [share.count, share.total - share.count]);
+        compute_g_statistic(&first, &second)
     }
 
     pub fn differs_from(self, other: Self) -> bool {
         self.compute_g_statistic(other) > MIN_SIGNIFICANT_STATISTIC
     }
+}
 
-    fn compute_log_likelihood(self) -> f64 {
-        let counts = [self.count, self.total - self.count].into_iter().filter(|count| *count > 0);
-        counts.map(|count| count as f64 * (count as f64 / self.total as f64).ln()).sum()
-    }
+/// Returns the statistic of the G-test that two histograms have one distribution.
+pub(crate) fn compute_g_statistic(first: &[usize], second: &[usize]) -> f64 {
+    let pooled = Vec::from_iter(first.iter().zip(second).map(|(first, second)| first + second));
+    let [first, second, pooled] = [first, second, &pooled].map(compute_log_likelihood);
+    2.0 * (first + second - pooled)
+}
+
+fn compute_log_likelihood(counts: &[usize]) -> f64 {
+    let total = counts.iter().sum::<usize>() as f64;
+    let counts = counts.iter().filter(|count| **count > 0).map(|count| *count as f64);
+    counts.map(|count| count * (count / total).ln()).sum()
 }
 
 impl fmt::Display for Share {

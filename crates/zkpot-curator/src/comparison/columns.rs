@@ -14,6 +14,10 @@ const MAX_FREQUENT_DECREASE_FACTOR: f64 = 50.0;
 const MAX_SCALE_FACTOR: f64 = 5.0;
 /// The largest Kolmogorov-Smirnov distance.
 const MAX_DISTRIBUTION_DISTANCE: f64 = 0.7;
+/// A file at that distance can be a part of the benchmark's population, such as its nights. Then
+/// the benchmark has this share beyond the file's median, and the file has some usual values.
+const MIN_SUBPOPULATION_SHARE: f64 = 0.01;
+const MIN_USUAL_SHARE: f64 = 0.005;
 /// How much closer than the mean the next row's value is in a column such as a time.
 const MIN_SEQUENCE_FACTOR: f64 = 10.0;
 
@@ -133,9 +137,14 @@ impl<'a> ColumnPair<'a> {
             }
             ((shares[0].get_fraction() - shares[1].get_fraction()).abs(), code, shares)
         });
-        let (distance, code, [expected, actual]) =
-            cumulative_shares.max_by(|left, right| left.0.total_cmp(&right.0))?;
-        (distance > MAX_DISTRIBUTION_DISTANCE && actual.differs_from(expected)).then(|| {
+        let cumulative_shares = Vec::from_iter(cumulative_shares);
+        let &(distance, code, [expected, actual]) =
+            cumulative_shares.iter().max_by(|left, right| left.0.total_cmp(&right.0))?;
+        let median = cumulative_shares.iter().find(|item| item.2[1].get_fraction() >= 0.5)?;
+        let get_tail = |share: Share| share.get_fraction().min(1.0 - share.get_fraction());
+        let is_subpopulation =
+            get_tail(median.2[0]) >= MIN_SUBPOPULATION_SHARE && get_tail(actual) >= MIN_USUAL_SHARE;
+        (distance > MAX_DISTRIBUTION_DISTANCE && !is_subpopulation && actual.differs_from(expected)).then(|| {
             let value = format_number(self.column.decode_value(code));
             format!(
                 "is at most {value} in {actual} of the rows, and in {expected} of the benchmark's"

@@ -3,7 +3,9 @@
 //! A departure is both large, so that drift is none, and statistically significant, so that the
 //! sampling error of a small file is none. `journal/holdout-checks.md` has the measured margins.
 
+mod arrangement;
 mod columns;
+mod duplicates;
 mod labels;
 
 use zkpot_model::{Benchmark, to_code};
@@ -16,6 +18,7 @@ pub fn find_departures(
 ) -> Vec<String> {
     let mut departures = Vec::from_iter(labels::compare_positive_shares(expected, actual));
     let mut association = labels::Association::new([expected.get_labels(), actual.get_labels()]);
+    let mut stable_indexes = Vec::new();
     for (index, column) in expected.get_schema().get_columns().iter().enumerate() {
         let codes = [expected, actual]
             .map(|rows| Vec::from_iter(rows.iter_rows().map(|row| to_code(row[index]))));
@@ -23,12 +26,16 @@ pub fn find_departures(
         let mut departure = pair.compare_missing_values();
         if !drifting_columns.contains(&column.name) {
             departure = departure.or_else(|| pair.compare_values());
-            if departure.is_none() && !pair.is_sequence() {
-                departure = association.add_column(column, &codes);
+            if !pair.is_sequence() {
+                stable_indexes.push(index);
+                departure = departure.or_else(|| association.add_column(column, &codes));
             }
         }
         departures.extend(departure.map(|text| format!("column {:?} {text}", column.name)));
     }
+    departures.extend(arrangement::find_rearrangements(expected, actual, &stable_indexes));
     departures.splice(0..0, association.compare_total_scores());
-    departures
+    // Duplicates inflate every other statistic, and make most other findings misleading.
+    duplicates::compare_duplicate_shares(expected, actual, &stable_indexes)
+        .map_or(departures, |text| vec![text])
 }

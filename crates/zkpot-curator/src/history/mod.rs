@@ -20,6 +20,7 @@ use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::{Benchmark, FeatureSchema};
 
 use self::hash_index::{HashIndex, sort_hashes};
+pub use self::samples::describe_copied_rows;
 use self::samples::{Sample, SampleMatcher};
 use crate::{CuratorError, Event};
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hasher};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::{
     Benchmark, FEATURE_BITS, FeatureColumn, FeatureSchema, MISSING_CODE, OTHER_CATEGORY_CODE,
     to_code,
@@ -19,6 +20,13 @@ const SAMPLE_ROW_COUNT: usize = 64;
 const MAX_COLLISION_SHARE: f64 = 0.15;
 /// Chance exceeds this G statistic once in 10^11 comparisons. Five years have 10^6 for each file.
 const MIN_MATCH_STATISTIC: f64 = 45.0;
+
+/// The rows of a file that are looked up in a complete benchmark.
+const PROBE_ROW_COUNT: usize = 4096;
+/// The share of unrelated rows that can fall into a cell with exactly one row. It is at most 1/e at
+/// any density, and about the collision share on a sparse grid.
+const MAX_SINGLE_MATCH_SHARE: Share = Share { count: 368_000, total: 1_000_000 };
+const MAX_SPARSE_SINGLE_MATCH_SHARE: Share = Share { count: 250_000, total: 1_000_000 };
 
 /// Evenly spaced rows of one benchmark.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -50,20 +58,66 @@ struct Grid {
     column_indexes: Vec<usize>,
     /// The low bits of a number's code that are ignored.
     ignored_bit_count: u32,
-    /// The number of the file's rows in each cell.
+    /// The number of rows in each cell.
     row_counts: HashMap<u64, usize>,
     collision_share: Share,
+}
+
+impl Grid {
+    fn is_sparse(&self) -> bool {
+        self.collision_share.get_fraction() <= MAX_COLLISION_SHARE
+    }
+}
+
+impl SharedColumn {
+    fn read_file_code(&self, row: &[i16]) -> u16 {
+        to_code(row[self.file_index])
+    }
+
+    fn read_sample_code(&self, row: &[i16]) -> u16 {
+        self.file_codes[usize::from(to_code(row[self.sample_index]))]
+    }
+}
+
+/// One of the two methods of [`SharedColumn`].
+type CodeReader = fn(&SharedColumn, &[i16]) -> u16;
+
+/// Describes the share of `file` that nearly repeats rows of `benchmark`, unless chance explains it.
+///
+/// A sample finds a benchmark that is mostly in the file. This also finds a file that is a small
+/// part of the benchmark, and one with so few values that most of its rows share a cell.
+pub fn describe_copied_rows(benchmark: &Benchmark, file: &Benchmark) -> Option<String> {
+    let matcher = SampleMatcher::without_grids(benchmark.get_schema(), file);
+    let step = file.get_row_count().div_ceil(PROBE_ROW_COUNT);
+    matcher.build_grids(benchmark, SharedColumn::read_sample_code).find_map(|grid| {
+        let cells = file.iter_rows().step_by(step);
+        let cells = cells.map(|row| matcher.compute_cell(&grid, row, SharedColumn::read_file_code));
+        let matches =
+            BTreeSet::from_iter(cells.filter(|cell| grid.row_counts.get(cell) == Some(&1)));
+        let share = Share { count: matches.len(), total: file.get_row_count().div_ceil(step) };
+        let limit =
+            if grid.is_sparse() { MAX_SPARSE_SINGLE_MATCH_SHARE } else { MAX_SINGLE_MATCH_SHARE };
+        (share.get_fraction() > limit.get_fraction() && share.differs_from(limit)).then(|| {
+            let digest = BenchmarkDigest::from(benchmark.get_digest());
+            format!("at least {share} of its rows nearly repeat those of benchmark {digest}")
+        })
+    })
 }
 
 /// Finds the samples of one schema in a new file.
 pub(super) struct SampleMatcher {
     columns: Vec<SharedColumn>,
-    /// Over all, the even and the odd columns, so that one lacks a changed column.
     grids: Vec<Grid>,
 }
 
 impl SampleMatcher {
     pub fn new(sample_schema: &FeatureSchema, file: &Benchmark) -> Self {
+        let matcher = Self::without_grids(sample_schema, file);
+        let grids = matcher.build_grids(file, SharedColumn::read_file_code).filter(Grid::is_sparse);
+        Self { grids: grids.collect(), ..matcher }
+    }
+
+    fn without_grids(sample_schema: &FeatureSchema, file: &Benchmark) -> Self {
         let find_column = |(file_index, column): (usize, &FeatureColumn)| {
             let is_categorical = column.get_categories().is_some();
             let mut sample_columns = sample_schema.get_columns().iter().enumerate();
@@ -78,22 +132,16 @@ impl SampleMatcher {
             Some(SharedColumn { sample_index, file_index, is_categorical, file_codes })
         };
         let columns = file.get_schema().get_columns().iter().enumerate().filter_map(find_column);
-        let mut matcher = Self { columns: columns.collect(), grids: Vec::new() };
-        for (start, step) in [(0, 1), (0, 2), (1, 2)] {
-            let column_indexes = (start..matcher.columns.len()).step_by(step).collect();
-            matcher.grids.extend(matcher.build_grid(column_indexes, file));
-        }
-        matcher
+        Self { columns: columns.collect(), grids: Vec::new() }
     }
 
     /// Returns how many rows of `sample` the file nearly has, unless chance explains them.
     pub fn match_sample(&self, sample: &Sample) -> Option<Share> {
         self.grids.iter().find_map(|grid| {
-            let cells = sample.rows.iter().map(|row| {
-                self.compute_cell(&grid.column_indexes, grid.ignored_bit_count, |column| {
-                    column.file_codes[usize::from(to_code(row[column.sample_index]))]
-                })
-            });
+            let cells = sample
+                .rows
+                .iter()
+                .map(|row| self.compute_cell(grid, row, SharedColumn::read_sample_code));
             let matches =
                 BTreeSet::from_iter(cells.filter(|cell| grid.row_counts.contains_key(cell)));
             let share = Share { count: matches.len(), total: sample.rows.len() };
@@ -103,39 +151,35 @@ impl SampleMatcher {
         })
     }
 
-    /// Returns `None` if even exact codes of these columns do not tell the file's rows apart.
-    fn build_grid(&self, column_indexes: Vec<usize>, file: &Benchmark) -> Option<Grid> {
-        for ignored_bit_count in (0..FEATURE_BITS).rev() {
-            let mut row_counts = HashMap::new();
-            for row in file.iter_rows() {
-                let get_code = |column: &SharedColumn| to_code(row[column.file_index]);
-                let cell = self.compute_cell(&column_indexes, ignored_bit_count, get_code);
-                *row_counts.entry(cell).or_default() += 1;
+    /// Returns grids over all, the even and the odd columns, so that one lacks a changed column.
+    /// Each is the coarsest sparse one, or else the finest.
+    fn build_grids(&self, rows: &Benchmark, read_code: CodeReader) -> impl Iterator<Item = Grid> {
+        [(0, 1), (0, 2), (1, 2)].into_iter().map(move |(start, step)| {
+            let mut grid = Grid {
+                column_indexes: (start..self.columns.len()).step_by(step).collect(),
+                ignored_bit_count: FEATURE_BITS,
+                row_counts: HashMap::new(),
+                collision_share: Share { count: 1, total: 1 },
+            };
+            while !grid.is_sparse() && grid.ignored_bit_count > 0 {
+                grid.ignored_bit_count -= 1;
+                grid.row_counts.clear();
+                for row in rows.iter_rows() {
+                    let cell = self.compute_cell(&grid, row, read_code);
+                    *grid.row_counts.entry(cell).or_default() += 1;
+                }
+                let count = grid.row_counts.values().filter(|count| **count > 1).sum();
+                grid.collision_share = Share { count, total: rows.get_row_count() };
             }
-            let count = row_counts.values().filter(|count| **count > 1).sum();
-            let collision_share = Share { count, total: file.get_row_count() };
-            if collision_share.get_fraction() <= MAX_COLLISION_SHARE {
-                return Some(Grid {
-                    column_indexes,
-                    ignored_bit_count,
-                    row_counts,
-                    collision_share,
-                });
-            }
-        }
-        None
+            grid
+        })
     }
 
-    fn compute_cell(
-        &self,
-        column_indexes: &[usize],
-        ignored_bit_count: u32,
-        get_code: impl Fn(&SharedColumn) -> u16,
-    ) -> u64 {
+    fn compute_cell(&self, grid: &Grid, row: &[i16], read_code: CodeReader) -> u64 {
         let mut hasher = DefaultHasher::new();
-        for column in column_indexes.iter().map(|index| &self.columns[*index]) {
-            let shift = if column.is_categorical { 0 } else { ignored_bit_count };
-            hasher.write_u16(get_code(column) >> shift);
+        for column in grid.column_indexes.iter().map(|index| &self.columns[*index]) {
+            let shift = if column.is_categorical { 0 } else { grid.ignored_bit_count };
+            hasher.write_u16(read_code(column, row) >> shift);
         }
         hasher.finish()
     }

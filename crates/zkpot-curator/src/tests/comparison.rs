@@ -99,6 +99,80 @@ fn refuses_a_broken_export_with_its_figures() {
 }
 
 #[test]
+fn refuses_a_file_that_repeats_its_own_rows() {
+    let (fixture, rows) = (create_fixture(0.05), generate_rows(1, ROW_COUNT, 0.05));
+    let mut repeated = Vec::from_iter(rows[..30].iter().cycle().take(3000).cloned());
+    assert_event(&fixture, &repeated, "99.00% of its rows repeat another in 11 of 11 columns");
+    repeated.iter_mut().zip(0..).for_each(|(row, time)| row.time = time);
+    assert_event(&fixture, &repeated, "99.00% of its rows repeat another in 10 of 11 columns");
+    repeated.iter_mut().zip(&rows).for_each(|(row, other)| row.amount = other.amount);
+    assert_event(&fixture, &repeated, "99.00% of its rows repeat another in 5 of 11 columns");
+    let frauds = Vec::from_iter(rows.iter().filter(|row| row.is_fraud).cloned());
+    assert_event(&fixture, &[&rows[..], &frauds].concat(), "50.00% of its positive rows repeat");
+    assert_event(&fixture, &[&rows[..], &rows[..250]].concat(), "[accepted]");
+}
+
+#[test]
+fn refuses_negated_and_misplaced_columns_that_hardly_predict_the_labels() {
+    // v2 and v3 are correlated, v4 to v6 differ slightly, and v7 is a weak signal.
+    let generate_related_rows = |seed| {
+        edit_rows(generate_rows(seed, ROW_COUNT, 0.05), |row| {
+            row.signals[3] = 0.5 * row.signals[2] + 0.87 * row.signals[3];
+            row.signals[5] += 0.5;
+            row.signals[6] *= 1.6;
+            row.signals[7] += 0.6 * f64::from(row.is_fraud);
+        })
+    };
+    let cases: [(Edit, &str); 7] = [
+        (|row| row.signals[3] *= -1.0, "is negated"),
+        (|row| row.signals[5] *= -1.0, "\"v5\" is negated"),
+        (|row| row.signals[7] *= -1.0, "\"v7\" is negated"),
+        (|row| row.signals.swap(3, 4), "\"v3\" has the values of \"v4\""),
+        (|row| row.signals.swap(4, 5), "\"v4\" has the values of \"v5\""),
+        (|row| row.signals[4..7].rotate_left(1), "\"v5\" has the values of \"v6\""),
+        (|row| row.signals[4] += 0.5, "[accepted]"),
+    ];
+    let fixture = Fixture::with_benchmarks(vec![create_benchmark(&generate_related_rows(0))]);
+    for (edit, expected) in cases {
+        assert_event(&fixture, &edit_rows(generate_related_rows(1), edit), expected);
+    }
+}
+
+#[test]
+fn refuses_a_rounded_part_of_the_benchmark_and_a_rounded_copy_with_few_columns() {
+    let round_row: Edit =
+        |row| row.signals.iter_mut().for_each(|value| *value = (*value / 0.14).round() * 0.14);
+    for (signal_count, row_count) in [(SIGNAL_COUNT, 300), (3, ROW_COUNT)] {
+        let generate_narrow_rows = |seed| {
+            let mut rows = generate_rows(seed, ROW_COUNT, 0.05);
+            for row in &mut rows {
+                row.signals.truncate(signal_count);
+                (row.time, row.amount, row.card) = (0, 1.0, "debit".into());
+            }
+            rows
+        };
+        let fixture = Fixture::with_benchmarks(vec![create_benchmark(&generate_narrow_rows(0))]);
+        let [copy, fresh] = [0, 1].map(|seed| edit_rows(generate_narrow_rows(seed), round_row));
+        assert_event(&fixture, &copy[..row_count], "of its rows nearly repeat those of benchmark");
+        assert_event(&fixture, &fresh[..row_count], "[accepted]");
+    }
+}
+
+#[test]
+fn accepts_a_small_part_of_the_population_but_no_offset_of_the_same_distance() {
+    let generate_mixture = |seed| {
+        let edit: Edit = |row| row.signals[4] -= if row.time % 12 == 0 { 3.0 } else { 0.0 };
+        edit_rows(generate_rows(seed, ROW_COUNT, 0.05), edit)
+    };
+    let fixture = Fixture::with_benchmarks(vec![create_benchmark(&generate_mixture(0))]);
+    let mut rows = generate_mixture(1);
+    let offset_rows = edit_rows(rows.clone(), |row| row.signals[4] += 3.0);
+    assert_event(&fixture, &offset_rows, "\"v4\" is at most");
+    rows.retain(|row| row.time % 12 == 0);
+    assert_event(&fixture, &rows, "[accepted]");
+}
+
+#[test]
 fn accepts_ordinary_drift_and_the_sampling_error_of_small_files() {
     let edits: [Edit; 7] = [
         |row| row.amount *= 2.0,

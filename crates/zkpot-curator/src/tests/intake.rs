@@ -47,7 +47,7 @@ fn refuses_a_file_with_too_few_rows() {
 fn holdout_keeps_missing_values_new_categories_and_the_fractions_of_its_new_rows() {
     let mut fixture = Fixture::new();
     let write_table = |name: &str, indexes: Range<i32>, extra_line: &str| {
-        let lines = indexes.map(|index| format!("{},debit,{}\n", 1.1f64.powi(index), index % 2));
+        let lines = indexes.map(|index| format!("{},debit,{}\n", 1.06f64.powi(index), index % 2));
         let path = fixture.directory.path().join(name);
         fs::write(&path, format!("amount,card,fraud\n{}{extra_line}", String::from_iter(lines)))
             .unwrap();
@@ -57,15 +57,18 @@ fn holdout_keeps_missing_values_new_categories_and_the_fractions_of_its_new_rows
     let options =
         TableOptions { categorical_columns: vec!["card".into()], ..TableOptions::default() };
     let (dataset, _) =
-        zkpot_train::table::read_dataset(&write_table("a", 0..200, ""), "fraud", &options).unwrap();
+        zkpot_train::table::read_dataset(&write_table(".a", 0..200, ""), "fraud", &options)
+            .unwrap();
     write_table("b", 195..300, ",credit,1\n");
     let new_rows = write_table(".new", 200..300, ",credit,1\n");
     let schema = dataset.fit_schema().unwrap();
     fixture.intake.inspector.benchmarks =
         vec![dataset.to_benchmark(&schema, Benchmark::PUBLIC_SALT).unwrap()];
-    fixture.process_file(0).zip(fixture.process_file(0)).unwrap();
+    fixture.intake.inspector.prepare_history(&fixture.lock_history()).unwrap();
+    let event = fixture.process_file(0).unwrap();
+    assert!(matches!(event, Event::Accepted { .. }), "{event}");
 
-    let holdout = fixture.store.load_benchmark(&fixture.store.list_holdouts().unwrap()[1]).unwrap();
+    let holdout = fixture.store.load_benchmark(&fixture.store.list_holdouts().unwrap()[0]).unwrap();
     let expected = fixture.intake.inspector.read_rows(&new_rows, &schema).unwrap();
     assert_eq!(
         (holdout.get_features(), holdout.get_fractions()),

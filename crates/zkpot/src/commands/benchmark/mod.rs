@@ -9,7 +9,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use zkpot_bank::creation::{BenchmarkReport, SchemaSource, create_benchmark};
 use zkpot_client::prepare_output_path;
-use zkpot_curator::find_departures;
+use zkpot_curator::{describe_copied_rows, find_departures};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
@@ -70,7 +70,9 @@ impl CreateArguments {
             .expect("clap requires --label-column without --schema-from");
         let (rows, report) = create_benchmark(&self.rows, source, self.holdout, &options)?;
         if let Some(template) = template.filter(|_| self.holdout && !self.approve) {
-            let departures = find_departures(&template, &rows.benchmark, &[]).join("; ");
+            let mut departures = Vec::from_iter(describe_copied_rows(&template, &rows.benchmark));
+            departures.extend(find_departures(&template, &rows.benchmark, &[]));
+            let departures = departures.join("; ");
             ensure!(
                 departures.is_empty(),
                 "{} departs from --schema-from: {departures}. If it is right, pass --approve",
