@@ -32,6 +32,41 @@ One matcher now decides when two texts are one category, for every table format 
 - Repairing skl2onnx's encoders setting by setting would repeat the mistake of a second implementation. The Python package runs the fitted encoder on
   each category, and exports that table.
 
+## Columns without names
+
+A [trial](independent-trial-0.3.md) imported models that were trained on reversed columns, and 468 to 894 of 3,000 rows changed. Requiring `--input-columns` would
+refuse every PyTorch file. So the labels must support the assumed order, and no tried order may beat it.
+
+Nine kinds of models (three boosting libraries, five stumps, a random forest, two logistic regressions, two networks) were trained on seven tables: the card data whole, with day 1
+against day 2, and with 5,000 benchmark rows; scikit-learn's breast cancer and digits; and two generated ones. Wrong orders count if they change over five predictions.
+
+| Order in training | Refused |
+| --- | --- |
+| The benchmark's | 2 of 63, both networks that were stopped after 10 epochs |
+| Reversed | 61 of 62 |
+| Shuffled, except the first and last column | 62 of 63 |
+| The most predictive column swapped with a random one, on the card data | **2 of 19** |
+| The same on the other tables | 33 of 35 |
+
+The limits were set on these same models, so the first row is optimistic. The card data's columns are redundant: after such a swap a model ranks the 86 frauds as well as
+before, although up to 655 predictions change. Refusing whenever some swap is no worse would refuse the right order too. The files' leaf counts and scaler means
+might separate these cases, but class weights and resampling distort both; that was not tried.
+
+- The first version only searched an order on one half of the rows and tested it on the other. It missed 16 of the 126 reversed and shuffled models. With 8 frauds no gain reaches three
+  standard deviations, so a gain of a fifth needs only 1.5. With 72 frauds that refused a naive Bayes model in the right order, so it applies up to 32.
+- A good ranking does not show a right order. With an area in the position of a ratio, a logistic regression still ranked well, and flagged no row. Hence the test for saturation.
+- Ranks ignore the threshold, and the log-rank statistic hardly sees the middle of balanced data. So a gain in both accuracy and balanced accuracy also counts.
+- The test for an inverted class had covered only the three libraries' own formats. It now covers ONNX too.
+
+## One unmatched hash
+
+The same trial found that a CatBoost category `1e-07` matched no hash. More spellings cannot end that, and each raises the chance of a 32-bit collision. An unmatched hash is usually a rare
+category that the benchmark lacks, so it cannot always be refused either. But the leaves' weights give its frequency in training. The import now gives the hash to each value without one, including
+the missing cell, that is at most ten times as frequent. It refuses if that changes over five predictions and the labels do not rule it out.
+That refused 1 of 105 ordinary models, for a city. A word has no untried spellings but odd white space, so for one the labels must favour the hash.
+
+Stated categories no longer go through the list of spellings: each maps to the hash of its own text. That removed the refusal of an unknown spelling, and a list that omits a tested hash is now an error.
+
 ## The manuals' warnings
 
 | Warning in 0.2 | Decision |
@@ -45,7 +80,7 @@ One matcher now decides when two texts are one category, for every table format 
 | A classifier that accepts no row imports with a warning | Fault. Refused. |
 | An export may differ from its classifier as much as rounding may | Fault. The limit beyond rounding is 1% of the flagged rows instead of 10%. |
 | Pipelines support only default trees | Kept; the comparison with the classifier enforces it. |
-| A wrong order of unnamed columns cannot be detected | Kept. Every PyTorch file has that form, no importer can know the order, and the report shows the proven score. |
+| A wrong order of unnamed columns cannot be detected | Fault. [Refused](#columns-without-names) unless the labels support the order. One that predicts as well still passes. |
 | Preprocessing outside the classifier is not seen | Kept as a requirement, for the same reason. |
 | Rounding may change a tenth of the flagged rows; inputs are clamped; a fetched benchmark gives an estimate | Kept. Each is measured and printed. |
 | A raw score is compared at its best threshold | Kept. It has no known scale, and another ranking still fails. |

@@ -31,8 +31,8 @@ pub use fidelity::{EstimatorComparison, FidelityError, UncomparedRows, check_fid
 pub use float_model::{FloatLayer, FloatModel, FloatModelError};
 pub use forest::{ForestSize, SourceForest, SourceForestError, train_forest};
 pub use import::{
-    ImportError, ImportOptions, ImportedModel, UnstatedFact, find_positive_class, import_model,
-    import_model_file, parse_category_lists,
+    ImportError, ImportOptions, ImportedModel, OrderEvidence, UnstatedFact, find_positive_class,
+    import_model, import_model_file, parse_category_lists,
 };
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch, list_other_category_rows};
 pub use names::match_names;

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use ndarray::Array2;
 use zkpot_model::{Benchmark, FeatureSchema, Model};
 
+use crate::original_values::OriginalRows;
 use crate::{
     FloatModelError, OriginalValues, SourceForest, SourceForestError, SourceNetwork, quantize_model,
 };
@@ -54,6 +56,42 @@ impl SourceModel {
             _ if column.get_categories().is_none() => BTreeSet::new(),
             Self::Network(network) => network.list_unnamed_categories(column_index, column),
             Self::Forest(forest) => forest.list_unnamed_categories(column_index, column),
+        }
+    }
+
+    /// Returns the model that reads the column `order[index]` instead of the column `index`.
+    pub(crate) fn permute_columns(&self, order: &[usize]) -> Self {
+        match self {
+            Self::Network(network) => network.clone().permute_columns(order).into(),
+            Self::Forest(forest) => forest.clone().permute_columns(order).into(),
+        }
+    }
+
+    /// Returns how far the logit or the sum of leaves exceeds the threshold, for each row of `values`.
+    /// Those are some of `rows`.
+    pub(crate) fn compute_margins(
+        &self,
+        schema: &FeatureSchema,
+        rows: &OriginalRows,
+        values: &Array2<f64>,
+    ) -> Vec<f64> {
+        match self {
+            Self::Network(network) => {
+                let inputs = network.create_reader(schema, rows).convert_rows(values);
+                (network.network.compute_logits(inputs) - network.min_logit).to_vec()
+            }
+            Self::Forest(forest) => forest.compute_margins(rows, values),
+        }
+    }
+
+    /// Returns roughly the nanoseconds that [`Self::compute_margins`] takes for one row.
+    pub(crate) fn count_row_steps(&self) -> usize {
+        match self {
+            Self::Network(network) => {
+                let layers = network.network.get_layers().iter();
+                layers.map(|layer| layer.weights.nrows() * (8 + layer.weights.ncols() / 8)).sum()
+            }
+            Self::Forest(forest) => forest.count_row_steps(),
         }
     }
 

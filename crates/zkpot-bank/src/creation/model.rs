@@ -6,7 +6,9 @@ use std::sync::Arc;
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::table::{TableOptions, read_schema_dataset};
-use zkpot_train::{Evaluation, ImportedModel, ModelFile, SourceModel, list_other_category_rows};
+use zkpot_train::{
+    Evaluation, ImportedModel, ModelFile, SourceModel, UnstatedFact, list_other_category_rows,
+};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
@@ -92,15 +94,25 @@ impl ModelInputs {
 
     /// Quantizes `model`, chooses its threshold, and refuses an import that rounding has changed.
     pub fn create_model(self, model: NewModel) -> Result<(ModelFile, ModelReport), CreationError> {
+        let is_column_order_assumed =
+            matches!(&model, NewModel::Imported(model) if model.is_column_order_assumed);
         let (candidate, missing_categories) = match model {
             NewModel::Trained(source) => (self.choose_precision(source)?, Default::default()),
             NewModel::Imported(model) => {
                 let validation_rows = self.validation.iter().map(|(rows, _)| rows);
-                for rows in validation_rows.chain([&self.benchmark_rows]) {
-                    model.check_assumptions(&rows.benchmark, rows.original_values.as_ref())?;
+                let row_sets = validation_rows
+                    .chain([&self.benchmark_rows])
+                    .map(|rows| (&rows.benchmark, rows.original_values.as_ref()));
+                let unstated_fact = model.check_assumptions(&Vec::from_iter(row_sets)).err();
+                // If format 1 has rounded the model's signal away, no order of columns fits.
+                let may_be_rounding = matches!(unstated_fact, Some(UnstatedFact::ColumnOrder(_)))
+                    && self.get_schema().get_format_version() == 1;
+                if let Some(fact) = unstated_fact.clone().filter(|_| !may_be_rounding) {
+                    return Err(fact.into());
                 }
                 let candidate = self.choose_precision(model.source)?;
                 self.check_import(&candidate)?;
+                unstated_fact.map_or(Ok(()), Err)?;
                 (candidate, model.categories.missing_texts)
             }
         };
@@ -111,7 +123,10 @@ impl ModelInputs {
         let validation = self.validation.zip(validation);
         let validation = validation
             .map(|((_, data), evaluation)| ValidationReport::new(data, &evaluation, self.metric));
-        Ok((model_file, ModelReport { validation, missing_categories, ..report }))
+        Ok((
+            model_file,
+            ModelReport { validation, missing_categories, is_column_order_assumed, ..report },
+        ))
     }
 
     fn check_import(&self, candidate: &Candidate) -> Result<(), CreationError> {

@@ -39,6 +39,8 @@ pub struct ModelReport {
     pub unnamed_categories: BTreeMap<String, BTreeSet<String>>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub missing_categories: BTreeMap<String, String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_column_order_assumed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub validation: Option<ValidationReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -66,6 +68,7 @@ impl ModelReport {
             uncompared_row_count: evaluation.uncompared_row_count,
             unnamed_categories: evaluation.unnamed_categories.clone(),
             missing_categories: BTreeMap::new(),
+            is_column_order_assumed: false,
             validation: None,
             training_data: None,
             output: None,
@@ -137,6 +140,13 @@ impl fmt::Display for ModelReport {
             writeln!(
                 formatter,
                 "A missing cell in column {name:?} is the model's category {category:?}."
+            )?;
+        }
+        if self.is_column_order_assumed {
+            writeln!(
+                formatter,
+                "The model has no column names, so it is given the benchmark's columns in order. The \
+                 labels favour no other order that was tried."
             )?;
         }
         if self.is_estimated {

@@ -142,6 +142,11 @@ impl<'a> CategoryBinder<'a> {
         self.states[column_index].missing_text.as_deref()
     }
 
+    /// Returns whether the user has stated that category, or that there is none.
+    pub fn is_missing_text_stated(&self, column_index: usize) -> bool {
+        self.states[column_index].is_missing_text_stated
+    }
+
     /// Returns what has been bound so far.
     pub fn list_bindings(&self) -> CategoryBindings {
         let mut bindings = CategoryBindings::default();

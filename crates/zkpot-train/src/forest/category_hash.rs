@@ -44,8 +44,17 @@ fn list_trimmed_spellings(category: &str) -> Vec<String> {
             spellings.extend([format!("{zeros}{canonical}"), format!("{canonical}{point}{zeros}")]);
         }
         spellings.push(format!("+{canonical}"));
+        spellings.extend(format_as_python(&canonical));
     }
     spellings
+}
+
+/// Returns Python's text of a float, which has an exponent outside of 0.0001 to 10^16.
+fn format_as_python(numeral: &str) -> Option<String> {
+    let text = format!("{:e}", numeral.parse::<f64>().ok()?);
+    let (mantissa, exponent) = text.split_once('e')?;
+    let exponent: i32 = exponent.parse().ok()?;
+    (!(-4..16).contains(&exponent)).then(|| format!("{mantissa}e{exponent:+03}"))
 }
 
 /// Returns the hash among the ascending `known_hashes` of a spelling of `category`.

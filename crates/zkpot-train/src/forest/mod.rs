@@ -105,6 +105,25 @@ impl SourceForest {
         self
     }
 
+    /// Returns the CatBoost forest that gives `hash` to each cell of a column that has none.
+    pub(crate) fn with_default_hash(mut self, column_index: usize, hash: i32) -> Self {
+        for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
+            input.operations.push(Operation::new_replacement(f64::NAN, hash.into()));
+        }
+        self
+    }
+
+    /// Returns the forest that reads the column `order[index]` instead of the column `index`.
+    pub(crate) fn permute_columns(mut self, order: &[usize]) -> Self {
+        self.inputs.iter_mut().for_each(|input| input.column_index = order[input.column_index]);
+        self
+    }
+
+    /// Returns roughly the nanoseconds that a prediction takes.
+    pub(crate) fn count_row_steps(&self) -> usize {
+        8 * self.inputs.len() + 2 * self.trees.iter().map(Tree::get_depth).sum::<usize>()
+    }
+
     /// Iterates over the splits that take a column's number without any preprocessing.
     pub(crate) fn iter_number_splits(
         &self,
@@ -139,22 +158,24 @@ impl SourceForest {
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
         let rows = OriginalRows::new(benchmark, original_values, None);
-        let converter = InputConverter::new(self, &rows);
+        self.predict_rows(&rows, &Vec::from_iter(0..benchmark.get_row_count()))
+    }
+
+    /// Returns the predictions for the rows at `row_indexes`.
+    pub(crate) fn predict_rows(&self, rows: &OriginalRows, row_indexes: &[usize]) -> Vec<bool> {
+        let converter = InputConverter::new(self, rows);
         let block_row_count =
             Forest::BLOCK_ROW_COUNT.min(MAX_BLOCK_VALUE_COUNT.div_ceil(self.inputs.len().max(1)));
-        let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(block_row_count);
-        let sums = blocks.flat_map_iter(|row_indexes| {
-            let inputs = converter.convert_rows(&rows.select_rows(&row_indexes));
-            let mut sums = vec![0.0; row_indexes.len()];
-            for tree in &self.trees {
-                tree.add_leaf_values(&mut sums, |split| {
-                    let values = &inputs[split.input_index][..];
-                    move |row| split.is_left(values[row])
-                });
-            }
-            sums
-        });
+        let blocks = row_indexes.par_chunks(block_row_count);
+        let sums =
+            blocks.flat_map_iter(|indexes| converter.compute_sums(&rows.select_rows(indexes)));
         sums.map(|sum| sum >= self.min_sum).collect()
+    }
+
+    /// Returns how far the sum exceeds the threshold for each row of `values`, which are some of `rows`.
+    pub(crate) fn compute_margins(&self, rows: &OriginalRows, values: &Array2<f64>) -> Vec<f64> {
+        let sums = InputConverter::new(self, rows).compute_sums(values);
+        sums.into_iter().map(|sum| sum - self.min_sum).collect()
     }
 
     /// Returns how far quantizing each cell of the rows at `row_indexes` moves the row's sum. A tree
@@ -220,6 +241,19 @@ impl<'a> InputConverter<'a> {
             Some(cells.map(|cell| input.compute_value(cell, &forest.category_ids, stack)).collect())
         });
         Self { forest, category_values: category_values.collect() }
+    }
+
+    /// Returns the sum of the leaves for each row of `values`.
+    fn compute_sums(&self, values: &Array2<f64>) -> Vec<f64> {
+        let inputs = self.convert_rows(values);
+        let mut sums = vec![0.0; values.nrows()];
+        for tree in &self.forest.trees {
+            tree.add_leaf_values(&mut sums, |split| {
+                let values = &inputs[split.input_index][..];
+                move |row| split.is_left(values[row])
+            });
+        }
+        sums
     }
 
     /// Returns each input's value for each row of `values`.

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use zkpot_model::{Benchmark, ConfusionMatrix};
 
 use super::ImportedModel;
+use super::column_order::{OrderEvidence, check_scores, check_thresholds};
 use crate::forest::{Cell, SourceTest};
 use crate::original_values::OriginalRows;
 use crate::{OriginalValues, SourceForest, SourceModel};
@@ -42,24 +43,73 @@ pub enum UnstatedFact {
          --positive-label 0 if its first class is positive, and --positive-label 1 otherwise"
     )]
     ClassOrder { recall: f64, false_positive_rate: f64 },
+    #[error(
+        "the model's file has no column names, and in the benchmark's order {0}; list the columns in \
+         the order of training with --input-columns"
+    )]
+    ColumnOrder(OrderEvidence),
+    #[error(
+        "the model's file has only hashes for the categories of column {name:?}, and one that matches \
+         no category may be another spelling of {category:?}, which changes {changed_row_count} \
+         predictions; list the column's categories in training with --categories"
+    )]
+    Spelling { name: String, category: String, changed_row_count: usize },
+    #[error(
+        "the model's file has only hashes for the categories of column {name:?}, and one that matches \
+         no category may stand for a missing cell, which changes {changed_row_count} predictions; state \
+         the text that did with --missing-category COLUMN=TEXT, or that none did with \
+         --missing-category COLUMN"
+    )]
+    MissingCategory { name: String, changed_row_count: usize },
 }
 
+/// A benchmark or the validation rows, with their unrounded values if those are known.
+pub(super) type LabelledRows<'a> = (&'a Benchmark, Option<&'a OriginalValues>);
+
 impl ImportedModel {
-    /// Refuses a forest if `benchmark` does not support what the importer has assumed.
-    pub fn check_assumptions(
+    /// Refuses the model if `row_sets` do not support what the importer has assumed.
+    pub fn check_assumptions(&self, row_sets: &[LabelledRows]) -> Result<(), UnstatedFact> {
+        for &(benchmark, values) in row_sets {
+            match &self.source {
+                SourceModel::Forest(forest) => self.check_forest(forest, (benchmark, values))?,
+                SourceModel::Network(network) if self.is_class_order_assumed => {
+                    let predictions = network.predict_labels(benchmark, values);
+                    check_class_order(&count_outcomes(benchmark, &predictions))?;
+                }
+                SourceModel::Network(_) => {}
+            }
+        }
+        // This comes last, because any other misreading also lowers the score.
+        if !self.is_column_order_assumed {
+            return Ok(());
+        }
+        // Format 1 can round a model's signal away, so its estimates yield to measured rows.
+        let is_precise = |(benchmark, values): &LabelledRows| {
+            values.is_some() || benchmark.get_schema().get_format_version() > 1
+        };
+        let precise_sets = Vec::from_iter(row_sets.iter().copied().filter(is_precise));
+        check_scores(&self.source, if precise_sets.is_empty() { row_sets } else { &precise_sets })
+    }
+
+    fn check_forest(
         &self,
-        benchmark: &Benchmark,
-        values: Option<&OriginalValues>,
+        forest: &SourceForest,
+        (benchmark, values): LabelledRows,
     ) -> Result<(), UnstatedFact> {
-        let SourceModel::Forest(forest) = &self.source else { return Ok(()) };
         let columns = sample_columns(benchmark, values);
         for &index in &self.unstated_column_indexes {
             let name = &benchmark.get_schema().get_columns()[index].name;
             check_plain_numbers(forest, index, &columns[index], name.clone())?;
         }
+        if self.is_column_order_assumed {
+            check_thresholds(forest, benchmark, &columns)?;
+        }
         let predictions = forest.predict_labels(benchmark, values);
         if self.is_class_order_assumed {
             check_class_order(&count_outcomes(benchmark, &predictions))?;
+        }
+        for column in &self.hashed_columns {
+            column.check_hashes(forest, benchmark, values, &predictions)?;
         }
         self.missing_value_record.check_forest(forest, benchmark, values, &columns, &predictions)
     }

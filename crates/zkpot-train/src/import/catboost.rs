@@ -1,6 +1,6 @@
 //! The JSON that CatBoost's `save_model` writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use zkpot_model::{FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, Node};
@@ -9,11 +9,11 @@ use super::columns::ColumnBinding;
 use super::decision::Decision;
 use super::error::unsupported;
 use super::json::{Label, parse_strictly, to_texts};
+use super::unmatched_hash::HashedColumn;
 use super::{ImportError, ImportOptions, ImportedModel};
-use crate::categories::to_canonical;
 use crate::categories::{MissingSupport, PLACEHOLDERS};
 use crate::forest::category_hash::{find_known_hash, hash_category, list_spellings};
-use crate::forest::input::{ForestInput, MISSING_ID, Operation};
+use crate::forest::input::{ForestInput, Operation};
 use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree, find_text_category};
 use crate::{CategoryError, InputType};
 
@@ -34,8 +34,6 @@ fn is_irrelevant(parent: &str, key: &str) -> bool {
         }
         "float_features" | "categorical_features" => "borders feature_index",
         "class_params" | "multiclass_params" => "class_label_type classes_count",
-        "oblivious_trees" => "leaf_weights",
-        "trees" | "left" | "right" => "weight",
         "splits" | "split" => "split_index ctr_target_border_idx",
         _ => "",
     };
@@ -116,6 +114,9 @@ struct ObliviousTree {
     /// Split `k` decides bit `k` of the leaf's index.
     splits: Option<Vec<Condition>>,
     leaf_values: Vec<f64>,
+    /// The weight of the training rows in each leaf.
+    #[serde(default)]
+    leaf_weights: Vec<f64>,
 }
 
 #[derive(Deserialize)]
@@ -124,6 +125,8 @@ struct NestedNode {
     left: Option<Box<NestedNode>>,
     right: Option<Box<NestedNode>>,
     value: Option<Values>,
+    #[serde(default)]
+    weight: f64,
 }
 
 /// A row that satisfies a condition goes right.
@@ -197,7 +200,44 @@ pub(super) fn import_forest(
     for root in &trees {
         source_trees.push(reader.read_nested_tree(&mut builder, root)?);
     }
-    decision.build_forest(builder, source_trees, options)
+    let mut weights = SplitWeights::default();
+    oblivious_trees.iter().for_each(|tree| weights.add_oblivious_tree(tree));
+    trees.iter().for_each(|root| _ = weights.add_nested_tree(root));
+    let hashed_columns = reader.list_hashed_columns(&builder, &weights);
+    let model = decision.build_forest(builder, &reader.columns, source_trees, options)?;
+    Ok(ImportedModel { hashed_columns, ..model })
+}
+
+/// By categorical feature and hash, the training weight that passes its splits and that meets them.
+#[derive(Default)]
+struct SplitWeights(BTreeMap<usize, BTreeMap<i32, (f64, f64)>>);
+
+impl SplitWeights {
+    fn add_split(&mut self, condition: &Condition, passing_weight: f64, total_weight: f64) {
+        if let Some((index, hash)) = condition.cat_feature_index.zip(condition.value) {
+            let sums = self.0.entry(index).or_default().entry(hash).or_default();
+            *sums = (sums.0 + passing_weight, sums.1 + total_weight);
+        }
+    }
+
+    fn add_oblivious_tree(&mut self, tree: &ObliviousTree) {
+        for (level, condition) in tree.splits.iter().flatten().enumerate() {
+            let leaves = tree.leaf_weights.iter().enumerate();
+            let passing = leaves.filter(|(index, _)| index >> level & 1 == 1).map(|leaf| leaf.1);
+            self.add_split(condition, passing.sum(), tree.leaf_weights.iter().sum());
+        }
+    }
+
+    /// Returns the weight of `node`.
+    fn add_nested_tree(&mut self, node: &NestedNode) -> f64 {
+        let NestedNode { split: Some(condition), left: Some(left), right: Some(right), .. } = node
+        else {
+            return node.weight;
+        };
+        let [left, right] = [left, right].map(|child| self.add_nested_tree(child));
+        self.add_split(condition, right, left + right);
+        left + right
+    }
 }
 
 /// A model with a score for each class predicts the larger, and ignores its probability threshold.
@@ -262,6 +302,30 @@ struct TreeReader<'a> {
 }
 
 impl TreeReader<'_> {
+    fn list_hashed_columns(
+        &self,
+        builder: &ForestBuilder,
+        weights: &SplitWeights,
+    ) -> Vec<HashedColumn> {
+        let columns = weights.0.iter().filter_map(|(index, sums)| {
+            let feature_index = self.features.categorical_features.get(*index)?.flat_feature_index;
+            let column_index = self.columns.find_column(feature_index).ok()?;
+            // Without weights, any frequency is possible.
+            let shares = sums.iter().map(|(hash, (passing, total))| {
+                (*hash, if *total > 0.0 { passing / total } else { 1.0 })
+            });
+            self.columns.get_stated_categories(feature_index).flatten().is_none().then(|| {
+                HashedColumn {
+                    column_index,
+                    training_shares: shares.collect(),
+                    missing_hash: builder.binder.get_missing_text(column_index).map(hash_category),
+                    is_missing_text_stated: builder.binder.is_missing_text_stated(column_index),
+                }
+            })
+        });
+        columns.collect()
+    }
+
     fn read_oblivious_tree(
         &self,
         builder: &mut ForestBuilder,
@@ -325,9 +389,14 @@ impl TreeReader<'_> {
         let input_index = builder.find_input((feature.flat_feature_index, 0), |builder| {
             let column_index = self.columns.find_column(feature.flat_feature_index)?;
             Ok::<_, ImportError>(if is_categorical {
-                let stated =
-                    self.columns.get_stated_categories(feature.flat_feature_index).flatten();
-                ForestInput::new(column_index, read_hash(builder, column_index, feature, stated)?)
+                let operations = match self
+                    .columns
+                    .get_stated_categories(feature.flat_feature_index)
+                {
+                    Some(Some(texts)) => read_stated_hash(builder, column_index, feature, texts)?,
+                    _ => read_hash(builder, column_index, feature)?,
+                };
+                ForestInput::new(column_index, operations)
             } else {
                 ForestInput::new(
                     column_index,
@@ -348,13 +417,35 @@ impl TreeReader<'_> {
     }
 }
 
+/// Returns the operations that give a category the hash of its spelling among the stated `texts`.
+fn read_stated_hash(
+    builder: &mut ForestBuilder,
+    column_index: usize,
+    feature: &Feature,
+    texts: &[String],
+) -> Result<Vec<Operation>, ImportError> {
+    builder.binder.check_overlap(column_index, texts)?;
+    builder.binder.bind_categories(column_index, texts, MissingSupport::Placeholder)?;
+    let missing_text = builder.binder.get_missing_text(column_index).map(str::to_owned);
+    let texts = Vec::from_iter(texts.iter().chain(&missing_text));
+    let hashes = BTreeSet::from_iter(texts.iter().map(|text| hash_category(text)));
+    let count = feature.values.iter().filter(|hash| !hashes.contains(hash)).count();
+    if count > 0 {
+        let name = builder.get_column(column_index).name.clone();
+        return Err(ImportError::UnlistedCategories { name, count });
+    }
+    let entries = texts
+        .into_iter()
+        .map(|text| (builder.assign_category_id(column_index, text), hash_category(text).into()));
+    Ok(vec![Operation::ReadCategory, Operation::new_lookup(entries, f64::NAN)])
+}
+
 /// The file has only the hashes of the categories that splits test, so their texts are found among
-/// the spellings of the column's categories and of a missing cell, or among the `stated` ones.
+/// the spellings of the column's categories and of a missing cell.
 fn read_hash(
     builder: &mut ForestBuilder,
     column_index: usize,
     feature: &Feature,
-    stated: Option<&Vec<String>>,
 ) -> Result<Vec<Operation>, ImportError> {
     let column = builder.get_column(column_index);
     let name = column.name.clone();
@@ -369,7 +460,7 @@ fn read_hash(
     let spellings = categories.iter().flat_map(|name| list_spellings(name));
     let texts =
         BTreeSet::from_iter(spellings.chain(placeholders).chain(["NaN".into()]).filter(is_known));
-    let texts = stated.cloned().unwrap_or_else(|| texts.into_iter().collect());
+    let texts = Vec::from_iter(texts);
     builder.binder.bind_categories(column_index, &texts, MissingSupport::Placeholder)?;
     let missing_hash = builder.binder.get_missing_text(column_index).map(hash_category);
 
@@ -395,37 +486,16 @@ fn read_hash(
     let match_count = hashes.len() - usize::from(missing_hash.is_some());
     let has_few_matches =
         known_hashes.iter().filter(|hash| !hashes.contains(hash)).count() > match_count.max(1);
-    if stated.is_some() {
-        let is_unmatched =
-            |text: &&String| is_known(text) && !hashes.contains(&hash_category(text));
-        let mut texts = texts.iter().filter(is_unmatched);
-        if let Some(text) = texts.find(|text| {
-            unmatched.clone().any(|category| to_canonical(category) == to_canonical(text))
-        }) {
-            return Err(ImportError::UnknownSpelling { name, category: text.clone() });
-        }
-    } else if has_few_matches
+    if has_few_matches
         && categories.len() < MAX_CATEGORY_COUNT
         && let Some(category) = unmatched.next()
     {
         return Err(ImportError::UnmatchedHashes { name, category: category.clone() });
     }
-    let read_hash = Operation::ReadHash { known_hashes, missing_hash };
-    match (missing_hash, builder.binder.list_missing_aliases(column_index).first()) {
-        (Some(_), Some(&category)) if stated.is_none() => {
-            Err(ImportError::UnstatedMarker { name, category: category.clone() })
-        }
-        (Some(hash), Some(_)) => {
-            let [missing_id, hash] = [MISSING_ID, hash.into()].map(Operation::new_constant);
-            Ok(vec![
-                Operation::ReadCategory,
-                missing_id,
-                Operation::Equal,
-                hash,
-                read_hash,
-                Operation::Select,
-            ])
-        }
-        _ => Ok(vec![read_hash]),
+    if missing_hash.is_some()
+        && let Some(&category) = builder.binder.list_missing_aliases(column_index).first()
+    {
+        return Err(ImportError::UnstatedMarker { name, category: category.clone() });
     }
+    Ok(vec![Operation::ReadHash { known_hashes, missing_hash }])
 }

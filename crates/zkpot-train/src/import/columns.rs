@@ -18,6 +18,8 @@ pub(super) struct ColumnBinding<'a> {
     features: Vec<(String, Option<usize>)>,
     /// [`ImportOptions::categories`] by column index.
     stated_categories: HashMap<usize, Option<&'a Vec<String>>>,
+    /// Whether only their positions identify the features.
+    pub is_order_assumed: bool,
 }
 
 impl<'a> ColumnBinding<'a> {
@@ -57,7 +59,9 @@ impl<'a> ColumnBinding<'a> {
             let expected = if features.is_empty() { column_names.len() } else { features.len() };
             return Err(ImportError::FeatureCount { expected, actual: feature_count });
         }
-        Ok(Self { column_names, features, stated_categories: options.index_categories(schema) })
+        let is_order_assumed = options.input_columns.is_empty() && are_generated(feature_names);
+        let stated_categories = options.index_categories(schema);
+        Ok(Self { column_names, features, stated_categories, is_order_assumed })
     }
 
     /// Returns the user's statement on a feature's categories, which overrides the file.

@@ -1,5 +1,6 @@
 //! Turns a library's rule for predicting a class into a bound on the sum of the leaves.
 
+use super::columns::ColumnBinding;
 use super::error::unsupported;
 use super::{ImportError, ImportOptions, ImportedModel};
 use crate::forest::{ForestBuilder, SourceTree};
@@ -26,6 +27,7 @@ impl Decision {
     pub fn build_forest(
         self,
         builder: ForestBuilder,
+        columns: &ColumnBinding,
         trees: Vec<SourceTree>,
         options: &ImportOptions,
     ) -> Result<ImportedModel, ImportError> {
@@ -55,7 +57,8 @@ impl Decision {
             builder.binder.list_bindings(),
             builder.build_forest(trees.collect(), min_sum)?,
         );
-        Ok(ImportedModel { is_class_order_assumed, ..model })
+        let is_column_order_assumed = columns.is_order_assumed;
+        Ok(ImportedModel { is_class_order_assumed, is_column_order_assumed, ..model })
     }
 }
 

@@ -74,10 +74,10 @@ pub enum ImportError {
     )]
     UnmatchedHashes { name: String, category: String },
     #[error(
-        "the model has the category {category:?} in column {name:?}, which the benchmark spells \
-         differently; train with the benchmark's spelling"
+        "the model tests {count} categories of column {name:?} that --categories does not list; list \
+         each text exactly as it was in training"
     )]
-    UnknownSpelling { name: String, category: String },
+    UnlistedCategories { name: String, count: usize },
     #[error(
         "XGBoost has not saved the categories of column {name:?}, as before release 3.1 and after \
          slicing or save_best; pass a JSON file with --categories, such as {{{name:?}: [\"a\", \"b\"]}} \

@@ -115,7 +115,7 @@ pub(super) fn import_forest(
     if header.0.contains_key("average_output") {
         decision.scale *= class_count as f64 / trees.len() as f64;
     }
-    decision.build_forest(reader.builder, trees, options)
+    decision.build_forest(reader.builder, &reader.columns, trees, options)
 }
 
 /// Returns the decision rule and the number of trees per iteration.

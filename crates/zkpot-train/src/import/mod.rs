@@ -2,6 +2,7 @@
 
 mod assumptions;
 mod catboost;
+mod column_order;
 mod columns;
 mod decision;
 mod error;
@@ -9,6 +10,7 @@ mod json;
 mod lightgbm;
 mod lightgbm_categories;
 mod missing_value;
+mod unmatched_hash;
 mod xgboost;
 mod xgboost_categories;
 
@@ -21,6 +23,7 @@ use flate2::read::MultiGzDecoder;
 use zkpot_model::FeatureSchema;
 
 pub use self::assumptions::UnstatedFact;
+pub use self::column_order::OrderEvidence;
 pub use self::decision::find_positive_class;
 pub use self::error::ImportError;
 use self::error::unsupported;
@@ -91,6 +94,9 @@ pub struct ImportedModel {
     pub source: SourceModel,
     /// The model's categories.
     pub categories: CategoryBindings,
+    /// Whether neither the file nor the user names the model's columns.
+    pub is_column_order_assumed: bool,
+    pub(crate) hashed_columns: Vec<unmatched_hash::HashedColumn>,
     pub(crate) missing_value_record: MissingValueRecord,
     /// The columns whose categories the file may have lost.
     pub(crate) unstated_column_indexes: Vec<usize>,
@@ -104,6 +110,8 @@ impl ImportedModel {
         Self {
             source: source.into(),
             categories,
+            is_column_order_assumed: false,
+            hashed_columns: Vec::new(),
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),
             is_class_order_assumed: false,
@@ -180,6 +188,7 @@ fn import_content(
             Ok(model)
         }
     }?;
+    model.is_column_order_assumed &= schema.get_feature_count() > 1;
     if let Some(value) = options.missing_value {
         model.missing_value_record = MissingValueRecord::Complete;
         model.source = match model.source {

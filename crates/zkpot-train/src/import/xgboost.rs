@@ -223,7 +223,7 @@ pub(super) fn import_forest(
         },
     );
     let trees = trees.collect::<Result<_, ImportError>>()?;
-    let mut model = decision.build_forest(reader.builder, trees, options)?;
+    let mut model = decision.build_forest(reader.builder, &reader.columns, trees, options)?;
     model.missing_value_record = match missing {
         None => MissingValueRecord::Omitted,
         // A sparse matrix's zeros are missing in any case.

@@ -17,13 +17,14 @@ use crate::names::match_names;
 /// Defines each input that a node reads as columns of `schema`, in their original units.
 ///
 /// The inputs' elements take `input_columns` in order. Without that list, a single input takes all
-/// columns of the schema in order, and inputs of one element each are matched by name.
+/// columns of the schema in order, and inputs of one element each are matched by name. Returns whether
+/// the order is that assumed one.
 pub(super) fn bind_inputs<'a>(
     interpreter: &mut Interpreter<'a>,
     graph: &'a GraphProto,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<(), OnnxError> {
+) -> Result<bool, OnnxError> {
     let (input_columns, stated_categories) =
         (&options.input_columns, options.index_categories(schema));
     let used_names: HashSet<&String> = graph.nodes.iter().flat_map(|node| &node.inputs).collect();
@@ -94,7 +95,7 @@ pub(super) fn bind_inputs<'a>(
             .and_then(|tensor| interpreter.define_tensor(&input.name, tensor))
             .map_err(describe_failure)?;
     }
-    Ok(())
+    Ok(is_single && input_columns.is_empty())
 }
 
 fn get_data_type(input: &ValueInfoProto) -> Result<DataType, NodeError> {

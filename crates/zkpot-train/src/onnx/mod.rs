@@ -76,7 +76,8 @@ pub(crate) fn import_graph(
     }
     let mut interpreter = Interpreter::new(graph, directory, schema, options);
     interpreter.forest = ForestState::new(graph, schema, options);
-    inputs::bind_inputs(&mut interpreter, graph, schema, options)?;
+    let is_column_order_assumed = inputs::bind_inputs(&mut interpreter, graph, schema, options)?;
+    let is_class_order_assumed = options.positive_label.is_none();
     for node in &graph.nodes {
         interpreter.run_node(node)?;
     }
@@ -84,6 +85,8 @@ pub(crate) fn import_graph(
         let stated_categories = options.index_categories(schema);
         let column_indexes = 0..schema.get_feature_count();
         return Ok(ImportedModel {
+            is_column_order_assumed,
+            is_class_order_assumed,
             missing_value_record: infer_missing_value_record(graph),
             unstated_column_indexes: column_indexes
                 .filter(|index| !stated_categories.contains_key(index))
@@ -96,7 +99,12 @@ pub(crate) fn import_graph(
     }
     let condition = outputs::find_positive_condition(&mut interpreter, graph, options)?;
     let categories = interpreter.variables.binder.list_bindings();
-    Ok(ImportedModel::new(categories, build_network(condition, interpreter.variables)?))
+    let network = build_network(condition, interpreter.variables)?;
+    Ok(ImportedModel {
+        is_column_order_assumed,
+        is_class_order_assumed,
+        ..ImportedModel::new(categories, network)
+    })
 }
 
 /// Only XGBoost, whose thresholds are all strict, and LightGBM can read a number as missing.

@@ -61,6 +61,21 @@ impl SourceNetwork {
         Self { is_wide: true, ..self.clone() }
     }
 
+    /// Returns the imported network that reads the column `order[index]` instead of `index`.
+    pub(crate) fn permute_columns(mut self, order: &[usize]) -> Self {
+        if let Some(ImportedInputs { columns, variables }) = &mut self.inputs {
+            columns
+                .clone()
+                .into_iter()
+                .zip(order)
+                .for_each(|(input, index)| columns[*index] = input);
+            variables
+                .iter_mut()
+                .for_each(|variable| variable.column_index = order[variable.column_index]);
+        }
+        self
+    }
+
     /// Returns the network that takes the integer inputs of `schema`, and whose logit is nonnegative
     /// for a positive prediction.
     pub fn to_schema_units(&self, schema: &FeatureSchema) -> Result<FloatModel, FloatModelError> {

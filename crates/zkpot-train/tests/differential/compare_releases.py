@@ -6,6 +6,7 @@ first be refused, with the option that states it.
 
 import argparse
 import importlib
+import itertools
 import json
 import subprocess
 import sys
@@ -63,6 +64,15 @@ def compute_gradients(margins: Any, labels: Any) -> tuple[Any, Any]:
     return probabilities - labels, probabilities * (1 - probabilities)
 
 
+def list_order_cases(rows: Any, fit_model: Callable[[Any], Case]) -> Iterator[tuple[str, Case]]:
+    """Trains on an array with each order of the columns."""
+    for names in itertools.permutations(rows.columns):
+        case, order = fit_model(rows[list(names)].to_numpy(float)), ",".join(names)
+        if list(names) != list(rows.columns):
+            case.statement = [f"--input-columns={order}"]
+        yield f"array of {order}", case
+
+
 def list_lightgbm_cases(lightgbm: Any) -> Iterator[tuple[str, Case]]:
     def fit_model(rows: Any, features: Any, settings: dict[str, Any], **options: Any) -> Case:
         model = lightgbm.LGBMClassifier(n_estimators=12, learning_rate=0.4, n_jobs=1, verbose=-1)
@@ -82,6 +92,7 @@ def list_lightgbm_cases(lightgbm: Any) -> Iterator[tuple[str, Case]]:
         del variants["two classes"]
     for name, settings in variants.items():
         yield name, fit_model(rows, features, settings)
+    yield from list_order_cases(rows, lambda features: fit_model(rows, features, {}))
     yield "integers", fit_model(rows, rows, {}, categorical_feature=["code"])
     yield "padded", fit_model(rows.assign(code=rows["code"].map("{:05d}".format)), features, {})
     # The only list belongs to the ordered column, and not to the categorical feature.
@@ -136,6 +147,7 @@ def list_xgboost_cases(xgboost: Any) -> Iterator[tuple[str, Case]]:
     }
     for name, settings in variants.items():
         yield name, fit_model(rows, rows, **settings)
+    yield from list_order_cases(rows, partial(fit_model, rows))
     for data_type in ["int16", "int64", *(["uint16"] if version >= (3, 4) else [])]:
         codes = rows.assign(code=rows["code"] * (12 if data_type == "uint16" else 1))
         features = codes.astype({"code": data_type}).astype({"code": "category"})
@@ -201,8 +213,23 @@ def list_catboost_cases(catboost: Any) -> Iterator[tuple[str, Case]]:
     spelled = rows.assign(code=rows["code"].map("{}\t".format).replace("742\t", "742"))
     case = create_case(fit_model(spelled, **one_hot), rows, spelled)
     case.categories = {"code": spelled["code"].unique().tolist()}
-    case.expected_error = "which the benchmark spells differently"
     yield "unknown spelling", case
+    spelled = rows.assign(code=rows["code"].astype(str).replace("742", "1e-07"))
+    yield "exponent", create_case(fit_model(spelled, **one_hot), spelled, spelled)
+    for spelling in ["7.42E2", "\u00a0742 "]:
+        spelled = rows.assign(code=rows["code"].astype(str).replace("742", spelling))
+        case = create_case(fit_model(spelled, **one_hot), spelled, spelled)
+        case.categories = {"code": spelled["code"].unique().tolist()}
+        yield f"one unknown spelling {spelling}", case
+    case = create_case(fit_model(spelled, **one_hot), spelled, spelled)
+    case.categories = {"code": rows["code"].unique().tolist()}
+    case.expected_error = "that --categories does not list"
+    yield "other spelling stated", case
+    model, is_kept = fit_model(rows, **one_hot), rows["code"] != 742
+    yield "absent category", create_case(model, rows[is_kept], rows[is_kept])
+    yield from list_order_cases(
+        rows, lambda features: create_case(fit_model(features), rows, features)
+    )
     case = create_case(fit_model(rows), rows, rows)
     case.predictions, case.positive_label = 1 - case.predictions, 0
     case.statement = ["--positive-label=0"]
@@ -211,6 +238,12 @@ def list_catboost_cases(catboost: Any) -> Iterator[tuple[str, Case]]:
     model = catboost.sum_models([fit_model(rows), fit_model(rows, random_seed=1)], [0.3, 0.7])
     predictions = model.predict(rows, prediction_type="RawFormulaVal") > 0
     yield "sum", Case(partial(model.save_model, format="json"), rows, predictions)
+
+    rows, _ = generate_rows(["web", "pos", "atm", None, "moto", "app", "card"])
+    features = rows.fillna({"code": "?"})
+    case = create_case(fit_model(features, **one_hot), rows, features)
+    case.statement = ["--missing-category", "code=?"]
+    yield "unknown placeholder", case
 
     rows, _ = generate_rows(["web", "Zürich", "atm", None, "東京", "app"])
     features = rows.fillna({"code": "missing"})
