@@ -114,7 +114,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A new user's review of release 0.2](new-user-review-0.2.md)
 - [A client written from the manual](client-from-the-manual.md)
 - [An independent trial of the fixes in 0.3](independent-trial-0.3.md)
-- [Warnings and limits in the README and five pages](manual-limits.md)
+- [Warnings and limits in the manual](manual-limits.md)
+- [The tests of release 0.2's faults, run on release 0.2](faults-of-0.2.md)
 - [The warnings of the operator's manual and the security model](manual-warnings.md)
 - [Release check](release-check.md)
 - [Promise checks of release 0.2](promise-check.md)

@@ -16,7 +16,7 @@ gave that count. XGBoost 3.1.2 saved no column names with pandas 3.1, so only it
 | XGBoost before 1.7.3 sends a code beyond a split's bit set in the default direction. 1.7.2 still does, and 1.7.3 does not. | 26 | Refuse. Imitating it would prove a defect that the library drops when it is upgraded. |
 | With label 0 as fraud, a file that names its classes 0 and 1 skipped the check for inverted classes. | 3,000 | Check whenever `--positive-label` is absent. |
 
-Refusing every unmatched hash was rejected, because a bank's rare category is often absent from a benchmark. Two differences remain:
+Refusing every unmatched hash was rejected, because a bank's rare category is often absent from a benchmark. Two differences remained, and were [addressed later](import-refusals.md#columns-without-names):
 
 - One CatBoost category in an untried spelling (`1e-07`) changed 9 to 24 rows. The import does not refuse a single unmatched hash.
 - A model that was trained on an array takes the benchmark's column order. With reversed columns, 468 to 894 rows changed. Requiring
@@ -37,4 +37,4 @@ ledger stopped. In the last, five backups lacked the file `origin`, were taken f
   round 1 has closed wait for confirmation, as intended.
 - Each of an export's 13 files was deleted, emptied, halved, extended, replaced or had a bit flipped. All 78 audits failed with status 1 and no panic.
 - `curator check` accepted 5 of 5 good files, and refused 11 of 15 broken ones. It accepted 30 rows repeated 100 times, the benchmark's own rows
-  rounded to one decimal, a negated symmetric column, and two swapped columns of similar magnitude.
+  rounded to one decimal, a negated symmetric column, and two swapped columns of similar magnitude. [Later checks](holdout-checks.md#duplicates-parts-of-the-benchmark-and-rearranged-columns) cover those kinds.
