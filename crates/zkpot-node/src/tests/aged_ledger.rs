@@ -47,7 +47,7 @@ struct Costs {
     heap_bytes: usize,
 }
 
-/// Fills the data directories before [`EMPTY_INDEX`], starts their validators, and returns the hash
+/// Fills all data directories but the last, starts their validators, and returns the hash
 /// of each record.
 pub(super) fn start_on_history(
     cluster: &mut TestCluster,
@@ -55,6 +55,7 @@ pub(super) fn start_on_history(
     create_transactions: impl Fn(&TestCluster, &LedgerState) -> Vec<Transaction>,
 ) -> Vec<RecordHash> {
     let genesis = cluster.consortium.build_genesis();
+    let filled_count = genesis.validators.len() - 1;
     let open_writer = |index: usize| {
         let public_key = cluster.validators[index].public_key;
         let identity = DirectoryIdentity { genesis_hash: genesis.get_hash(), public_key };
@@ -63,7 +64,7 @@ pub(super) fn start_on_history(
         directory.get_origin_file().write_origin(Origin::Original, 0).unwrap();
         StoreWriter::open(directory.open_store_files().unwrap(), genesis.clone()).unwrap()
     };
-    let mut writers: Vec<_> = (0..EMPTY_INDEX).map(open_writer).collect();
+    let mut writers: Vec<_> = (0..filled_count).map(open_writer).collect();
     let mut state = LedgerState::from_genesis(genesis.clone());
     let (mut hashes, mut writes) = (Vec::new(), Vec::new());
     for round in 1..=round_count {
@@ -95,7 +96,7 @@ pub(super) fn start_on_history(
     let byte_count = count_bytes(&cluster.configs[0].data_directory);
     println!("{round_count} rounds: {} bytes per round", byte_count / round_count);
     cluster.pass_deadline(round_count);
-    cluster.start_nodes(0..EMPTY_INDEX);
+    cluster.start_nodes(0..filled_count);
     hashes
 }
 

@@ -24,7 +24,7 @@ use zkpot_proof::testing::{ValueDistribution, generate_benchmark, generate_model
 use zkpot_tls::Identity;
 
 use super::{TIMEOUT, wait_until};
-use crate::{ApiAccess, Environment, Node, ValidatorConfig, WallClock};
+use crate::{ApiAccess, Environment, Node, StreamDecorator, ValidatorConfig, WallClock};
 
 const SEED: u64 = 1;
 const BANK_COUNT: usize = 4;
@@ -52,6 +52,8 @@ pub struct TestCluster {
     pub configs: Vec<ValidatorConfig>,
     pub nodes: Vec<Option<Node>>,
     pub runtime: Runtime,
+    /// Wraps the peer connections of the validators that start from now on.
+    pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     clock: Arc<TestClock>,
     _ports: Vec<PortLease>,
     directory: TempDir,
@@ -95,6 +97,7 @@ impl TestCluster {
             nodes: validators.iter().map(|_| None).collect(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             clock: Arc::new(TestClock { start: Instant::now(), closed_round: 0.into() }),
+            stream_decorator: None,
             _ports: ports,
             consortium,
             benchmark,
@@ -120,7 +123,11 @@ impl TestCluster {
     pub fn prepare_start(&self) -> Environment {
         let genesis = self.consortium.build_genesis();
         genesis.write_file(&self.get_path("genesis"), IfExists::Replace).unwrap();
-        Environment { clock: self.clock.clone(), ..Environment::default() }
+        Environment {
+            clock: self.clock.clone(),
+            stream_decorator: self.stream_decorator.clone(),
+            ..Environment::default()
+        }
     }
 
     pub fn start_node(&mut self, index: usize) {

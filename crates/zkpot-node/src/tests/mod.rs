@@ -19,6 +19,7 @@ mod restore;
 mod saturation;
 mod state_sync;
 mod streams;
+mod time_to_vote;
 mod uploads;
 
 use std::time::Duration;
