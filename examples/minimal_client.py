@@ -204,6 +204,7 @@ def submit_transaction(transaction: Transaction, ack: Statement, pem_path: Path)
         raise ValueError(f"{pem_path} has no Ed25519 key")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_alpn_protocols(["http/1.1"])
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE  # There is no issuer; post_direct checks the pinned key.
     context.load_cert_chain(pem_path)

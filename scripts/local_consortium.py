@@ -11,7 +11,7 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 COMMAND_TIMEOUT_SECONDS = 600
 FIRST_PEER_PORT = 7000
@@ -51,7 +51,7 @@ class LocalConsortium:
         # Linux routes all of 127/8 to loopback, so concurrent runs can use the same ports.
         self.host = f"127.77.{os.getpid() // 250 % 256}.{os.getpid() % 250 + 1}"
 
-    def __enter__(self) -> "LocalConsortium":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -77,6 +77,11 @@ class LocalConsortium:
             raise RuntimeError(f"`{arguments}` failed: {report}")
         return report
 
+    def get_public_addresses(self, index: int) -> tuple[str, str]:
+        """Returns the `peer_address` and the `api_url` of a validator."""
+        host = self.host
+        return f"{host}:{FIRST_PEER_PORT + index}", f"https://{host}:{FIRST_API_PORT + index}"
+
     def create_genesis(self, program: Path, round_seconds: int, schedule: str) -> None:
         """Writes all keys and configuration files. Round 1 opens 5 s later."""
 
@@ -93,17 +98,17 @@ class LocalConsortium:
 
         tables = [schedule, f'[[auditors]]\nname = "a"\npublic_key = "{create_client("auditor")}"']
         for index in range(self.validator_count):
-            name, peer_address = f"validator-{index}", f"{self.host}:{FIRST_PEER_PORT + index}"
+            name, (peer_address, api_url) = f"validator-{index}", self.get_public_addresses(index)
             tables.append(
                 f'[[validators]]\nname = "{name}"\npublic_key = "{create_key(name)}"\n'
                 f'operator_key = "{create_client(f"operator-{index}")}"\n'
-                f'peer_address = "{peer_address}"\n'
-                f'api_url = "https://{self.host}:{FIRST_API_PORT + index}"'
+                f'peer_address = "{peer_address}"\napi_url = "{api_url}"'
             )
             self.write_file(
                 f"{name}.toml",
                 f'genesis = "genesis.zkc"\nsecret_key = "{name}.key"\ndata_directory = "{name}"\n'
-                f'peer_listen_address = "{peer_address}"\nbenchmarks = ["public.zkb"]\n'
+                f'benchmarks = ["public.zkb"]\n'
+                f'peer_listen_address = "{self.host}:{FIRST_PEER_PORT + index}"\n'
                 f'api_listen_address = "{self.host}:{FIRST_API_PORT + index}"',
             )
         for name in (f"bank-{index}" for index in range(self.bank_count)):

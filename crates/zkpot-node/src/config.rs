@@ -9,9 +9,9 @@ use zkpot_consensus::Parameters;
 use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
-use crate::NodeError;
 use crate::threads::CorePinning;
 use crate::workers::WorkerSettings;
+use crate::{NodeError, TrustedProxies};
 
 /// More threads would outrun the single consensus thread.
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
@@ -44,6 +44,9 @@ pub struct ValidatorConfig {
     /// `api_listen_address` is a loopback address and the validator's `api_url` is known to be HTTP.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_access: Option<ApiAccess>,
+    /// The load balancers that may name a connection's source with the PROXY protocol, on either port.
+    #[serde(default, skip_serializing_if = "TrustedProxies::is_empty")]
+    pub trusted_proxies: TrustedProxies,
     /// The rate at which this machine can send. Downloads use at most 80% of it, so that they do not
     /// delay votes. By default it is 1,000.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -113,6 +116,7 @@ impl ValidatorConfig {
             api_listen_address,
             benchmarks: Vec::new(),
             api_access: None,
+            trusted_proxies: TrustedProxies::default(),
             uplink_mbit_s: None,
             api_threads: None,
             verifier_threads: None,

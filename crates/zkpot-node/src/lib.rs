@@ -29,6 +29,7 @@ mod logging;
 mod metrics;
 mod node;
 mod origin;
+mod proxy_protocol;
 mod repair;
 mod requests;
 mod signal;
@@ -52,5 +53,6 @@ pub use environment::{
 pub use error::NodeError;
 pub use logging::{LogFormat, initialize_logging};
 pub use node::{Node, confirm_ledger, raise_file_descriptor_limit, run_validator};
+pub use proxy_protocol::TrustedProxies;
 pub use signal::run_until_signal;
 pub use storage::StorageError;

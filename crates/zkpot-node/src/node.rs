@@ -211,6 +211,7 @@ impl Node {
             boot_id,
             parameters,
             checker: Some(replica.get_checker()),
+            trusted_proxies: config.trusted_proxies.clone(),
             stream_decorator: environment.stream_decorator,
             inbox: inbox.clone(),
             benchmark_messages,
@@ -228,6 +229,7 @@ impl Node {
         let settings = ApiSettings {
             states,
             access,
+            trusted_proxies: config.trusted_proxies.clone(),
             uplink_mbit_s: config.get_uplink_mbit_s(),
             identity: tls_identity,
             boot_id,

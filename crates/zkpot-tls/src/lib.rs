@@ -14,13 +14,14 @@ mod tests;
 mod verifier;
 
 use std::fmt;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use rcgen::{CertificateParams, KeyPair, PKCS_ED25519};
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
-use rustls::server::NoServerSessionStorage;
+use rustls::pki_types::{DnsName, PrivatePkcs8KeyDer, ServerName};
+use rustls::server::{ClientHello, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CipherSuite, ClientConfig, CommonState, NamedGroup, ServerConfig};
@@ -129,6 +130,19 @@ pub fn create_server_config(identity: &Identity, client_policy: ClientPolicy) ->
 /// Returns a server name for APIs that require one. Only the key identifies a server.
 pub fn get_server_name() -> ServerName<'static> {
     ServerName::try_from(SUBJECT_NAME).expect("SUBJECT_NAME is a valid DNS name")
+}
+
+/// Returns the server name for `host`, by which a load balancer may route. An IP address is no valid
+/// name, and gets that of [`get_server_name`].
+pub fn derive_server_name(host: &str) -> ServerName<'static> {
+    DnsName::try_from(host.to_owned()).map_or_else(|_| get_server_name(), ServerName::DnsName)
+}
+
+/// Parses what follows `prefix` in the first ALPN entry that begins with it. No server selects such
+/// an entry; it carries a value before the handshake.
+pub fn parse_alpn_value<T: FromStr>(client_hello: &ClientHello, prefix: &str) -> Option<T> {
+    let value = client_hello.alpn()?.find_map(|entry| entry.strip_prefix(prefix.as_bytes()))?;
+    str::from_utf8(value).ok()?.parse().ok()
 }
 
 /// Returns the key that the other party proved to hold, or `None` for an anonymous client or an

@@ -13,8 +13,7 @@ use url::{Position, Url};
 use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
 use zkpot_ledger::{Notice, Validator};
 use zkpot_submission::REQUEST_TIMEOUT;
-use zkpot_tls::rustls::pki_types::ServerName;
-use zkpot_tls::{Identity, create_client_config, get_server_name, rustls};
+use zkpot_tls::{Identity, create_client_config, derive_server_name, rustls};
 
 use super::corked::CorkedStream;
 use super::{ByteStream, Connection, Connector, describe_root_cause};
@@ -166,8 +165,7 @@ impl ConnectionPool {
         stream: Box<dyn ByteStream>,
         protocols: Vec<Vec<u8>>,
     ) -> std::io::Result<Socket> {
-        let name = url.domain().and_then(|domain| ServerName::try_from(domain.to_owned()).ok());
-        let name = name.unwrap_or_else(get_server_name);
+        let name = derive_server_name(url.host_str().unwrap_or_default());
         let connector = self.tls_connector.with_alpn(protocols);
         let mut stream = connector.connect(name, CorkedStream::new(stream)).await?;
         stream.get_mut().0.uncork();

@@ -17,10 +17,9 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use zkpot_api::{NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
-use zkpot_ledger::{Notice, PublicKey};
-use zkpot_tls::ClientPolicy;
+use zkpot_ledger::PublicKey;
 use zkpot_tls::rustls::ServerConfig;
-use zkpot_tls::rustls::server::ClientHello;
+use zkpot_tls::{ClientPolicy, parse_alpn_value};
 
 use super::Api;
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
@@ -30,6 +29,7 @@ use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_connection};
 use crate::arrival::{ClientSocket, ClientStream, SocketTable};
 use crate::budget::{Holder, Owner, Reservation};
 use crate::listener::accept_until_stopped;
+use crate::proxy_protocol::read_proxy_header;
 use crate::{ApiAccess, ByteStream, ClientProtocol};
 
 /// The limit on the background connections, and the least one on the others.
@@ -97,7 +97,7 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
     let accepting = spawn_blocking(move || {
         while let Some((socket, address)) = accept_until_stopped(&acceptor.socket_table, &stop_pipe)
         {
-            acceptor.place_connection((socket, Holder::compute_source(address.ip())));
+            acceptor.identify_source(socket, address.ip());
         }
     });
     let result = tokio::try_join!(sampling, accepting);
@@ -134,6 +134,35 @@ impl Acceptor {
             (CONNECTIONS_PER_BANK * bank_count, total / QUEUE_SHARE_DIVISOR);
         let open_count = (MIN_CONNECTION_LIMIT + bank_share).min(total - min_waiting);
         (open_count, bank_share.clamp(min_waiting, total - open_count))
+    }
+
+    /// Places a connection from `address`, under the source that a trusted proxy names for it.
+    fn identify_source(self: &Arc<Self>, socket: Arc<ClientSocket>, address: IpAddr) {
+        let is_trusted = self.api.trusted_proxies.contains(address);
+        match if is_trusted { read_proxy_header(&socket) } else { Ok(None) } {
+            Ok(source) => {
+                let source = source.map_or(address, |source| source.ip());
+                self.place_connection((socket, Holder::compute_source(source)));
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.wait_for_proxy_header(socket, address);
+            }
+            Err(error) => tracing::debug!(%address, %error, "a proxy's connection failed"),
+        }
+    }
+
+    /// The wait counts as a handshake of `address`. It reads nothing, so it changes no arrival time.
+    fn wait_for_proxy_header(self: &Arc<Self>, socket: Arc<ClientSocket>, address: IpAddr) {
+        let (acceptor, holder) = (Arc::clone(self), Holder::new(address));
+        let reservation = self.acquire_reservation(&holder, Priority::Foreground, false);
+        self.foreground_runtime.spawn(async move {
+            let waiting = async { ClientStream::new(Arc::clone(&socket))?.wait_for_input().await };
+            let waiting = timeout(STEP_TIMEOUT, socket.observe_future(waiting));
+            if let Some(Ok(Ok(()))) = holder.evicted.run_until_cancelled(waiting).await {
+                drop(reservation);
+                acceptor.identify_source(socket, address);
+            }
+        });
     }
 
     fn place_connection(self: &Arc<Self>, incoming: Incoming) {
@@ -353,18 +382,12 @@ async fn accept_unless_closed(
     let stream = ClientStream::new(Arc::clone(socket))?;
     let handshake = LazyConfigAcceptor::new(Default::default(), stream).await?;
     let client_hello = handshake.client_hello();
-    socket.set_notice(find_notice(&client_hello));
+    socket.set_notice(parse_alpn_value(&client_hello, NOTICE_ALPN_PREFIX));
     let offers_frames =
         client_hello.alpn().into_iter().flatten().any(|name| name == STREAM_PROTOCOL);
     handshake
         .into_stream(Arc::clone(if offers_frames { &configs.frames } else { &configs.http }))
         .await
-}
-
-fn find_notice(client_hello: &ClientHello) -> Option<Notice> {
-    let mut entries = client_hello.alpn()?;
-    let digits = entries.find_map(|entry| entry.strip_prefix(NOTICE_ALPN_PREFIX.as_bytes()))?;
-    str::from_utf8(digits).ok()?.parse().ok()
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -57,7 +57,7 @@ use crate::storage::{Store, report_damage};
 use crate::transport::Transport;
 use crate::view::ReplicaView;
 use crate::workers::{RequestChecker, WorkerPool};
-use crate::{ApiAccess, ClientStreamDecorator, StorageError};
+use crate::{ApiAccess, ClientStreamDecorator, StorageError, TrustedProxies};
 
 /// The bytes of the requests that are being received, for each 2,048 banks. Queued requests and
 /// responses that clients have not received yet each have as many in all.
@@ -68,6 +68,7 @@ const MAX_BACKGROUND_READ_COUNT: usize = 1;
 /// What the API is built from.
 pub(crate) struct ApiSettings {
     pub access: ApiAccess,
+    pub trusted_proxies: TrustedProxies,
     pub uplink_mbit_s: NonZeroU32,
     pub identity: Identity,
     pub boot_id: BootId,

@@ -1,5 +1,6 @@
 //! Asynchronous I/O on a [`ClientSocket`], which records what its task waits for.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
 use std::net::Shutdown;
 use std::pin::Pin;
@@ -21,6 +22,12 @@ impl ClientStream {
         #[allow(unsafe_code, reason = "Tokio's own TcpStream cannot share its socket")]
         // SAFETY: `socket` owns its descriptor, and never replaces or closes it before its drop.
         Ok(Self(unsafe { AsyncFd::register(socket) }?))
+    }
+
+    /// Waits until the socket has input or is closed, and reads nothing.
+    pub async fn wait_for_input(&self) -> io::Result<()> {
+        let peek = |socket: &ClientSocket| Ok((socket.stream.peek(&mut [0])?, 1));
+        poll_fn(|context| self.poll_transfer(context, PollFlags::IN, peek)).await.map(drop)
     }
 
     /// Runs `transfer` once `direction` is ready. It returns how many bytes it has read or written, and

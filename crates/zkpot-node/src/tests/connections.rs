@@ -1,7 +1,7 @@
 //! Which connections get a handshake at normal priority, and what a stalled one can hold.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, TcpStream};
 use std::sync::Arc;
 
 use zkpot_ledger::SecretKey;
@@ -30,6 +30,27 @@ impl TestCluster {
         protocols: Vec<Vec<u8>>,
     ) -> Box<dyn BlockingStream> {
         let stream = TcpStream::connect(self.configs[index].api_listen_address).unwrap();
+        self.wrap_stream(stream, index, key, protocols)
+    }
+
+    /// Connects to validator 0 as a load balancer does for a client at `source`.
+    pub fn open_proxied_stream(
+        &self,
+        source: Ipv4Addr,
+        key: Option<&SecretKey>,
+    ) -> Box<dyn BlockingStream> {
+        let mut stream = TcpStream::connect(self.configs[0].api_listen_address).unwrap();
+        stream.write_all(encode_proxy_header(source).as_bytes()).unwrap();
+        self.wrap_stream(stream, 0, key, Vec::new())
+    }
+
+    pub fn wrap_stream(
+        &self,
+        stream: TcpStream,
+        index: usize,
+        key: Option<&SecretKey>,
+        protocols: Vec<Vec<u8>>,
+    ) -> Box<dyn BlockingStream> {
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.set_nodelay(true).unwrap();
         if self.configs[index].api_access == Some(ApiAccess::Plaintext) {
@@ -49,10 +70,21 @@ impl TestCluster {
 
     /// Returns a new connection on which a request has been answered, or `None` if it was refused.
     pub fn open_served_stream(&self, key: Option<&SecretKey>) -> Option<Box<dyn BlockingStream>> {
-        let mut stream = self.open_stream(0, key);
-        stream.write_all(b"GET /health HTTP/1.1\r\nhost: a\r\n\r\n").ok()?;
-        stream.read_exact(&mut [0]).ok().map(|()| stream)
+        request_health(self.open_stream(0, key))
     }
+}
+
+fn request_health(mut stream: Box<dyn BlockingStream>) -> Option<Box<dyn BlockingStream>> {
+    stream.write_all(b"GET /health HTTP/1.1\r\nhost: a\r\n\r\n").ok()?;
+    stream.read_exact(&mut [0]).ok().map(|()| stream)
+}
+
+pub fn encode_proxy_header(source: Ipv4Addr) -> String {
+    format!("PROXY TCP4 {source} 192.0.2.2 50000 443\r\n")
+}
+
+pub fn trust_loopback(cluster: &mut TestCluster) {
+    cluster.configs[0].trusted_proxies = vec!["127.0.0.1".to_owned()].try_into().unwrap();
 }
 
 pub fn start_with_tls() -> TestCluster {
@@ -72,6 +104,29 @@ fn runs_the_handshakes_of_anonymous_clients_in_the_background_and_not_those_of_m
     assert!(count_background_handshakes(512 + 50, None) >= 45);
     // The first one restores the credit of the address.
     assert_eq!(count_background_handshakes(50, Some(&cluster.consortium.bank_keys[1])), 1);
+}
+
+#[test]
+fn a_flood_through_a_trusted_proxy_moves_only_its_own_source_to_the_background() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    trust_loopback(&mut cluster);
+    cluster.start_nodes([0]);
+    let count_background_handshakes = |sources: Vec<Ipv4Addr>| {
+        let initial_count = cluster.get_metrics().background_handshakes.get();
+        let is_served =
+            |source| request_health(cluster.open_proxied_stream(source, None)).is_some();
+        assert!(sources.into_iter().all(is_served));
+        cluster.get_metrics().background_handshakes.get() - initial_count
+    };
+    assert!(count_background_handshakes(vec![Ipv4Addr::new(192, 0, 2, 1); 512 + 50]) >= 45);
+    assert_eq!(count_background_handshakes((1..=50).map(|n| [10, 0, 0, n].into()).collect()), 0);
+    assert!(cluster.open_served_stream(None).is_some());
+}
+
+#[test]
+fn refuses_a_proxy_header_from_an_untrusted_address() {
+    let cluster = start_with_tls();
+    assert!(request_health(cluster.open_proxied_stream([192, 0, 2, 1].into(), None)).is_none());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A validator whose API threads are blocked across a deadline, in real time (rule A1).
 
 use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::num::NonZeroUsize;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use zkpot_ledger::{DirectRequest, FinalRecord, Notice, Transaction};
 
 use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
+use super::connections::{encode_proxy_header, trust_loopback};
 use super::limits::encode_post;
 use crate::{ApiAccess, Environment, Node};
 
@@ -23,7 +25,11 @@ const LEAD_MS: u64 = 9_000;
 
 impl TestCluster {
     fn start_in_real_time(access: ApiAccess) -> Self {
-        let mut cluster = Self::new(1, access);
+        Self::new(1, access).start_with_real_clock()
+    }
+
+    fn start_with_real_clock(self) -> Self {
+        let mut cluster = self;
         cluster.set_bank_count(BANK_COUNT);
         let timing = &mut cluster.consortium.settings.timing;
         timing.round_duration_ms = ROUND_DURATION_MS;
@@ -132,6 +138,38 @@ fn blocked_api_threads_make_no_submission_late_on_tls() {
 #[test]
 fn blocked_api_threads_make_no_submission_late_on_plaintext() {
     check_blocked_api(ApiAccess::Plaintext);
+}
+
+#[test]
+fn a_proxy_header_neither_changes_an_arrival_time_nor_delays_the_record() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    trust_loopback(&mut cluster);
+    let cluster = cluster.start_with_real_clock();
+    let transactions = [0, 1].map(|bank| cluster.prove_score(bank, 1));
+    let [on_time_request, late_request] = transactions
+        .each_ref()
+        .map(|transaction| encode_post(&cluster.sign_vote_request(0, transaction)));
+    let header = encode_proxy_header([192, 0, 2, 1].into());
+    let [on_time_stream, late_stream, _silent_stream] = cluster.runtime.block_on(async {
+        cluster.sleep_until_offset(-2_000).await;
+        let _senders = cluster.block_api_threads();
+        let address = cluster.configs[0].api_listen_address;
+        let mut streams = [(); 3].map(|()| TcpStream::connect(address).unwrap());
+        cluster.sleep_until_offset(-1_500).await;
+        streams[0].write_all(&[header.as_bytes(), &on_time_request].concat()).unwrap();
+        streams[1].write_all(header.as_bytes()).unwrap();
+        cluster.sleep_until_offset(100).await;
+        streams[1].write_all(&late_request).unwrap();
+        cluster.sleep_until_offset(1_000).await;
+        streams
+    });
+    assert!(std::io::read_to_string(on_time_stream).unwrap().contains("HTTP/1.0 200"));
+    assert!(std::io::read_to_string(late_stream).unwrap().contains("\"late\""));
+    cluster.submit_to(0, &transactions[0]).unwrap();
+    assert_recorded(&cluster.fetch_first_record(), &[&transactions[0]]);
+    // The wait for the silent connection's header times out 8 s after the deadline.
+    let delay_ms = cluster.get_deadline_offset_ms();
+    assert!(delay_ms < 7_000, "final after {delay_ms} ms");
 }
 
 #[test]

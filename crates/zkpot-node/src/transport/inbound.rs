@@ -2,31 +2,34 @@
 
 use std::convert::Infallible;
 use std::io::ErrorKind::{HostUnreachable, InvalidData, NetworkUnreachable, TimedOut};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::{StartHandshake, TlsStream};
 use zkpot_consensus::{
     Event, Heartbeat, Message, NEWEST_WIRE_VERSION, Parameters, Timestamp, TrafficClass,
 };
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
+use zkpot_tls::rustls::ServerConfig;
 
 use super::wire::{
-    ConnectionError, HANDSHAKE_TIMEOUT, Hello, PeerMessage, Preamble, check_frame_length,
-    configure_inbound_socket, list_alpn_protocols, parse_wire_version, read_value,
-    run_with_timeout, write_value,
+    ConnectionError, DIALER_ALPN_PREFIX, HANDSHAKE_TIMEOUT, Hello, MAGIC, PeerMessage, Preamble,
+    check_frame_length, configure_inbound_socket, list_alpn_protocols, parse_wire_version,
+    read_value, run_with_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
 use crate::budget::{EvictingBudget, Holder};
 use crate::inbox::{Envelope, Input};
 use crate::listener::accept_connection;
+use crate::proxy_protocol::read_proxy_header;
 use crate::threads::measure_cpu_time;
 
 /// Enough for every connection of the largest committee at once.
@@ -49,15 +52,24 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let policy = ClientPolicy::Required(Arc::new(is_peer));
     let mut tls_config = zkpot_tls::create_server_config(&context.identity, policy);
     tls_config.alpn_protocols = list_alpn_protocols();
-    let acceptor = TlsAcceptor::from(Arc::new(tls_config));
-    let handshakes = EvictingBudget::new(MAX_HANDSHAKE_COUNT);
+    let (tls_config, handshakes) = (Arc::new(tls_config), EvictingBudget::new(MAX_HANDSHAKE_COUNT));
     loop {
         let (stream, address) = accept_connection(&listener).await;
         let holder = Holder::new(address.ip());
         let reservation = handshakes.acquire_reservation(&holder, 1);
-        let (context, acceptor) = (Arc::clone(&context), acceptor.clone());
+        let (context, tls_config) = (Arc::clone(&context), Arc::clone(&tls_config));
+        let handshakes = handshakes.clone();
         tokio::spawn(async move {
-            let handshake = accept_handshake(&context, &acceptor, stream);
+            let source = wait_for_dialer(&context, &stream, address);
+            let source = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, source);
+            // A health check closes without input, which is no refusal.
+            let Some(Ok(address)) = holder.evicted.run_until_cancelled(source).await else {
+                return;
+            };
+            drop(reservation);
+            let holder = Holder::new(address.ip());
+            let reservation = handshakes.acquire_reservation(&holder, 1);
+            let handshake = accept_handshake(&context, tls_config, stream);
             let handshake = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake);
             let result = holder.evicted.run_until_cancelled(handshake).await;
             drop(reservation);
@@ -73,15 +85,48 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     }
 }
 
+/// Waits for the dialer's first byte. Returns `address`, or the source that a trusted proxy names.
+async fn wait_for_dialer(
+    context: &Context,
+    stream: &TcpStream,
+    mut address: SocketAddr,
+) -> Result<SocketAddr, ConnectionError> {
+    if context.trusted_proxies.contains(address.ip()) {
+        let source = stream.async_io(Interest::READABLE, || read_proxy_header(stream)).await?;
+        address = source.unwrap_or(address);
+    }
+    peek_byte(stream).await.map(|_| address)
+}
+
+async fn peek_byte(stream: &TcpStream) -> Result<u8, ConnectionError> {
+    let mut buffer = [0];
+    match stream.peek(&mut buffer).await? {
+        0 => Err(ConnectionError::Closed),
+        _ => Ok(buffer[0]),
+    }
+}
+
 async fn accept_handshake(
     context: &Context,
-    acceptor: &TlsAcceptor,
+    tls_config: Arc<ServerConfig>,
     mut stream: TcpStream,
 ) -> Result<(Arc<Peer>, Hello, Connection), ConnectionError> {
     configure_inbound_socket(&stream)?;
-    let key = read_value::<Preamble>(&mut stream, Preamble::LENGTH).await?.check_protocol()?;
+    let preamble_key = match peek_byte(&stream).await? {
+        b'P' | b'\r' => return Err(ConnectionError::UnexpectedProxyHeader),
+        byte if byte == MAGIC[0] => {
+            Some(read_value::<Preamble>(&mut stream, Preamble::LENGTH).await?.check_protocol()?)
+        }
+        _ => None,
+    };
+    let StartHandshake { accepted, io, .. } =
+        LazyConfigAcceptor::new(Default::default(), stream).await?;
+    let key = preamble_key
+        .or_else(|| zkpot_tls::parse_alpn_value(&accepted.client_hello(), DIALER_ALPN_PREFIX))
+        .ok_or(ConnectionError::WrongProtocol)?;
     let peer = context.find_peer(&key).ok_or(ConnectionError::UnknownPeer(key))?;
-    let mut connection = acceptor.accept(context.decorate_stream(key, stream)).await?;
+    let handshake = StartHandshake::from_parts(accepted, context.decorate_stream(key, io));
+    let mut connection = handshake.into_stream(tls_config).await?;
     if zkpot_tls::get_peer_key(connection.get_ref().1) != Some(key.0) {
         return Err(ConnectionError::WrongKey(key));
     }

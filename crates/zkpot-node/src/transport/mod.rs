@@ -40,7 +40,7 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::repair::RepairMailbox;
 use crate::supervisor::Supervisor;
-use crate::{ByteStream, StreamDecorator};
+use crate::{ByteStream, StreamDecorator, TrustedProxies};
 
 /// Anyone can cause a refused connection, so at most one is logged in this time.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -56,6 +56,7 @@ pub(crate) struct TransportSettings {
     pub parameters: Parameters,
     /// `None` leaves the signatures to the replica, for tests that read the messages.
     pub checker: Option<Checker>,
+    pub trusted_proxies: TrustedProxies,
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     pub inbox: Inbox,
     pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,

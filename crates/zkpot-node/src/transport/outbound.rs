@@ -1,6 +1,7 @@
 //! The link to one peer: a connection per traffic class, which open and close together.
 
 use std::convert::Infallible;
+use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use zkpot_ledger::BootId;
 
 use super::queue::SendQueue;
 use super::wire::{
-    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, WRITE_TIMEOUT, list_alpn_protocols,
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, WRITE_TIMEOUT, list_dialer_protocols,
     parse_wire_version, read_value, run_with_timeout, set_user_timeout, write_value,
 };
 use super::{Context, Peer};
@@ -36,7 +37,7 @@ type Connection = TlsStream<Box<dyn ByteStream>>;
 pub(super) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
     let mut tls_config =
         zkpot_tls::create_client_config(Some(&context.identity), peer.public_key.0);
-    tls_config.alpn_protocols = list_alpn_protocols();
+    tls_config.alpn_protocols = list_dialer_protocols(context.public_key);
     let connector = TlsConnector::from(Arc::new(tls_config));
     let mut delay = MIN_RECONNECT_DELAY;
     let mut last_error = String::new();
@@ -72,17 +73,41 @@ async fn open_connection(
     connector: &TlsConnector,
     class: TrafficClass,
 ) -> Result<(Connection, BootId), ConnectionError> {
-    let stream = zkpot_tls::connect_tcp(&peer.address).await?;
-    set_user_timeout(&stream, WRITE_TIMEOUT)?;
-    let mut stream = context.decorate_stream(peer.public_key, stream);
+    let mut connection = match connect_tls(context, peer, connector, None).await {
+        // Release 0.2 closes a connection that lacks the preamble.
+        Err(ConnectionError::Io(error))
+            if matches!(error.kind(), ConnectionReset | UnexpectedEof) =>
+        {
+            connect_tls(context, peer, connector, Some(Preamble::new(context.public_key))).await
+        }
+        result => result,
+    }?;
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-        write_value(&mut stream, Preamble::new(context.public_key)).await?;
-        let mut connection = connector.connect(zkpot_tls::get_server_name(), stream).await?;
         parse_wire_version(connection.get_ref().1.alpn_protocol())?;
         let hello = Hello { genesis_hash: context.genesis_hash, boot_id: context.boot_id, class };
         write_value(&mut connection, hello).await?;
         let boot_id = read_value(&mut connection, size_of::<BootId>()).await?;
         Ok((connection, boot_id))
+    })
+    .await
+}
+
+/// Without a `preamble` the connection begins with the ClientHello, so a load balancer can route it.
+async fn connect_tls(
+    context: &Context,
+    peer: &Peer,
+    connector: &TlsConnector,
+    preamble: Option<Preamble>,
+) -> Result<Connection, ConnectionError> {
+    let stream = zkpot_tls::connect_tcp(&peer.address).await?;
+    set_user_timeout(&stream, WRITE_TIMEOUT)?;
+    let mut stream = context.decorate_stream(peer.public_key, stream);
+    let (host, _) = peer.address.rsplit_once(':').unwrap_or_default();
+    run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
+        if let Some(preamble) = preamble {
+            write_value(&mut stream, preamble).await?;
+        }
+        Ok(connector.connect(zkpot_tls::derive_server_name(host), stream).await?)
     })
     .await
 }
@@ -127,7 +152,7 @@ async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, 
 async fn wait_for_close(mut reader: impl AsyncRead + Unpin) -> ConnectionError {
     match reader.read_u8().await {
         Ok(_) => ConnectionError::WrongProtocol,
-        Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => ConnectionError::Closed,
+        Err(error) if error.kind() == UnexpectedEof => ConnectionError::Closed,
         Err(error) => error.into(),
     }
 }

@@ -1,5 +1,7 @@
 //! Links over loopback TCP, to correct peers and to hand-driven faulty ones.
 
+mod load_balancers;
+
 use std::io;
 
 use bytes::Bytes;
@@ -14,7 +16,7 @@ use zkpot_devnet::PortLease;
 use zkpot_ledger::testing::TestConsortium;
 
 use super::wire::{
-    Hello, KEEPALIVE_TIMEOUT, Preamble, list_alpn_protocols, read_value, write_value,
+    Hello, KEEPALIVE_TIMEOUT, Preamble, list_dialer_protocols, read_value, write_value,
 };
 use super::*;
 use crate::SystemClock;
@@ -23,6 +25,9 @@ use crate::listener::bind_listener;
 use crate::tests::{TIMEOUT, wait_until};
 
 const GENESIS_HASH: ConfigurationHash = ConfigurationHash([7; 32]);
+const CONTROL_HELLO: Hello =
+    Hello { genesis_hash: GENESIS_HASH, boot_id: BootId([0; 16]), class: TrafficClass::Control };
+const PROXY_ADDRESS: &str = "127.0.0.2";
 
 fn create_identity(index: u8) -> Identity {
     Identity::from_seed(&[index; 32])
@@ -79,6 +84,7 @@ impl TestNetwork {
             boot_id: BootId(rand::random()),
             parameters: Parameters::default(),
             checker: None,
+            trusted_proxies: vec![PROXY_ADDRESS.to_owned()].try_into().unwrap(),
             stream_decorator,
             inbox,
             benchmark_messages: mpsc::unbounded_channel().0,
@@ -107,27 +113,26 @@ impl TestNetwork {
         class: TrafficClass,
     ) -> std::io::Result<TlsStream<TcpStream>> {
         let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class };
-        self.dial_with_alpn(claimed_index, actual_index, hello, list_alpn_protocols()).await
+        let stream = TcpStream::connect(self.get_address(0)).await?;
+        let protocols = list_dialer_protocols(get_key(claimed_index));
+        complete_handshake(stream, actual_index, hello, protocols).await
     }
+}
 
-    async fn dial_with_alpn(
-        &self,
-        claimed_index: u8,
-        actual_index: u8,
-        hello: Hello,
-        protocols: Vec<Vec<u8>>,
-    ) -> std::io::Result<TlsStream<TcpStream>> {
-        let mut stream = TcpStream::connect(self.get_address(0)).await?;
-        write_value(&mut stream, Preamble::new(get_key(claimed_index))).await?;
-        let config =
-            zkpot_tls::create_client_config(Some(&create_identity(actual_index)), get_key(0).0);
-        let connector = TlsConnector::from(Arc::new(config));
-        let mut connection =
-            connector.with_alpn(protocols).connect(zkpot_tls::get_server_name(), stream).await?;
-        write_value(&mut connection, hello).await?;
-        read_value::<BootId>(&mut connection, size_of::<BootId>()).await?;
-        Ok(connection)
-    }
+/// Authenticates to validator 0 with the key of validator `index`.
+async fn complete_handshake(
+    stream: TcpStream,
+    index: u8,
+    hello: Hello,
+    protocols: Vec<Vec<u8>>,
+) -> io::Result<TlsStream<TcpStream>> {
+    let config = zkpot_tls::create_client_config(Some(&create_identity(index)), get_key(0).0);
+    let connector = TlsConnector::from(Arc::new(config));
+    let mut connection =
+        connector.with_alpn(protocols).connect(zkpot_tls::get_server_name(), stream).await?;
+    write_value(&mut connection, hello).await?;
+    read_value::<BootId>(&mut connection, size_of::<BootId>()).await?;
+    Ok(connection)
 }
 
 impl TestPeer {
@@ -292,7 +297,9 @@ fn skips_newer_messages_on_a_link_of_the_oldest_wire_version() {
         while connections.len() < TrafficClass::ALL.len() {
             let (mut stream, _) = listener.accept().await.unwrap();
             let preamble: [u8; 48] = read_value(&mut stream, 48).await.unwrap();
-            assert_eq!(preamble[..16], *b"ZKPOTP2P\x01\0\0\0\x02\0\0\0");
+            if preamble[..16] != *b"ZKPOTP2P\x01\0\0\0\x02\0\0\0" {
+                continue;
+            }
             let mut connection = acceptor.accept(stream).await.unwrap();
             let hello: Hello = read_value(&mut connection, 49).await.unwrap();
             write_value(&mut connection, BootId([0; 16])).await.unwrap();
@@ -335,13 +342,13 @@ fn closes_a_connection_that_sends_an_undecodable_frame() {
 fn refuses_wire_version_2_and_skips_the_obsolete_messages_of_version_3() {
     let network = TestNetwork::new();
     let listener = network.start_peer(0, &[1]);
-    let hello = Hello {
-        genesis_hash: GENESIS_HASH,
-        boot_id: BootId([0; 16]),
-        class: TrafficClass::Control,
+    let dial = |protocols| {
+        listener.runtime.block_on(async {
+            let mut stream = TcpStream::connect(network.get_address(0)).await?;
+            write_value(&mut stream, Preamble::new(get_key(1))).await?;
+            complete_handshake(stream, 1, CONTROL_HELLO, protocols).await
+        })
     };
-    let dial =
-        |protocols| listener.runtime.block_on(network.dial_with_alpn(1, 1, hello, protocols));
     assert!(dial(Vec::new()).is_err());
     let (mut connection, message) =
         (dial(vec![b"zkpot/3".to_vec()]).unwrap(), Message::RecordRequest(5));

@@ -1,10 +1,11 @@
 //! The bytes on a peer connection.
 //!
-//! The dialer sends a [`Preamble`] in plaintext, completes a mutually authenticated TLS handshake,
-//! sends a [`Hello`] and reads the listener's boot id. Then it only sends frames: a little-endian
-//! `u32` length and a Borsh-encoded [`PeerMessage`].
+//! The dialer completes a mutually authenticated TLS handshake, sends a [`Hello`] and reads the
+//! listener's boot id. Then it only sends frames: a little-endian `u32` length and a Borsh-encoded
+//! [`PeerMessage`].
 //!
-//! The handshake negotiates the wire version by ALPN.
+//! The handshake negotiates the wire version by ALPN. Another ALPN entry names the dialer's key, so
+//! that the listener refuses an unknown one before any cryptography. TLS then proves the key.
 
 use std::io;
 use std::time::Duration;
@@ -19,7 +20,9 @@ use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 
 use crate::benchmarks::BenchmarkMessage;
 
-const MAGIC: [u8; 8] = *b"ZKPOTP2P";
+/// Precedes the dialer's hexadecimal key in an ALPN entry.
+pub(super) const DIALER_ALPN_PREFIX: &str = "zkpot-peer/";
+pub(super) const MAGIC: [u8; 8] = *b"ZKPOTP2P";
 /// The version in the preamble. It stays constant, because every release refuses any other.
 const VERSION: (u32, u32) = (1, 2);
 
@@ -46,6 +49,8 @@ pub(super) enum ConnectionError {
     Timeout(&'static str),
     #[error("the remote end does not speak the zkpot peer protocol")]
     WrongProtocol,
+    #[error("a PROXY header is invalid, or its sender is not in trusted_proxies")]
+    UnexpectedProxyHeader,
     #[error("the peer has protocol version {actual:?}, expected {VERSION:?}")]
     WrongVersion { actual: (u32, u32) },
     #[error("the peer negotiates no wire version, so it runs release 0.1 and must be upgraded")]
@@ -66,7 +71,7 @@ pub(super) enum ConnectionError {
     Unreachable,
 }
 
-/// Lets the listener refuse an unknown key before any cryptography. TLS then proves the key.
+/// Names the dialer's key in plaintext before TLS. Release 0.2 sends and requires it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Preamble {
     magic: [u8; 8],
@@ -140,6 +145,11 @@ impl PeerMessage {
 /// Returns the ALPN names of the wire versions, in descending order.
 pub(super) fn list_alpn_protocols() -> Vec<Vec<u8>> {
     (WIRE_VERSION..=NEWEST_WIRE_VERSION).rev().map(encode_alpn_protocol).collect()
+}
+
+/// Returns the ALPN entries of a dialer with `public_key`.
+pub(super) fn list_dialer_protocols(public_key: PublicKey) -> Vec<Vec<u8>> {
+    [list_alpn_protocols(), vec![format!("{DIALER_ALPN_PREFIX}{public_key}").into_bytes()]].concat()
 }
 
 /// Returns the wire version of a connection that negotiated `alpn_protocol`.
