@@ -18,7 +18,7 @@ use crate::BankError;
 /// A step of a long operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
 #[allow(missing_docs, reason = "the messages document the variants")]
-pub enum Progress {
+pub enum ProgressEvent {
     #[strum(to_string = "Proving the score on {row_count} rows for round {round}")]
     Proving { round: Round, row_count: usize },
     #[strum(to_string = "Proved in {duration:.2?}")]
@@ -39,7 +39,7 @@ pub struct Bank {
     pub(crate) session: Arc<Session>,
     /// The copies of models that later rounds need.
     pub(crate) models: Arc<SecretDirectory>,
-    pub(crate) report_progress: Arc<dyn Fn(Progress) + Send + Sync>,
+    pub(crate) report_progress: Arc<dyn Fn(ProgressEvent) + Send + Sync>,
     /// Held by the running proof, which stops shortly after its future is dropped.
     pub(crate) prover_lock: Arc<Mutex<()>>,
     /// A submission that was proved before its round, and has not been stored.
@@ -71,7 +71,10 @@ impl Bank {
     }
 
     /// Returns this bank, calling `report_progress` at each step of a long operation.
-    pub fn with_progress(self, report_progress: impl Fn(Progress) + Send + Sync + 'static) -> Self {
+    pub fn with_progress(
+        self,
+        report_progress: impl Fn(ProgressEvent) + Send + Sync + 'static,
+    ) -> Self {
         Self { report_progress: Arc::new(report_progress), ..self }
     }
 

@@ -42,7 +42,7 @@ mod submission_report;
 
 pub use account_scope::{AccountScope, ScopeError, find_bank};
 pub use agent::{Agent, Event, Step};
-pub use bank::{Bank, Progress};
+pub use bank::{Bank, ProgressEvent};
 pub use benchmark::{fetch_benchmark, fetch_current_benchmark, fetch_next_schema_benchmark};
 pub use error::BankError;
 pub use explanation::{Explanation, Status, explain_transaction};

@@ -14,7 +14,7 @@ use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::next_step::{AdmittedModel, Goal, NextStep, RegistrationStatus, Situation};
-use crate::{Bank, BankError, OutcomeName, Progress, SendOptions, SendReport};
+use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
 
 /// What to do in a round, once the facts have been read.
 pub(crate) struct Plan {
@@ -56,7 +56,9 @@ impl Bank {
                     if report.outcome != OutcomeName::Saved {
                         return Ok(report);
                     }
-                    (self.report_progress)(Progress::Registered { round: report.header.round });
+                    (self.report_progress)(ProgressEvent::Registered {
+                        round: report.header.round,
+                    });
                     has_registered = true;
                 }
                 NextStep::Submit(commitment) => {
@@ -80,7 +82,7 @@ impl Bank {
                     }
                 }
                 _ => {
-                    (self.report_progress)(Progress::AwaitingHoldout { round });
+                    (self.report_progress)(ProgressEvent::AwaitingHoldout { round });
                     self.wait_for_deadline(round).await?;
                 }
             }

@@ -18,7 +18,7 @@ use zkpot_proof::{CancellationGuard, Prover};
 use crate::memory::check_prover_memory;
 use crate::proving_time::pad_proving_time;
 use crate::round_choice::prove_before_deadline;
-use crate::{Bank, BankError, Progress};
+use crate::{Bank, BankError, ProgressEvent};
 
 /// The time that the default round of [`Bank::prove_model`] leaves for sending the submission.
 const SUBMIT_MARGIN_MS: u64 = 1_000;
@@ -203,11 +203,11 @@ impl Bank {
     ) -> Result<Transaction, BankError> {
         let (key, row_count) = (self.session.get_key()?, benchmark.get_row_count());
         check_prover_memory(&model.model.get_shape(), row_count)?;
-        (self.report_progress)(Progress::Proving { round, row_count });
+        (self.report_progress)(ProgressEvent::Proving { round, row_count });
         let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
         let configuration = self.get_client().get_configuration(round);
         let transaction = prove_submission(&prover, key, &configuration, round, model)?;
-        (self.report_progress)(Progress::Proved { duration: start_time.elapsed() });
+        (self.report_progress)(ProgressEvent::Proved { duration: start_time.elapsed() });
         Ok(transaction)
     }
 

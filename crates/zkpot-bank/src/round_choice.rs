@@ -6,7 +6,7 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, get_time_ms};
 use zkpot_ledger::{Round, Timing};
 
-use crate::{BankError, Progress};
+use crate::{BankError, ProgressEvent};
 
 const MAX_PROOF_COUNT: usize = 4;
 
@@ -16,7 +16,7 @@ const MAX_PROOF_COUNT: usize = 4;
 pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankError>>>(
     timing: Timing,
     margin_ms: u64,
-    report_progress: &(dyn Fn(Progress) + Sync),
+    report_progress: &(dyn Fn(ProgressEvent) + Sync),
     prove: impl Fn(Round) -> F,
 ) -> Result<T, BankError> {
     let mut expected_duration_ms = 0;
@@ -42,7 +42,7 @@ pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankEr
             tokio::time::sleep(delay).await;
             return Ok(result);
         }
-        report_progress(Progress::ProofTooLate { round });
+        report_progress(ProgressEvent::ProofTooLate { round });
         expected_duration_ms = end_time_ms.saturating_sub(start_time_ms) * 3 / 2;
     }
     Err(BankError::ProofsTooSlow(MAX_PROOF_COUNT))

@@ -10,7 +10,7 @@ use zkpot_ledger::{Round, Transaction};
 use zkpot_model::PrivateModel;
 
 use crate::round_choice::prove_before_deadline;
-use crate::{Bank, BankError, OutcomeName, Progress, SendOptions, SendReport};
+use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
 
 /// The most submissions that one call sends.
 const MAX_SUBMISSION_COUNT: usize = 3;
@@ -36,7 +36,7 @@ impl Bank {
             }
             if report.has_missed_deadline(&self.session) {
                 // A round can close at the validators before it does by the local clock.
-                (self.report_progress)(Progress::SubmissionTooLate { round });
+                (self.report_progress)(ProgressEvent::SubmissionTooLate { round });
                 first_round = round + 1;
             } else if get_configuration_hash() == configuration_hash {
                 return Ok(report);

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use zkpot_audit::treasury::{ReportKind, write_report};
 use zkpot_bank::creation::ScoringRows;
 use zkpot_bank::{
-    AccountScope, BankError, ModelRefusal, Progress, ReceiptReport, RoundRange, SendOptions,
+    AccountScope, BankError, ModelRefusal, ProgressEvent, ReceiptReport, RoundRange, SendOptions,
     SendReport, build_leaderboard, fetch_benchmark, fetch_current_benchmark,
     fetch_next_schema_benchmark, verify_receipt,
 };
@@ -199,7 +199,7 @@ impl Bank {
         run_async(py, timeout, |logger| {
             let bank = self.bank.clone().with_progress(move |progress| {
                 // Python shows a warning by default, and this wait can take an hour.
-                let is_waiting = matches!(progress, Progress::AwaitingHoldout { .. });
+                let is_waiting = matches!(progress, ProgressEvent::AwaitingHoldout { .. });
                 logger.log_message(
                     if is_waiting { LogLevel::Warning } else { LogLevel::Info },
                     progress,

@@ -38,7 +38,7 @@ pub enum Action {
     SlowVerifiers(HostSet, u64),
     /// The hosts answer one handshake or request at a time, each after this long. A healthy
     /// host may be that slow.
-    SlowIntakes(HostSet, u64),
+    SlowApis(HostSet, u64),
     /// Whether half of the hosts' verifications end without a verdict.
     FailVerifiers(HostSet, bool),
     /// The wall clocks of the hosts jump to this offset from the true time.

@@ -64,7 +64,7 @@ pub enum Counter {
     FalseAnswerSent,
     // Paths of the replicas.
     Input,
-    IntakeQueued,
+    ApiQueued,
     OnTimeByNotice,
     NoticeTimedOut,
     ProofQueued,

@@ -258,7 +258,7 @@ impl AdamStep {
         let update_count = (step + 1) as f32;
         // A step moves a parameter by about the learning rate, so a short run needs a higher one.
         let peak_rate = (10.0 / step_count as f32).clamp(0.01, 0.06);
-        // Without a warm-up, the first steps can deactivate every unit of a layer for good.
+        // Without a warm-up, the first steps can deactivate every unit of a layer permanently.
         let warm_up = (10.0 * update_count / step_count as f32).min(1.0);
         Self {
             learning_rate: warm_up

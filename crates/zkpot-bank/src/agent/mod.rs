@@ -40,7 +40,7 @@ struct Completion {
 
 /// What the agent has done in the open round.
 #[derive(Default)]
-struct OpenRound {
+struct RoundActivity {
     round: Round,
     /// Whether a synchronization has ended, successfully or not.
     has_tried_synchronization: bool,
@@ -58,7 +58,7 @@ pub struct Agent {
     reloader: Reloader,
     configuration_hash: ConfigurationHash,
     input_version: InputVersion,
-    open_round: OpenRound,
+    open_round: RoundActivity,
     /// The last round whose preparation has started.
     prepared_round: Round,
     unchecked_rounds: BTreeSet<Round>,
@@ -88,7 +88,7 @@ impl Agent {
             reloader: Reloader::new(model_path),
             configuration_hash: chain.get_newest().get_hash(),
             input_version: 0,
-            open_round: OpenRound::default(),
+            open_round: RoundActivity::default(),
             prepared_round: 0,
             unchecked_rounds: stored_rounds.into_iter().rev().take(2).collect(),
             missed_rounds: MissedRounds::default(),
@@ -141,7 +141,7 @@ impl Agent {
     fn start_steps(&mut self, inputs: Option<Inputs>, last_round: Round) -> Instant {
         let round = self.context.bank.session.get_next_round();
         if round != self.open_round.round {
-            self.open_round = OpenRound { round, ..OpenRound::default() };
+            self.open_round = RoundActivity { round, ..RoundActivity::default() };
             self.missed_rounds.open_round(round);
         }
         if let Some(inputs) = inputs {
@@ -189,7 +189,7 @@ impl Agent {
         if self.context.bank.get_client().get_open_round() == 0 {
             return;
         }
-        let OpenRound { round, has_tried_synchronization, ref completed_steps, .. } =
+        let RoundActivity { round, has_tried_synchronization, ref completed_steps, .. } =
             self.open_round;
         let [needs_registration, needs_submission] = [Step::Register, Step::Submit].map(|step| {
             has_tried_synchronization && completed_steps.get(&step) != Some(&self.input_version)

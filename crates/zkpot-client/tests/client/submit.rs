@@ -68,8 +68,8 @@ async fn abandons_an_oversized_answer_or_list_of_configurations() {
 #[tokio::test]
 async fn is_saved_despite_two_faulty_validators() {
     let cluster = MockCluster::start(1).await;
-    let liar = Refusing(ErrorCode::InvalidProof);
-    for behaviour in [Paused, Swallowing, Forging, Substituting, Flooding, Padding, liar] {
+    let false_refusal = Refusing(ErrorCode::InvalidProof);
+    for behaviour in [Paused, Swallowing, Forging, Substituting, Flooding, Padding, false_refusal] {
         cluster.set_behaviours(&[behaviour; 2]);
         let report = submit_transaction(&cluster, &SubmitOptions::default()).await;
         assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{behaviour:?}: {report:?}");

@@ -341,7 +341,7 @@ impl Acceptor {
         is_within_quota
     }
 
-    /// Serves the connection at `priority`, and in the background once it is demoted.
+    /// Serves the connection at `priority`, and in the background once it exceeds its quota.
     fn start_serving(
         &self,
         stream: (Box<dyn ByteStream>, ClientProtocol),
@@ -351,9 +351,9 @@ impl Acceptor {
         let (api, router) = (Arc::clone(&self.api), self.router.clone());
         let reservation = self.acquire_reservation(&client.holder, priority, true);
         let Holder { owner, evicted } = client.holder.clone();
-        let demoted = client.socket.demoted.clone();
+        let moved_to_background = client.socket.moved_to_background.clone();
         if priority == Priority::Background {
-            demoted.cancel();
+            moved_to_background.cancel();
         }
         let serving = Arc::clone(&client.socket).observe_future(async move {
             if let Err(error) = serve_connection(stream, router, client, reservation, &api).await {
@@ -363,7 +363,7 @@ impl Acceptor {
         let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
         let background_runtime = self.api.background_runtime.clone();
         self.get_runtime(priority).spawn(async move {
-            if demoted.run_until_cancelled(&mut connection).await.is_none() {
+            if moved_to_background.run_until_cancelled(&mut connection).await.is_none() {
                 background_runtime.spawn(connection);
             }
         });

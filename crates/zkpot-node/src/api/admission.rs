@@ -66,7 +66,7 @@ impl Api {
     /// Returns the budget for the bytes of a request of `client` that is being received.
     pub(super) fn get_reception_budget(&self, client: &Client) -> &EvictingBudget {
         let [foreground, background] = &self.received_request_bytes;
-        if client.socket.demoted.is_cancelled() {
+        if client.socket.moved_to_background.is_cancelled() {
             return background;
         }
         foreground.set_capacity(MEMORY_BUDGET * (1 + self.view.count_banks() / 2_048));
@@ -96,8 +96,9 @@ impl Api {
                 .charge_vote_request()
                 .inspect_err(|error| self.count_outcome(error.code.into()))?;
         }
-        let (quota, is_demoted) = (Arc::clone(&client.quota), client.socket.demoted.is_cancelled());
-        let queue_bytes = Arc::clone(&self.queued_request_bytes[usize::from(is_demoted)]);
+        let (quota, is_background) =
+            (Arc::clone(&client.quota), client.socket.moved_to_background.is_cancelled());
+        let queue_bytes = Arc::clone(&self.queued_request_bytes[usize::from(is_background)]);
         let acquire_permits = async {
             let queue_slot = quota.acquire_queue_slot().await;
             [
@@ -117,8 +118,8 @@ impl Api {
         };
         let event = Event::Request { request_id: arrival.request_id, request, stream_id };
         let request = ClientRequest { arrival, label, sender, quota, _permits };
-        if is_demoted {
-            self.workers.queue_demoted_request(event, request);
+        if is_background {
+            self.workers.queue_background_request(event, request);
         } else {
             self.checker.queue_request(event, request);
         }

@@ -99,9 +99,9 @@ struct Api {
     handshakes: EvictingBudget,
     /// Those whose handshake runs in the background, or has proved no member within its quota.
     background_connections: EvictingBudget,
-    /// The bytes of the ordinary and of the demoted requests that are being received.
+    /// The bytes of the ordinary and of the background requests that are being received.
     received_request_bytes: [EvictingBudget; 2],
-    /// The bytes of the ordinary and of the demoted requests between the API and the replica.
+    /// The bytes of the ordinary and of the background requests between the API and the replica.
     queued_request_bytes: [Arc<Semaphore>; 2],
     upload_budgets: UploadBudgets,
     response_bytes: EvictingBudget,
@@ -268,8 +268,8 @@ impl Api {
         client: &Client,
         read: impl FnOnce(&Arc<Self>) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let is_demoted = client.socket.demoted.is_cancelled();
-        let slots = if is_demoted { &self.background_read_slots } else { &self.read_slots };
+        let is_background = client.socket.moved_to_background.is_cancelled();
+        let slots = if is_background { &self.background_read_slots } else { &self.read_slots };
         let slot = Arc::clone(slots).acquire_owned().await;
         let (api, quota) = (Arc::clone(self), Arc::clone(&client.quota));
         let task = tokio::task::spawn_blocking(move || {

@@ -79,7 +79,7 @@ impl Quota {
         self.try_charge(&self.connections, VOTE_REQUEST_RATE)
     }
 
-    /// Demotes the client for [`IDLE_TIMEOUT`], so that it cannot make others' batches fail again.
+    /// Moves the client to the background for [`IDLE_TIMEOUT`], so that it fails no further batch.
     pub fn record_invalid_signature(&self) {
         *self.last_invalid_signature.lock() = Some(Instant::now());
     }

@@ -45,11 +45,11 @@ pub(super) struct Client {
 }
 
 impl Client {
-    /// Counts a request or a frame, and demotes the connection if that exceeds the quota.
+    /// Counts a request or a frame, and moves the connection to the background if that exceeds the quota.
     pub fn charge_request(&self, api: &Api) {
         if !self.quota.charge_request() {
             api.metrics.requests_past_quota.inc();
-            self.socket.demoted.cancel();
+            self.socket.moved_to_background.cancel();
         }
     }
 

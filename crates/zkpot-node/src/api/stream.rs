@@ -118,7 +118,7 @@ impl Session<'_> {
         match frame {
             ClientFrame::Notice(notice) => client.socket.set_notice(Some(notice)),
             // A connection never returns to the foreground, so its idle client had better reconnect.
-            ClientFrame::Ping if client.socket.demoted.is_cancelled() => return false,
+            ClientFrame::Ping if client.socket.moved_to_background.is_cancelled() => return false,
             ClientFrame::Ping => {
                 client.socket.set_notice(None);
                 self.queue_configuration();

@@ -15,7 +15,7 @@ const PASS_INTERVAL: Duration = Duration::from_millis(1);
 /// has work on the connection does not count.
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A time before which no further request can be stamped, except on a demoted connection, or after a
+/// A time before which no further request can be stamped, except on a background connection, or after a
 /// notice whose client has exceeded [`NOTICE_TIMEOUT`].
 pub(crate) struct ArrivalWatermark {
     socket_table: Arc<SocketTable>,

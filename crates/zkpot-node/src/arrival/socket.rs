@@ -25,7 +25,7 @@ pub(crate) struct ClientSocket {
     pub(super) stream: TcpStream,
     /// Cancelled once the client is known to be no member, or past its quota. The connection then
     /// runs in the background until it closes, and delays no round.
-    pub demoted: CancellationToken,
+    pub moved_to_background: CancellationToken,
     pub(super) activity: Arc<Activity>,
     clock: Clock,
     input: Mutex<InputState>,
@@ -54,8 +54,8 @@ pub(super) enum PendingInput {
 
 impl ClientSocket {
     pub(super) fn new(stream: TcpStream, clock: Clock) -> Self {
-        let (demoted, input) = Default::default();
-        Self { stream, demoted, activity: Activity::new(), clock, input }
+        let (moved_to_background, input) = Default::default();
+        Self { stream, moved_to_background, activity: Activity::new(), clock, input }
     }
 
     /// Wraps `future`, which reads this socket. Every such future must be wrapped.
@@ -115,7 +115,7 @@ impl ClientSocket {
 
     /// Fixes the arrival time of the unread input that has none yet.
     pub(super) fn sample_input(&self) {
-        if self.demoted.is_cancelled() {
+        if self.moved_to_background.is_cancelled() {
             return;
         }
         let samples = &mut self.input.lock().samples;
@@ -128,7 +128,7 @@ impl ClientSocket {
 
     /// Returns why this socket can still yield a request with a stamp before the monotonic `time`.
     pub(super) fn find_pending_input(&self, time: Duration) -> Option<PendingInput> {
-        if self.demoted.is_cancelled() {
+        if self.moved_to_background.is_cancelled() {
             return None;
         }
         // The lock keeps the task from starting a poll between the observations.

@@ -209,7 +209,7 @@ fn a_forwarded_request_gets_no_vote() {
 }
 
 #[test]
-fn an_invalid_certificate_demotes_its_client_and_no_other() {
+fn an_invalid_certificate_moves_only_its_client_to_the_background() {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
     cluster.start_nodes([0]);
     let admission = cluster.collect_admission(&cluster.prove_score(0, 1)).unwrap();
@@ -218,11 +218,11 @@ fn an_invalid_certificate_demotes_its_client_and_no_other() {
     forgery.certificate.claim.transaction_id = forgery.header.compute_id();
     let response = cluster.send_direct_as(1, 0, &DirectRequest::Admission(forgery));
     assert_eq!(response.unwrap_err().get_code(), Some(ErrorCode::InvalidSignature));
-    let demoted_request_counts = [0, 1].map(|bank| {
+    let background_request_counts = [0, 1].map(|bank| {
         cluster.send_direct_as(bank, 0, &DirectRequest::Admission(admission.clone())).unwrap();
         cluster.get_metrics().requests_past_quota.get()
     });
-    assert_eq!(demoted_request_counts, [0, 1]);
+    assert_eq!(background_request_counts, [0, 1]);
 }
 
 #[test]

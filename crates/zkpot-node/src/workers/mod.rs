@@ -99,7 +99,7 @@ impl WorkerPool {
                     pinning.pin_current_thread();
                     let is_background = Arc::ptr_eq(&dispatcher, &pool.background);
                     dispatcher.run_worker(index, |batch| {
-                        if is_background && !batch.is_demoted() {
+                        if is_background && !batch.is_low_priority() {
                             pool.wait_for_idle_foreground();
                         }
                         let ((), cpu_time) = measure_cpu_time(|| pool.run_batch(batch, &context));
@@ -123,8 +123,8 @@ impl WorkerPool {
         self.background.stop_workers();
     }
 
-    /// Queues the `event` of a demoted connection for [`check_requests`].
-    pub fn queue_demoted_request(&self, event: Event, request: ClientRequest) {
+    /// Queues the `event` of a background connection for [`check_requests`].
+    pub fn queue_background_request(&self, event: Event, request: ClientRequest) {
         let client_id = Arc::as_ptr(&request.quota).addr();
         self.background.send_edit(move |queue| queue.push_request(client_id, (event, request)));
     }

@@ -36,7 +36,7 @@ pub(super) enum Batch<R> {
 }
 
 impl<R> Batch<R> {
-    pub fn is_demoted(&self) -> bool {
+    pub fn is_low_priority(&self) -> bool {
         match self {
             Self::Requests(_) => true,
             Self::Proofs(proofs) => proofs[0].job.priority == Priority::Demoted,
@@ -51,7 +51,7 @@ pub(super) enum JobClass {
     Proof,
     /// Proofs that fill only a short batch, of which one runs at a time.
     ShortBatch,
-    DemotedRequest,
+    BackgroundRequest,
     DemotedProof,
     /// The second verification of a rewarded proof, for which a report waits.
     Reward,
@@ -109,7 +109,7 @@ impl ProofQueue {
 
 /// The clients' quotas bound the requests, and the replica bounds the proofs.
 pub(super) struct JobQueue<R> {
-    demoted_requests: FairQueue<ClientId, R>,
+    background_requests: FairQueue<ClientId, R>,
     proofs: ProofQueue,
     demoted_proofs: ProofQueue,
     pub confirmations: Confirmations,
@@ -123,7 +123,7 @@ pub(super) struct JobQueue<R> {
 impl<R> JobQueue<R> {
     pub fn new(worker_count: usize) -> Self {
         Self {
-            demoted_requests: FairQueue::default(),
+            background_requests: FairQueue::default(),
             proofs: ProofQueue::default(),
             demoted_proofs: ProofQueue::default(),
             confirmations: Confirmations::default(),
@@ -134,7 +134,7 @@ impl<R> JobQueue<R> {
     }
 
     pub fn push_request(&mut self, client_id: ClientId, request: R) {
-        self.demoted_requests.push_item(client_id, request);
+        self.background_requests.push_item(client_id, request);
     }
 
     pub fn push_proof(&mut self, proof: QueuedProof) {
@@ -162,7 +162,9 @@ impl<R> JobQueue<R> {
         let batch = match class {
             JobClass::Proof | JobClass::ShortBatch => Batch::Proofs(self.proofs.take_batch(share)),
             // An invalid signature makes a batch cost more than separate checks.
-            JobClass::DemotedRequest => Batch::Requests(vec![self.demoted_requests.pop_in_turn()?]),
+            JobClass::BackgroundRequest => {
+                Batch::Requests(vec![self.background_requests.pop_in_turn()?])
+            }
             JobClass::DemotedProof => Batch::Proofs(self.demoted_proofs.take_batch(share)),
             JobClass::Reward => {
                 let jobs = std::iter::from_fn(|| self.confirmations.start_reward());
@@ -191,9 +193,9 @@ impl<R> JobQueue<R> {
                 0
             }
             JobClass::Proof | JobClass::ShortBatch => self.proofs.proofs.len(),
-            JobClass::DemotedRequest => self.demoted_requests.len(),
+            JobClass::BackgroundRequest => self.background_requests.len(),
             JobClass::DemotedProof => self.demoted_proofs.proofs.len(),
-            // A batch cannot be interrupted, so one worker stays free for demoted clients.
+            // A batch cannot be interrupted, so one worker stays free for jobs of low priority.
             JobClass::Reward if confirmation_count + 1 >= self.worker_count => 0,
             JobClass::Reward => self.confirmations.count_queued_rewards(),
             // One at a time, and none while any other job is in progress.

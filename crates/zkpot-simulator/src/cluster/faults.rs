@@ -54,8 +54,8 @@ impl Cluster {
             Action::SlowVerifiers(hosts, cost_ms) => {
                 list_hosts(hosts).for_each(|i| self.hosts[i].verification_cost_ms = cost_ms);
             }
-            Action::SlowIntakes(hosts, cost_ms) => {
-                list_hosts(hosts).for_each(|i| self.hosts[i].intake_cost_ms = cost_ms);
+            Action::SlowApis(hosts, cost_ms) => {
+                list_hosts(hosts).for_each(|i| self.hosts[i].api_cost_ms = cost_ms);
             }
             Action::FailVerifiers(hosts, is_failing) => {
                 list_hosts(hosts).for_each(|i| self.hosts[i].is_verifier_failing = is_failing);

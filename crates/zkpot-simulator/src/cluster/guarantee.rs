@@ -144,7 +144,7 @@ impl Cluster {
         let add_notice_wait = |time_ms: u64| {
             let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
             let open_periods = processes
-                .flat_map(|process| process.intake.notices.values())
+                .flat_map(|process| process.api_queue.notices.values())
                 .map(|arrival| arrival.time_ms..self.get_time_ms());
             let periods = self
                 .notice_periods_ms

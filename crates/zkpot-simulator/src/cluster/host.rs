@@ -12,7 +12,7 @@ use zkpot_consensus::{
 };
 use zkpot_ledger::{BootId, Configuration, Round, Signer};
 
-use super::intake::Intake;
+use super::api_queue::ApiQueue;
 use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
 use crate::consortium::{START_TIME_MS, find_validator};
@@ -49,8 +49,8 @@ pub(super) struct Host {
     pub verifier_busy_until_ms: u64,
     pub is_verifier_failing: bool,
     /// How long one handshake or request occupies the API.
-    pub intake_cost_ms: u64,
-    pub intake_busy_until_ms: u64,
+    pub api_cost_ms: u64,
+    pub api_busy_until_ms: u64,
     /// When it last stored each record.
     pub record_times_ms: BTreeMap<Round, u64>,
     pub clock_offset_ms: i64,
@@ -75,7 +75,7 @@ pub(super) struct Process {
     pub peers: HostSet,
     pub outstanding_batch: Option<Vec<Write>>,
     pub verifier: VerifierQueue,
-    pub intake: Intake,
+    pub api_queue: ApiQueue,
     /// The requests that are stamped and checked, and that other inputs overtake meanwhile.
     requests: VecDeque<(Timestamp, RequestId, CheckedEvent)>,
     timer_at_ms: u64,
@@ -86,7 +86,7 @@ pub(super) struct Process {
 impl Process {
     fn report_request_backlog(&mut self) {
         let stamps = self.requests.iter().map(|(arrival, ..)| *arrival);
-        let stamps = stamps.chain(self.intake.list_stamps());
+        let stamps = stamps.chain(self.api_queue.list_stamps());
         self.replica.set_request_backlog(stamps.min_by_key(|stamp| stamp.monotonic));
     }
 }
@@ -109,8 +109,8 @@ impl Host {
             verification_cost_ms: 0,
             verifier_busy_until_ms: 0,
             is_verifier_failing: false,
-            intake_cost_ms: 0,
-            intake_busy_until_ms: 0,
+            api_cost_ms: 0,
+            api_busy_until_ms: 0,
             record_times_ms: BTreeMap::from([(0, 0)]),
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
@@ -173,7 +173,7 @@ impl Cluster {
             peers: HostSet::EMPTY,
             outstanding_batch: None,
             verifier: VerifierQueue::default(),
-            intake: Intake::default(),
+            api_queue: ApiQueue::default(),
             requests: VecDeque::new(),
             timer_at_ms: u64::MAX,
             backlog: None,
@@ -233,7 +233,7 @@ impl Cluster {
             }
             Input::NoticeEnded { connection, is_timeout } => {
                 let Some(process) = &mut self.hosts[index].process else { return Ok(()) };
-                let Some(arrival) = process.intake.notices.remove(&connection) else {
+                let Some(arrival) = process.api_queue.notices.remove(&connection) else {
                     return Ok(());
                 };
                 process.timer_at_ms = now_ms;
@@ -273,7 +273,7 @@ impl Cluster {
         self.write_trace(format_args!("{index} receives {event:?}"));
         let arrival = self.hosts[index].read_clocks(self.get_time_ms());
         let Some(process) = &mut self.hosts[index].process else { return };
-        let arrival = process.intake.unread_requests.remove(&request_id).unwrap_or(arrival);
+        let arrival = process.api_queue.unread_requests.remove(&request_id).unwrap_or(arrival);
         let checked_events = process.replica.get_checker().check_batch(vec![event]).into_iter();
         process.requests.extend(checked_events.map(|event| (arrival, request_id, event)));
         process.report_request_backlog();

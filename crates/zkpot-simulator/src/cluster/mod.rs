@@ -1,11 +1,11 @@
 //! The event loop of a simulation.
 
+mod api_queue;
 mod banks;
 mod connections;
 mod faults;
 mod guarantee;
 mod host;
-mod intake;
 mod links;
 mod obligations;
 mod outcomes;

@@ -265,9 +265,6 @@ impl Cluster {
     pub(super) fn get_backlog_end_ms(&self) -> u64 {
         let hosts = self.list_healthy_hosts().iter();
         let hosts = hosts.map(|index| &self.hosts[index]);
-        hosts
-            .map(|host| host.verifier_busy_until_ms.max(host.intake_busy_until_ms))
-            .max()
-            .unwrap_or(0)
+        hosts.map(|host| host.verifier_busy_until_ms.max(host.api_busy_until_ms)).max().unwrap_or(0)
     }
 }

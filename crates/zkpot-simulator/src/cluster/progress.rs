@@ -35,7 +35,7 @@ impl Cluster {
             Action::SetClocks(HostSet::ALL, 0),
             Action::SlowDisks(HostSet::ALL, self.setup.max_disk_delay_ms),
             Action::SlowVerifiers(HostSet::ALL, 0),
-            Action::SlowIntakes(HostSet::ALL, 0),
+            Action::SlowApis(HostSet::ALL, 0),
             Action::FailVerifiers(HostSet::ALL, false),
             Action::Resume(HostSet::ALL),
             Action::Restart(HostSet::ALL),

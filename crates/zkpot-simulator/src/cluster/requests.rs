@@ -4,8 +4,8 @@ use zkpot_consensus::{Event, Refusal, RequestId, Response};
 use zkpot_ledger::{DirectRequest, Progress, TransactionId};
 use zkpot_submission::RequestKind;
 
+use super::api_queue::Arrival;
 use super::connections::Connection;
-use super::intake::Arrival;
 use super::{Cluster, Input};
 use crate::adversary::Interception;
 use crate::consortium::HOLDOUT_DIGEST;
@@ -100,10 +100,10 @@ impl Cluster {
             .then(|| self.adversary.intercept_request(host, &request, &mut self.monitor));
         let Some(interception) = interception.flatten() else {
             let event = Box::new(Event::Request { request_id, request, stream_id });
-            return self.queue_in_intake(host, Input::Request(request_id, event));
+            return self.queue_in_api(host, Input::Request(request_id, event));
         };
         if let Some(process) = &mut self.hosts[host].process {
-            process.intake.unread_requests.remove(&request_id);
+            process.api_queue.unread_requests.remove(&request_id);
         }
         match interception {
             Interception::Silence => Ok(()),

@@ -34,11 +34,11 @@ impl Generator {
         let fast_cost_ms = cost_ms / draw_one(&mut self.random, &[1, 2, 1_000]);
         let slow_count = draw_one(&mut self.random, &[1, self.fault_limit + 1]);
         let slow_hosts = validators.draw_hosts(&mut self.random, slow_count);
-        let is_intake_slow = self.random.random();
+        let is_api_slow = self.random.random();
         for (hosts, cost_ms) in [(validators, fast_cost_ms), (slow_hosts, cost_ms)] {
             // A submission passes the API as a handshake, a vote request and an admission.
-            let action = match is_intake_slow {
-                true => Action::SlowIntakes(hosts, cost_ms / 3),
+            let action = match is_api_slow {
+                true => Action::SlowApis(hosts, cost_ms / 3),
                 false => Action::SlowVerifiers(hosts, cost_ms),
             };
             self.add_action(0, action);

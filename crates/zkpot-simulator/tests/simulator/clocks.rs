@@ -49,7 +49,8 @@ fn start_with_early_closers(
 }
 
 #[test]
-fn eleven_punctual_clocks_keep_the_round_open_against_10_fast_ones_and_10_liars() -> TestResult {
+fn eleven_punctual_clocks_keep_the_round_open_against_10_fast_ones_and_10_byzantine_validators()
+-> TestResult {
     let mut cluster = start_with_early_closers(31, HostSet::of(21..31))?;
     cluster.apply_action(Action::SetClocks(HostSet::of(11..21), 1_900))?;
     cluster.run_until(60_000 - 400)?;
@@ -90,7 +91,7 @@ fn the_closed_of_a_clock_that_was_corrected_counts_no_longer() -> TestResult {
 fn a_fast_validator_waits_for_the_request_queue_of_a_punctual_one() -> TestResult {
     let mut cluster = start_with_early_closers(4, select_host(3))?;
     cluster.apply_action(Action::SetClocks(select_host(2), 1_000))?;
-    cluster.apply_action(Action::SlowIntakes(select_host(0), 2_000))?;
+    cluster.apply_action(Action::SlowApis(select_host(0), 2_000))?;
     cluster.run_until(60_000 - 400)?;
     cluster.start_bank(build_submission(0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
@@ -101,7 +102,7 @@ fn a_fast_validator_waits_for_the_request_queue_of_a_punctual_one() -> TestResul
 fn a_bank_waits_for_its_last_witness_although_a_quorum_has_answered() -> TestResult {
     let mut cluster = start_healthy_cluster(Setup::new(4))?;
     cluster.apply_action(Action::SetClocks(HostSet::of(2..4), 1_000))?;
-    cluster.apply_action(Action::SlowIntakes(select_host(0), 100))?;
+    cluster.apply_action(Action::SlowApis(select_host(0), 100))?;
     cluster.run_until(ROUND_MS - 400)?;
     cluster.start_bank(build_submission(0))?;
     assert_eq!(cluster.count_entries(1)?, 1);

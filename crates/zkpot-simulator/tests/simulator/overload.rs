@@ -50,7 +50,7 @@ fn a_queue_of_handshakes_across_the_deadline_loses_nothing_on_any_transport() ->
         for transport in TRANSPORTS {
             let mut cluster = start_slow_cluster(HostSet::EMPTY, 0)?;
             // The last handshake is answered after 7 s.
-            cluster.apply_action(Action::SlowIntakes(slow_hosts, 70))?;
+            cluster.apply_action(Action::SlowApis(slow_hosts, 70))?;
             for bank in 0..BANK_COUNT {
                 cluster.start_bank(Submission { transport, ..build_submission(bank) })?;
             }
@@ -64,10 +64,10 @@ fn a_queue_of_handshakes_across_the_deadline_loses_nothing_on_any_transport() ->
 fn a_bank_keeps_a_handshake_that_outlasts_its_request_timeout() -> TestResult {
     let mut cluster = start_healthy_cluster(Setup { round_duration_ms: 300_000, ..Setup::new(4) })?;
     cluster.run_until(300_000 - 1_000)?;
-    cluster.apply_action(Action::SlowIntakes(HostSet::ALL, 12_000))?;
+    cluster.apply_action(Action::SlowApis(HostSet::ALL, 12_000))?;
     cluster.start_bank(Submission { transport: Transport::NewStream, ..build_submission(0) })?;
     cluster.run_for(100)?;
-    cluster.apply_action(Action::SlowIntakes(HostSet::ALL, 0))?;
+    cluster.apply_action(Action::SlowApis(HostSet::ALL, 0))?;
     assert_eq!(cluster.count_entries(1)?, 1);
     Ok(())
 }

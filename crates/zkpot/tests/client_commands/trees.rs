@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use serde_json::{Map, Value};
-use zkpot_bank::{Agent, Bank, Progress};
+use zkpot_bank::{Agent, Bank, ProgressEvent};
 use zkpot_devnet::{Consortium, KeySource};
 use zkpot_ledger::ModelLimit;
 
@@ -50,7 +50,7 @@ fn agent_proves_a_forest_before_its_round_opens() {
     let bank = Bank::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
     let client = bank.get_client().clone();
     let bank = bank.with_progress(move |progress| {
-        if let Progress::Proving { round, .. } = progress {
+        if let ProgressEvent::Proving { round, .. } = progress {
             sender.send((client.get_open_round(), round)).unwrap();
         }
     });

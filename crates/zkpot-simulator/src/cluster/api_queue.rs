@@ -32,13 +32,13 @@ pub(super) struct Arrival {
 
 /// What one process has received, and not yet queued for its replica.
 #[derive(Default)]
-pub(super) struct Intake {
+pub(super) struct ApiQueue {
     /// The notice of each connection, until its next request, its timeout or its end.
     pub notices: BTreeMap<Connection, Arrival>,
     pub unread_requests: BTreeMap<RequestId, Timestamp>,
 }
 
-impl Intake {
+impl ApiQueue {
     pub fn list_stamps(&self) -> impl Iterator<Item = Timestamp> {
         let notices = self.notices.values().map(|arrival| arrival.stamp);
         notices.chain(self.unread_requests.values().copied())
@@ -55,10 +55,10 @@ impl Cluster {
         let Connection { process_index, host, .. } = connection;
         let arrival = self.observe_arrival(host, self.banks[process_index].submission.round);
         if let Some(process) = self.hosts[host].process.as_mut().filter(|_| has_notice) {
-            process.intake.notices.insert(connection, arrival);
+            process.api_queue.notices.insert(connection, arrival);
         }
         if has_handshake {
-            return self.queue_in_intake(host, Input::Handshake(connection));
+            return self.queue_in_api(host, Input::Handshake(connection));
         }
         self.schedule_notice_end(connection, true);
         Ok(())
@@ -88,10 +88,11 @@ impl Cluster {
         let own_arrival = self.observe_arrival(host, request.get_round());
         let Some(process) = &mut self.hosts[host].process else { return own_arrival };
         let connection = connection.filter(|_| !matches!(request, DirectRequest::Intent(_)));
-        let notice = connection.and_then(|connection| process.intake.notices.remove(&connection));
+        let notice =
+            connection.and_then(|connection| process.api_queue.notices.remove(&connection));
         let arrival =
             notice.filter(|_| matches!(request, DirectRequest::Vote(_))).unwrap_or(own_arrival);
-        process.intake.unread_requests.insert(request_id, arrival.stamp);
+        process.api_queue.unread_requests.insert(request_id, arrival.stamp);
         let is_decided_by_notice =
             arrival.lateness_ms.is_none() && own_arrival.lateness_ms.is_some();
         self.monitor.coverage.increment_if(Counter::OnTimeByNotice, is_decided_by_notice);
@@ -100,21 +101,15 @@ impl Cluster {
     }
 
     /// Delivers `input` once the API has processed everything that arrived before.
-    pub(super) fn queue_in_intake(
-        &mut self,
-        index: HostIndex,
-        input: Input,
-    ) -> Result<(), Violation> {
+    pub(super) fn queue_in_api(&mut self, index: HostIndex, input: Input) -> Result<(), Violation> {
         let (now_ms, host) = (self.queue.get_time_ms(), &mut self.hosts[index]);
-        if host.intake_cost_ms == 0 && host.intake_busy_until_ms < now_ms {
+        if host.api_cost_ms == 0 && host.api_busy_until_ms < now_ms {
             let boot_count = host.boot_count;
             return self.deliver(index, boot_count, input);
         }
-        self.monitor
-            .coverage
-            .increment_if(Counter::IntakeQueued, host.intake_busy_until_ms > now_ms);
-        host.intake_busy_until_ms = host.intake_busy_until_ms.max(now_ms) + host.intake_cost_ms;
-        let delay_ms = host.intake_busy_until_ms - now_ms;
+        self.monitor.coverage.increment_if(Counter::ApiQueued, host.api_busy_until_ms > now_ms);
+        host.api_busy_until_ms = host.api_busy_until_ms.max(now_ms) + host.api_cost_ms;
+        let delay_ms = host.api_busy_until_ms - now_ms;
         self.schedule_input(delay_ms, index, input);
         Ok(())
     }
