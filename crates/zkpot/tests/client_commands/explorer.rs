@@ -85,6 +85,31 @@ fn a_receipt_that_is_absent_from_its_record_is_a_broken_promise() {
 }
 
 #[test]
+fn names_the_first_rank_that_does_not_beat_a_constant_classifier() {
+    let cluster = Cluster::start();
+    let command = "model train holdout.csv --benchmark public --threshold 1e-9 --output flags-all";
+    cluster.run_command(command).unwrap();
+    let explorer = Explorer::start(&cluster, AUDITOR);
+    let start_agent =
+        |bank, model| cluster.spawn_command(format!("agent {} --model {model}", select_bank(bank)));
+    let fetch_rank = |entry_count| {
+        let mut records =
+            (cluster.get_open_round()..).take(20).map(|round| cluster.read_record(round));
+        let record =
+            records.find(|record| record["entries"].as_array().unwrap().len() == entry_count);
+        let path = format!("rounds/{}", record.unwrap()["round"]);
+        explorer.send_request("GET", &path, &[]).unwrap()["first_ineligible_rank"].as_u64()
+    };
+    let first_agent = start_agent(0, "flags-all");
+    assert_eq!(fetch_rank(1), Some(1));
+    let _second_agent = start_agent(1, "model-0");
+    assert_eq!(fetch_rank(2), Some(2));
+    drop(first_agent);
+    cluster.wait_for_next_round();
+    assert_eq!(fetch_rank(1), None);
+}
+
+#[test]
 fn reads_over_tls_only_with_the_key_of_a_member() {
     let cluster = Cluster::start();
     let validators = &cluster.devnet.get_genesis().validators;
