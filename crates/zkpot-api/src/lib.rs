@@ -17,7 +17,7 @@ pub use error::{ApiError, ErrorCode};
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::Manifest;
 pub use reads::{
-    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
+    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, HeaderQuery,
     MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
     get_max_configuration_page_length,
 };

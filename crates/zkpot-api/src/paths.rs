@@ -7,8 +7,8 @@ pub const STATUS: &str = "/v1/status";
 /// `POST` takes a Borsh [`DirectRequest`](zkpot_ledger::DirectRequest), and returns
 /// [`DirectResponse`](zkpot_ledger::DirectResponse).
 pub const DIRECT: &str = "/v1/direct";
-/// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
-/// [`FinalHeader`](zkpot_ledger::FinalHeader).
+/// `GET` with [`PageQuery`](crate::PageQuery) and [`HeaderQuery`](crate::HeaderQuery) returns a list
+/// of [`FinalHeader`](zkpot_ledger::FinalHeader).
 pub const RECORDS: &str = "/v1/records";
 /// `GET` with [`WaitQuery`](crate::WaitQuery) returns [`FinalRecord`](zkpot_ledger::FinalRecord).
 /// The round is a number or `latest`.

@@ -54,6 +54,16 @@ impl From<RangeInclusive<Round>> for PageQuery {
     }
 }
 
+/// What a page of headers includes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default)]
+pub struct HeaderQuery {
+    /// Whether each certificate's list of signatures is left empty, for a client that follows
+    /// `previous_hash`. Release 0.2 ignores it.
+    pub skip_signatures: bool,
+}
+
 /// Consecutive transactions of one record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

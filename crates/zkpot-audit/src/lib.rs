@@ -176,7 +176,11 @@ impl Audit {
         let mut log = AuditLog::open(path, genesis_hash, &self.source, &self.rounds);
         let result = self.replay_with_log(&mut log, accept_round).await;
         match &result {
-            Ok((summary, _)) => log.finish_audit(Some((summary.last_round, summary.record_hash))),
+            Ok((AuditSummary { first_round, last_round, record_hash, .. }, _)) => {
+                log.finish_audit(
+                    (first_round <= last_round).then_some((*last_round, *record_hash)),
+                );
+            }
             Err(error) if error.is_incomplete() => {}
             Err(_) => log.finish_audit(None),
         }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
 use zkpot_ledger::{BankEvidence, BankId, BankResult, Entry, RecordHash, RecordHeader, Round};
 
-use crate::linking::UNLINKED_RECORD;
+use crate::linking::{UNLINKED_RECORD, find_unlinked_header};
 use crate::reads::{BULK_HEDGE_DELAY, check_answer};
 use crate::{Client, Endpoint, ReadError, RequestError};
 
@@ -123,8 +123,6 @@ impl Client {
     }
 }
 
-fn is_linked(page: &[BankResult], mut last_hash: RecordHash) -> bool {
-    page.iter().rev().all(|BankResult { header, .. }| {
-        header.compute_hash() == std::mem::replace(&mut last_hash, header.previous_hash)
-    })
+fn is_linked(page: &[BankResult], last_hash: RecordHash) -> bool {
+    find_unlinked_header(page.iter().map(|result| &result.header), last_hash).is_none()
 }

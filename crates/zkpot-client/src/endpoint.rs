@@ -15,14 +15,14 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    ConfigurationQuery, GatewayStatus, Manifest, PageQuery, Status, TRANSACTION_PAGE_LENGTH,
-    TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
+    ConfigurationQuery, GatewayStatus, HeaderQuery, Manifest, PageQuery, Status,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     BankId, BankResult, BenchmarkDigest, Commitment, Configuration, Digest, FinalHeader,
-    FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH, Round, Transaction, TransactionId,
-    Validator,
+    FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH, RecordHeader, Round, Transaction,
+    TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_submission::sanitize_text;
@@ -159,6 +159,17 @@ impl Endpoint {
     ) -> Result<Vec<FinalHeader>, RequestError> {
         let request = self.build_get(paths::RECORDS, &[]).query(&PageQuery::from(rounds));
         self.fetch_value(request, PAGE_RESPONSE).await
+    }
+
+    /// Like [`Endpoint::fetch_headers`], without the certificates, which are most of the bytes.
+    pub(crate) async fn fetch_uncertified_headers(
+        &self,
+        rounds: RangeInclusive<Round>,
+    ) -> Result<Vec<RecordHeader>, RequestError> {
+        let request = self.build_get(paths::RECORDS, &[]).query(&PageQuery::from(rounds));
+        let request = request.query(&HeaderQuery { skip_signatures: true });
+        let page: Vec<FinalHeader> = self.fetch_value(request, PAGE_RESPONSE).await?;
+        Ok(page.into_iter().map(|final_header| final_header.header).collect())
     }
 
     /// Returns the results of `bank_id` in the first few of `rounds`.
@@ -462,7 +473,8 @@ struct RequestBuilder {
 impl RequestBuilder {
     fn query(self, query: &impl Serialize) -> Self {
         let query = serde_urlencoded::to_string(query).expect("a query has only scalar fields");
-        Self { path: format!("{}?{query}", self.path), ..self }
+        let separator = if self.path.contains('?') { '&' } else { '?' };
+        Self { path: format!("{}{separator}{query}", self.path), ..self }
     }
 
     fn body(self, body: Bytes) -> Self {

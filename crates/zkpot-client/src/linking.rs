@@ -14,8 +14,8 @@ use futures::{StreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
 use zkpot_files::{Access, FileFormat, IfExists};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Configuration, FinalHeader, RecordHash, Round, Verified, get_fault_limit,
-    get_quorum_size,
+    ACTIVATION_DELAY, Configuration, FinalHeader, RecordHash, RecordHeader, Round, Verified,
+    get_fault_limit, get_quorum_size,
 };
 
 use crate::config::get_directory;
@@ -289,12 +289,12 @@ impl Client {
         while let Some((rounds, page)) = pages.next().await {
             let mut page = page?;
             if let Some(unlinked) = find_unlinked_header(&page, descendant.hash) {
-                let certified = self.get_chain().verify_header(unlinked.clone());
-                let broken_link = ReadError::BrokenLink { round: unlinked.header.round + 1 };
-                let result = self.fetch_page(rounds, Some(descendant.hash)).await;
-                page = result.map_err(|error| certified.map_or(error, |_| broken_link))?;
+                page = match self.fetch_page(rounds, Some(descendant.hash)).await {
+                    Ok(page) => page,
+                    Err(error) => return Err(self.diagnose_link(unlinked, error).await),
+                };
             }
-            for FinalHeader { header, .. } in page.iter().rev() {
+            for header in page.iter().rev() {
                 descendant =
                     RecordReference { round: header.round - 1, hash: header.previous_hash };
                 ancestors.push(descendant);
@@ -303,16 +303,26 @@ impl Client {
         Ok(ancestors)
     }
 
+    /// Replaces the `error` of a failed search for a linked page if `unlinked` has a certificate.
+    async fn diagnose_link(&self, unlinked: &RecordHeader, error: ReadError) -> ReadError {
+        match self.fetch_certified_header(unlinked.round).await {
+            Ok(certified) if certified.header == *unlinked => {
+                ReadError::BrokenLink { round: unlinked.round + 1 }
+            }
+            _ => error,
+        }
+    }
+
     /// Returns the headers of `rounds`, which form a hash chain that ends in any `last_hash`.
     async fn fetch_page(
         &self,
         rounds: RangeInclusive<Round>,
         last_hash: Option<RecordHash>,
-    ) -> Result<Vec<FinalHeader>, ReadError> {
+    ) -> Result<Vec<RecordHeader>, ReadError> {
         let rounds = &rounds;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            let page = endpoint.fetch_headers(rounds.clone()).await?;
-            let has_rounds = page.iter().map(|header| header.header.round).eq(rounds.clone());
+            let page = endpoint.fetch_uncertified_headers(rounds.clone()).await?;
+            let has_rounds = page.iter().map(|header| header.round).eq(rounds.clone());
             check_answer(has_rounds, "the headers of other rounds")?;
             let is_linked =
                 last_hash.is_none_or(|hash| find_unlinked_header(&page, hash).is_none());
@@ -335,8 +345,11 @@ pub fn can_retired_keys_sign(earlier: &Configuration, current: &Configuration) -
 pub(crate) const UNLINKED_RECORD: &str = "a record that the newest record does not link to";
 
 /// Returns the newest header of `page` that is not on the hash chain that ends in `last_hash`.
-fn find_unlinked_header(page: &[FinalHeader], mut last_hash: RecordHash) -> Option<&FinalHeader> {
-    page.iter().rev().find(|FinalHeader { header, .. }| {
+pub(crate) fn find_unlinked_header<'a>(
+    page: impl IntoIterator<Item = &'a RecordHeader, IntoIter: DoubleEndedIterator>,
+    mut last_hash: RecordHash,
+) -> Option<&'a RecordHeader> {
+    page.into_iter().rfind(|header| {
         header.compute_hash() != std::mem::replace(&mut last_hash, header.previous_hash)
     })
 }

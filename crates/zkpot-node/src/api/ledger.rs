@@ -13,8 +13,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
     AdjacentEntries, ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
-    ErrorCode, FormerMember, MAX_WAIT_MS, Manifest, PageQuery, TRANSACTION_PAGE_LENGTH,
-    TransactionQuery, WaitQuery, paths,
+    ErrorCode, FormerMember, HeaderQuery, MAX_WAIT_MS, Manifest, PageQuery,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
@@ -171,19 +171,24 @@ fn refuse_transaction(round: Round, id: TransactionId) -> Failure {
 #[utoipa::path(
     get,
     path = paths::RECORDS,
-    params(PageQuery),
+    params(PageQuery, HeaderQuery),
     responses((status = 200, body = Vec<FinalHeader>), (status = "default", body = ApiError))
 )]
 pub(super) async fn list_headers(
     State(api): ApiState,
     client: Client,
     QueryParameters(query): QueryParameters<PageQuery>,
+    QueryParameters(HeaderQuery { skip_signatures }): QueryParameters<HeaderQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
     let rounds = query.select_rounds(api.get_reported_round()?);
     api.run_read(&client, move |api| {
         let headers = rounds.map(|round| api.load_header(round));
-        Ok(responder.build_response(&headers.collect::<ApiResult<Vec<_>>>()?))
+        let mut headers = headers.collect::<ApiResult<Vec<_>>>()?;
+        if skip_signatures {
+            headers.iter_mut().for_each(|header| header.certificate.signatures.clear());
+        }
+        Ok(responder.build_response(&headers))
     })
     .await
 }
