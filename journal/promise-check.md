@@ -142,14 +142,14 @@ It preceded arrival stamps and the clock rule, which [answer](arrival-stamps.md)
 
 ### Method
 
-The workloads and scripts are in [experiments/promise-check](../experiments/promise-check). Each workload ran on fdbe50a (fe76f8a before a rebase), and with new seeds
+The workloads and scripts are in [tests/promises](../tests/promises), where `liars` is now `byzantine-behaviors`, and the two `standby` workloads went with their route. Each workload ran on fdbe50a (fe76f8a before a rebase), and with new seeds
 on e24a6e9. Every run is listed. Unless stated, all processes shared one 32-core machine with other work, at load averages
 of 11 to 86, so the times are no performance figures. `send_lag_ms` had a p99 of at most 11 there.
 
 ```sh
-zkpot-bench run experiments/promise-check/liars.toml --seed 53003 --history liars.json
-python3 experiments/promise-check/check_history.py liars.json --mutate     # needs PyNaCl
-python3 experiments/promise-check/check_commands.py target/release/zkpot /tmp/commands 53101
+zkpot-bench run tests/promises/workloads/byzantine-behaviors.toml --seed 53003 --history liars.json
+python3 tests/promises/check_history.py liars.json --mutate     # needs PyNaCl
+python3 tests/promises/check_commands.py target/release/zkpot /tmp/commands 53101
 ```
 
 Each history went through the built-in checker and through `check_history.py`, which shares no code with zkpot. The script encodes and hashes

@@ -58,7 +58,7 @@ The killed ones were run again alone, after their tests were added; the full run
 - The hint design asks for `Key` to be used in constant time. It is computed in constant time, but
   then enters a variable-time sum with public scalars, whose time depends on the scalars alone. No
   test measures timing.
-- The edits of `experiments/weakened-verifier/run.sh` match source text, so they go stale when that
+- The edits of `crates/zkpot-proof/mutants/run.sh` match source text, so they go stale when that
   text changes. The script then stops and names the text. It rebuilds the crate 30 times, which is
   why it is not a CI check.
 

@@ -72,7 +72,7 @@ the rest of it on a verification thread.
 ## Removed checks
 
 The forest suite has a cheating prover for every recorded equation, for each input of a check, for each array and margin
-lane, and for each class of constraints. The reviewer ran the 26 forest cases of `experiments/weakened-verifier/run.sh`, and the three for the
+lane, and for each class of constraints. The reviewer ran the 26 forest cases of `crates/zkpot-proof/mutants/run.sh`, and the three for the
 feature key's renewal, strips and limbs. A test failed in each. The script misreported `forest-code-bits`, whose filter also selected a network's test.
 
 Seven further edits were made: no check of a forest's version or feature count, no fractions in the digest, no options in the

@@ -1,27 +1,58 @@
 #!/usr/bin/env bash
-# Usage: scripts/run-long-tests.sh [campaign] [rules] [verifier] [fuzz] [memory]
-# Runs the tests that are too long for .ci/run; the default is all five. SEED_COUNT and FUZZ_SECONDS
-# set their length. See docs/testing.md.
+# Usage: scripts/run-long-tests.sh [PART...]
+# Runs every test that .ci/run does not, before a release. The default is all parts, one after the
+# other. SEED_COUNT and FUZZ_SECONDS set their length. See docs/testing.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+readonly PARTS=(ignored workloads promises commands upgrade campaign rules verifier fuzz release)
 seed_count=${SEED_COUNT:-1000000}
-(($#)) || set -- campaign rules verifier fuzz memory
+(($#)) || set -- "${PARTS[@]}"
+
+# The skipped tests need other programs or data, and their checks in .ci/checks provide those.
+run_ignored() {
+  cargo test --release --workspace --no-fail-fast --lib --bins --tests -- --ignored --nocapture --test-threads 1 \
+    --skip card_data --skip memcheck:: --skip proxy:: --skip terminal:: --skip token::
+}
+
+run_workloads() {
+  local file options status=0
+  for file in workloads/*.toml; do
+    grep '^#.*Needs ' "$file" --with-filename && continue
+    options=(--require-receipts)
+    grep --quiet '^#.*count as missing' "$file" && options=()
+    target/release/zkpot-bench run "$file" "${options[@]}" || { echo "$file failed" && status=1; }
+  done
+  return "$status"
+}
+
+run_promises() { tests/promises/run.sh; }
+
+run_commands() {
+  local directory
+  directory=$(mktemp --directory)
+  python3 tests/promises/check_commands.py target/release/zkpot "$directory/run" "$RANDOM" && rm -r "$directory"
+}
+
+run_upgrade() { scripts/build-release-0.2.sh && scripts/check_upgrade.py --old target/release-0.2/zkpot; }
 
 run_campaign() {
-  cargo run --release -p zkpot-simulator -- run --seeds "$seed_count" &&
-    cargo run --release -p zkpot-simulator -- run --seeds $((seed_count / 1000)) --validators 31
+  target/release/zkpot-simulator run --seeds "$seed_count" &&
+    target/release/zkpot-simulator run --seeds $((seed_count / 1000)) --validators 31
 }
+
 run_rules() { crates/zkpot-simulator/mutants/run.sh; }
-run_verifier() { experiments/weakened-verifier/run.sh; }
-run_memory() { cargo test --release --workspace --test benchmark_memory -- --ignored --nocapture; }
+run_verifier() { crates/zkpot-proof/mutants/run.sh; }
 run_fuzz() { fuzz/run.sh "${FUZZ_SECONDS:-600}"; }
+run_release() { scripts/build-release.sh && scripts/check-wheel.sh "$(ls -t dist/*.whl | head -n 1)"; }
 
 for name in "$@"; do
-  declare -F "run_$name" >/dev/null || { echo "unknown test '$name', expected campaign, rules, verifier, fuzz or memory" >&2; exit 2; }
+  [[ " ${PARTS[*]} " == *" $name "* ]] || { echo "unknown part '$name', expected one of: ${PARTS[*]}" >&2; exit 2; }
 done
 failed_names=()
 for name in "$@"; do
+  # The part `release` replaces the binaries with ones of other features.
+  cargo build --quiet --release --locked --workspace
   "run_$name" || failed_names+=("$name")
 done
-echo "failed: ${failed_names[*]:-none}"
+echo "failed parts: ${failed_names[*]:-none}"
 ((${#failed_names[@]} == 0))

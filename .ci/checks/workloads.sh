@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs every kind of fault on 31 validator processes, and checks the history. At the same time it
-# runs rolling holdouts, trees, and a small workload as two hosts and two load generators would.
+# Runs every kind of fault on 31 validator processes, and checks the history with both checkers. At the
+# same time it runs rolling holdouts, trees, and a small workload as two hosts and two load generators would.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -30,7 +30,8 @@ $bench run workloads/trees.toml --require-receipts >"$directory/trees" &
 trees_process_id=$!
 
 status=0
-$bench run workloads/all-faults.toml --require-receipts || status=$?
+$bench run workloads/all-faults.toml --require-receipts --history "$directory/history.json" || status=$?
+python3 tests/promises/check_history.py "$directory/history.json" --mutate || status=$?
 wait $cluster_process_id || status=$?
 wait $rolling_process_id || status=$?
 wait $trees_process_id || status=$?

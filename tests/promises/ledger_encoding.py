@@ -1,4 +1,4 @@
-"""The encodings and hashes of rules versions 2 and 3, for the JSON values that workloads produce."""
+"""The encodings and hashes of rules versions 2 and 3, for the JSON values of workloads."""
 
 import hashlib
 import struct

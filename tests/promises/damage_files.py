@@ -2,7 +2,7 @@
 
 Usage: python3 damage_files.py SEED DATA_DIRECTORY...
 
-It damages each directory once every 10 s, eight times, and prints each step.
+Once the logs have data, it damages each directory every 10 s, eight times, and prints each step.
 """
 
 import random
@@ -12,6 +12,15 @@ from pathlib import Path
 
 STEPS = ("flip", "zero", "benchmarks", "flip", "truncate", "watermark", "zero", "flip")
 INTERVAL_SECONDS = 10
+START_TIMEOUT_SECONDS = 120
+
+
+def wait_for_log(directory: Path) -> None:
+    end_time = time.monotonic() + START_TIMEOUT_SECONDS
+    while not any(len(path.read_bytes().rstrip(b"\0")) > 1000 for path in directory.glob("log/*")):
+        if time.monotonic() > end_time:
+            sys.exit(f"{directory}/log has no data after {START_TIMEOUT_SECONDS} s")
+        time.sleep(1)
 
 
 def damage_directory(directory: Path, step: str, generator: random.Random) -> None:
@@ -38,6 +47,8 @@ def damage_directory(directory: Path, step: str, generator: random.Random) -> No
 
 if __name__ == "__main__":
     seeded_generator = random.Random(int(sys.argv[1]))
+    for argument in sys.argv[2:]:
+        wait_for_log(Path(argument))
     for step_name in STEPS:
         time.sleep(INTERVAL_SECONDS)
         for argument in sys.argv[2:]:

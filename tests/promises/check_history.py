@@ -19,7 +19,8 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
 SECOND_US = 1_000_000
-FAULTY_GATEWAY_GRACE_US = 4 * SECOND_US
+MAX_CLOCK_SKEW_US = 2 * SECOND_US
+SLOW_CLOCK_GRACE_US = 4 * SECOND_US
 
 
 class HistoryCheck:
@@ -254,13 +255,27 @@ class HistoryCheck:
         prefix = encoding.compute_id(call["header"])[:8]
         return f"{prefix} round {number} at {start_ms} ms: {outcome}, {dict(answers)}"
 
+    def compute_deadline_advance_us(self, deadline_us: int) -> int:
+        """Without f + 1 healthy clocks that are not ahead, the others' error moves the deadline."""
+        excluded, advance_us = set(), 0
+        for fault in self.history["faults"]:
+            time, offset_us = fault["time"], 1000 * (fault.get("clock_offset_ms") or 0)
+            is_near = time["start_us"] <= deadline_us <= time["end_us"] + MAX_CLOCK_SKEW_US
+            if is_near and offset_us >= 0:
+                excluded.update(fault["validators"])
+                if offset_us <= MAX_CLOCK_SKEW_US:
+                    advance_us = max(advance_us, offset_us)
+        return advance_us if len(excluded) >= self.quorum_size else 0
+
     def check_timing(self, calls: list[Any], is_recorded: bool) -> None:
         deadline_us = self.get_deadline_us(calls[0]["header"]["round"])
         margin_us = max(400_000, 4 * self.history["bank_round_trip_us"])
+        margin_us += self.compute_deadline_advance_us(deadline_us)
         for call in calls:
             is_on_time = call["start_us"] and call["start_us"] + margin_us <= deadline_us
             is_inadmissible = call["refusal"] in ("unknown_bank", "unregistered_commitment")
-            if not is_on_time or not call["is_authentic"] or is_inadmissible:
+            # Only a bank collects votes, so one that crashes is promised nothing.
+            if not is_on_time or not call["is_authentic"] or is_inadmissible or call["has_crashed"]:
                 continue
             case = self.describe_call(call)
             self.require_condition("on_time_is_not_late", call["refusal"] != "late", case)
@@ -272,19 +287,19 @@ class HistoryCheck:
         case = self.describe_call(calls[0])
         start_us = min(attempt["time"]["start_us"] for attempt in attempts)
         end_us = max(attempt["time"]["end_us"] for attempt in attempts)
-        gateways = {attempt["gateway"] for attempt in attempts}
+        validators = {attempt["validator"] for attempt in attempts}
         cutoff_us = deadline_us + self.history["clock_tolerance_us"]
-        if gateways & self.find_faulty(start_us, end_us, "byzantine", "clock_skew"):
-            cutoff_us += FAULTY_GATEWAY_GRACE_US
+        if validators & self.find_faulty(start_us, end_us, "clock_skew"):
+            cutoff_us += SLOW_CLOCK_GRACE_US
         is_refused = all(call["outcome"] in ("refused", "absent") for call in calls)
-        is_excused = gateways & self.find_faulty(start_us, end_us, "byzantine", "stopped")
+        is_excused = validators & self.find_faulty(start_us, end_us, "byzantine", "stopped")
         is_explicit = not is_recorded and (is_refused or is_excused)
-        notice_us = min(call["notice_us"] for call in calls)
+        notice_us = min(call["notice_us"] or start_us for call in calls)
         if min(start_us, notice_us + self.history["bank_round_trip_us"] // 2) > cutoff_us:
             self.require_condition("late_is_refused", is_explicit, case)
         for fault in self.history["faults"]:
             targets, time = set(fault["validators"]), fault["time"]
-            is_minority = gateways <= targets and len(targets) < self.quorum_size
+            is_minority = validators <= targets and len(targets) < self.quorum_size
             is_during = time["start_us"] < start_us and end_us < time["end_us"]
             if fault["effect"] == "partitioned" and is_minority and is_during:
                 self.require_condition("minority_is_refused", is_explicit, case)
@@ -321,6 +336,7 @@ def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
         case "hash_chain" | "rewards":
             entry["outcome"]["scored"]["reward"] += 1
         case "balances":
+            history["balance_reads"][0]["round"] = history["last_round"]
             history["balance_reads"][0]["balances"][0] += 1
         case "key_and_round" | "recorded_was_sent":
             entry["header"]["round"] -= 1

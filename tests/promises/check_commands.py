@@ -131,14 +131,14 @@ class CommandCheck:
         process.wait(self.get_deadline(LAST_ROUND) + 60 - time.time())
 
     def submit_model(self, bank: int, round_number: int, offset_seconds: float) -> None:
-        """A third of the banks prove inside `submit`, and one bank uses a single gateway."""
+        """A third of the banks prove inside `submit`."""
         config, source = f"--config devnet/bank-{bank}/bank.toml", f"--model {bank}.zkm"
         deadline = self.get_deadline(round_number)
         if bank % 3 != 0:
             sleep_until(deadline - ROUND_SECONDS + bank / 4)
             path = f"{bank}-{round_number}.submission"
             self.require_success(f"prove {config} {source} --round {round_number} --output {path}")
-            source = f"--submission {path}" + (" --gateway 0" if bank == SUBMIT_BANKS[0] else "")
+            source = f"--submission {path}"
         sleep_until(deadline + offset_seconds)
         call = self.run_command(f"submit {config} {source}")
         self.calls.append({**call, "stage": "first"})
@@ -201,7 +201,7 @@ class CommandCheck:
         if margin < 0 and is_recorded:
             return "is late, but recorded"
         is_on_time = margin >= ON_TIME_SECONDS and "--model" not in call["arguments"]
-        if not is_on_time or "--gateway" in call["arguments"] or outcome == "saved":
+        if not is_on_time or outcome == "saved":
             return None
         if call["error_code"] == "late":
             return f"started {margin:.2f} s before the deadline, but is late"

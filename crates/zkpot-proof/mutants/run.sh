@@ -1,13 +1,19 @@
 #!/usr/bin/env bash
 # Removes one rule at a time from a temporary copy of the proof system, and checks that the forgery
 # which targets that rule is then accepted. Arguments select cases by name; the default is all.
+# With --dry-run, it only checks that every edit still applies.
 set -euo pipefail
-cd "$(dirname "$0")/../.."
+cd "$(dirname "$0")/../../.."
 copy_directory=$(mktemp -d)
 trap 'rm -rf "$copy_directory"' EXIT
 tar -c --exclude=target .cargo Cargo.toml Cargo.lock crates docs | tar -x -C "$copy_directory"
 source_directory=$PWD/crates/zkpot-proof/src
 cd "$copy_directory/crates/zkpot-proof/src"
+is_dry_run=false
+if [[ ${1:-} == --dry-run ]]; then
+  is_dry_run=true
+  shift
+fi
 selected_names=" $* "
 failure_count=0
 
@@ -23,9 +29,11 @@ run_case() {
     printf '%s\n' "${text/"$original"/"$replacement"}" >"$file"
     edited_files+=("$file")
   done
-  output=$(cargo test -p zkpot-proof --lib "$test_name" 2>&1) || true
+  $is_dry_run || output=$(cargo test -p zkpot-proof --lib "$test_name" 2>&1) || true
   # The test must fail for each proof version that has it.
-  if grep -qE "$pattern" <<<"$output" && grep -qE "^test result: FAILED. ${passed_count:-0} passed" <<<"$output"; then
+  if $is_dry_run; then
+    echo "$name: applies"
+  elif grep -qE "$pattern" <<<"$output" && grep -qE "^test result: FAILED. ${passed_count:-0} passed" <<<"$output"; then
     echo "$name: detected by $test_name"
   else
     echo "$name: NOT DETECTED by $test_name"
@@ -130,7 +138,7 @@ run_case direct-feature-sums rejects_false_sum_of_each_feature "$accepted_by_dal
   benchmark_sums.rs 'sum_features(options, point) == sums' 'sum_features(options, point)[1..] == sums[1..]'
 run_case independent-factors rejects_false_sums_whose_changes_cancel "$accepted" \
   "$feature_key" "$draw_factors" "$draw_factors factors = vec![factors[0]; factors.len()];"
-run_case feature-renewal secret_of_one_process 'left != right' "$feature_key" 'key.store(key' 'drop(key'
+run_case feature-renewal secret_of_one_process 'left != right' verifier/secret.rs 'self.store(self.load()' 'drop(self.load()'
 run_case every-projection rejects_false_sum_at_each_end "$accepted" \
   "$feature_key" 'is_correct &= ' 'is_correct = '
 run_case wide-feature-sums rejects_false_sum_at_each_end "$accepted" \
