@@ -209,8 +209,18 @@ impl TransactionFacts<'_> {
         // A validator accepts only an on-time attempt, and only until it detects a partition.
         let may_accept = promise == Promise::MinorityIsRefused
             && !self.is_on_minority_side(attempt, PARTITION_DETECTION_US);
+        // A vote is a validator's last answer, so the refusal must come from another one.
+        let timeout_us = attempt.time.start_us + REFUSAL_TIMEOUT_US;
+        let is_prompt_refusal =
+            |other: &&AttemptEvent| other.answer.is_refusal() && other.time.end_us < timeout_us;
+        let is_outvoted = attempt.vote_us.is_some_and(|time_us| time_us < timeout_us)
+            && self.attempts.iter().any(is_prompt_refusal)
+            && self.calls.iter().all(|call| {
+                matches!(call.outcome, SubmissionOutcome::Refused | SubmissionOutcome::Absent)
+            });
         let is_excused = match attempt.answer {
             _ if was_accepted && !may_accept => false,
+            AttemptAnswer::Accepted if is_outvoted => true,
             AttemptAnswer::Unanswered | AttemptAnswer::Accepted => {
                 attempt.time.get_duration_us() < REFUSAL_TIMEOUT_US
                     || self.has_fault(attempt, FaultEffect::Stopped)

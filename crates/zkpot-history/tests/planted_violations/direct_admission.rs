@@ -151,6 +151,23 @@ fn accepts_a_receipt_across_a_split_only_before_its_detection() {
 }
 
 #[test]
+fn accepts_a_vote_before_the_detection_of_a_split_only_if_others_refuse_promptly() {
+    let broken = &[Promise::MinorityIsRefused][..];
+    for (start, refusal_end, expected) in [(42, 43, &[][..]), (42, 48, broken), (45, 46, broken)] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.add_fault(FaultEffect::Partitioned, &[0, 1]);
+        fixture.history.faults[0].time = create_time(40, 58);
+        let call = fixture.submit(2, 1, start, NO_QUORUM);
+        call.attempts[0].time = create_time(start, refusal_end);
+        set_answers(call, &[ACCEPTED, NO_QUORUM, NO_QUORUM, NO_QUORUM]);
+        call.attempts[0].time = create_time(start, 57);
+        // Under the fixture's rules version, only the record proves the absence.
+        call.outcome = SubmissionOutcome::Absent;
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn detects_a_vote_on_the_minority_side_after_the_split_is_detected() {
     let mut fixture = Fixture::new().finalize_rounds();
     fixture.add_fault(FaultEffect::Partitioned, &[1]);
