@@ -30,7 +30,8 @@ that mechanism, so the changelog now states it.
 | A few banks queue demoted proofs, or a verifier is stuck | about 13 s | S |
 | A bank withholds its certificate | one round trip | 5 s, or S if it renews its votes |
 
-The first two tests still show that no view times out repeatedly, because their allowance beyond S is at most one view timeout.
+The claim that no test could restore these was wrong for the first row, which now has a bound of 300 ms, and for up to f stuck verifiers:
+see [exhaustive announcements](exhaustive-announcements.md).
 
 ## Weaker for other reasons
 

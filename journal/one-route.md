@@ -32,8 +32,8 @@ Two scenario tests had bounds that came from progress detection. Both now use S,
 | The first proposers send only heartbeats | 2.1 s | S + 100 ms |
 | Two validators never receive each other's `Closed`, although they do receive heartbeats | 3 s | S + 1 s |
 
-Neither is a crash: a crashed or cut-off validator is suspected, and nobody waits for it. A shorter wait for a validator that sends heartbeats
-would lose the submissions in the backlog of a correct but slow one, which looks the same.
+Neither is a crash: a crashed or cut-off validator is suspected, and nobody waits for it. We believed that a shorter wait for a validator that sends heartbeats
+would lose the submissions in the backlog of a correct but slow one. [It need not](exhaustive-announcements.md), and the first bound is now 300 ms.
 
 ## Timers
 

@@ -27,14 +27,14 @@ They took 64 core-minutes. None had a fork, a lost receipt, or a late, refused o
 | 5 | Progress after the faults | R9 waits for as long as the ledger lags, which exceeded the limit. | The limit starts after that wait. |
 | 5 | Receipt, and its latency | Five processes sent one transaction at once, and a validator keeps four requests. | The displaced process must retry. |
 | 4 | Prompt seal | A notice names no round, so one for the next round also delays `Closed`, as does one just before a vote expires. | The bound includes them. |
-| 3 | Record within S and the views | See below. | The bound includes the growth. |
+| 3 | Record within S and the views | See below. | A view's timer starts later. |
 
 We first took the 12 for a defect in the retry of failed verifications, because each trace that we read had such failures. They only kept a proof unverified for long enough.
 
 **View timeouts grow while a round settles.** A Byzantine validator sends `Closed` to all but one correct validator. The others seal at once, and nullify
 view after view with its help, because no proposal is possible. When the last one seals at T + S, the timeout has doubled several times, and each
-Byzantine proposer then costs that much: 4 s instead of 1 s in the three seeds, and at most `max_view_timeout`. Starting the timer only once a quorum of manifests is
-complete might avoid that. It is untried.
+Byzantine proposer then costs that much: 4 s instead of 1 s in the three seeds, and at most `max_view_timeout`. We first put that growth into the check's bound. The timer now
+runs only once a quorum of manifests is complete, and the check has its first bound again.
 
 ## Rule removals
 

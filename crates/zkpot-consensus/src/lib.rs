@@ -51,9 +51,10 @@ pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict,
 pub use id_set::IdSet;
 pub use memory_storage::MemoryStorage;
 pub use message::{
-    BallotCertificate, Heartbeat, MAX_RECENT_HASH_COUNT, MAX_TRANSACTIONS_PER_REQUEST, Message,
-    NEWEST_WIRE_VERSION, Proposal, RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary,
-    SignedBallot, StateQuery, TrafficClass, WIRE_VERSION,
+    Announcement, BallotCertificate, Heartbeat, MAX_RECENT_HASH_COUNT,
+    MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION, Proposal, RecoveryAnswer,
+    RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery, TrafficClass,
+    WIRE_VERSION,
 };
 pub use parameters::{InvalidParameters, Parameters};
 pub use refusal::Refusal;

@@ -196,9 +196,17 @@ pub enum RoundMessage {
     Admissions(Vec<Admission>) = 17,
     /// The deadline has not passed for the sender, which withdraws its `Closed`.
     Reopened = 22,
-    /// The hash of the ids that the sender has admitted, which the recipient fetches before it seals.
-    /// It precedes `Closed`.
-    Announcement(Digest) = 23,
+    /// What the sender has admitted. It precedes `Closed`.
+    Announcement(Announcement) = 23,
+}
+
+/// What a validator has admitted when it closes a round (rule S2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    /// The hash of the admitted ids, which the recipient fetches before it seals.
+    pub content_hash: Digest,
+    /// Whether they include every transaction that was on time at the sender, except invalid ones.
+    pub is_exhaustive: bool,
 }
 
 impl RoundMessage {

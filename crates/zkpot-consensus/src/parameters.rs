@@ -46,9 +46,9 @@ pub struct Parameters {
     /// How long a write may take before the validator announces that it can sign nothing.
     #[serde(with = "duration")]
     pub write_timeout: Duration,
-    /// From this many urgent proofs in its queue on, a validator votes before it verifies. For a proof
-    /// that it is not assigned to, it does so from a quarter of that count on.
-    pub max_verify_first_count: usize,
+    /// How long after a request's arrival its vote waits for the verdict, before an unverified vote is sent.
+    #[serde(with = "duration")]
+    pub verdict_timeout: Duration,
     /// How much later, on top of half a round trip, a proof is ordered for each rank by which this
     /// validator follows the assigned ones.
     #[serde(with = "duration")]
@@ -79,7 +79,7 @@ impl Default for Parameters {
             retry_interval: Duration::from_millis(200),
             request_timeout: Duration::from_secs(1),
             write_timeout: Duration::from_secs(10),
-            max_verify_first_count: 64,
+            verdict_timeout: Duration::from_millis(10),
             backup_delay: Duration::from_millis(20),
             max_transactions_per_sender: 8,
             max_pending_proof_bytes: 512 << 20,
@@ -110,6 +110,7 @@ impl Parameters {
                 timeouts.iter().all(|timeout| timeout_range.contains(timeout)),
                 "every duration is between 1 ms and 1 h",
             ),
+            (self.verdict_timeout < VOTE_TIMEOUT, "verdict_timeout < 5 s, the timeout of a vote"),
             (self.max_clock_skew < VOTE_TIMEOUT, "max_clock_skew < 5 s, the timeout of a vote"),
             (self.max_clock_skew < self.clock_jump_delay, "max_clock_skew < clock_jump_delay"),
             (

@@ -6,7 +6,7 @@ mod synchronization;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{FinalHeader, LedgerState, PublicKey, TransactionId};
+use zkpot_ledger::{BenchmarkDigest, FinalHeader, LedgerState, PublicKey, TransactionId};
 
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
@@ -121,6 +121,12 @@ impl Replica {
     /// Sets a lower bound on the arrival times of the client requests that the host has yet to pass.
     pub fn set_request_backlog(&mut self, oldest_arrival: Option<Timestamp>) {
         self.context.request_backlog = oldest_arrival;
+    }
+
+    /// Notes that the host holds the benchmark `digest` durably. The open rounds that use it can then
+    /// give unverified votes before their first verdict (rule A4).
+    pub fn set_benchmark_stored(&mut self, digest: BenchmarkDigest) {
+        self.rounds.iter_mut().for_each(|round| round.handle_stored_benchmark(digest));
     }
 
     /// Returns whether a round whose deadline has passed would wait for a request of time `arrival`.
@@ -278,6 +284,7 @@ impl Replica {
             }
             Event::BenchmarkAvailable(digest) => {
                 context.verifications.handle_benchmark_available(digest, &mut context.effects);
+                self.set_benchmark_stored(digest);
             }
         }
         Ok(())

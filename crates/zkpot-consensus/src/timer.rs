@@ -12,6 +12,10 @@ pub(crate) enum Timer {
     Settlement,
     /// A peer has been silent for too long (rule F2).
     Suspicion,
+    /// The end of the wait for validators whose `Closed` can add no admission (rule S4).
+    Straggler,
+    /// A vote stops waiting for its verdict (rule A5).
+    Verdict,
     /// The next heartbeats (rule F1).
     Heartbeat,
     /// The current view times out (rule C6).

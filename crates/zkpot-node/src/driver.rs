@@ -87,6 +87,7 @@ impl Driver {
 
     /// Runs until [`Input::Stop`] or a failure of any other part.
     pub fn run(mut self, envelopes: &InboxReceiver, supervisor: &Supervisor) {
+        self.report_stored_benchmarks();
         while !supervisor.has_failed() {
             if self.batch_start_time.elapsed() >= EFFECT_INTERVAL {
                 self.perform_effects();
@@ -360,8 +361,9 @@ impl Driver {
         let (status, ledger) = (self.replica.get_status(), self.replica.get_ledger());
         let Services { view, benchmarks, tables, .. } = &self.services;
         let reported_round = (!status.is_recovering).then_some(self.reported_round);
+        let has_new_round = view.ledger.borrow().ledger.get_round() != ledger.get_round();
         view.ledger.send_if_modified(|view| {
-            if view.ledger.get_round() != ledger.get_round() {
+            if has_new_round {
                 view.ledger = Arc::new(ledger.clone());
                 benchmarks.follow_schedule(ledger);
                 // The later round's benchmark could evict one that the report still needs.
@@ -379,6 +381,17 @@ impl Driver {
         });
         log_changes(&view.get_status(), &status);
         view.set_status(status);
+        if has_new_round {
+            self.report_stored_benchmarks();
+        }
+    }
+
+    fn report_stored_benchmarks(&mut self) {
+        let benchmarks = &self.services.benchmarks;
+        let digests = benchmarks.list_open().into_iter();
+        for digest in digests.filter(|digest| benchmarks.contains_benchmark(*digest)) {
+            self.replica.set_benchmark_stored(digest);
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use zkpot_ledger::{
 
 use crate::context::InvalidMessage;
 use crate::event::Requester;
+use crate::message::Announcement;
 use crate::{BallotCertificate, Event, IdSet, Refusal, SignedBallot};
 
 #[derive(Debug)]
@@ -100,7 +101,7 @@ pub(crate) enum StoreInput {
 #[derive(Debug)]
 pub(crate) enum SealingInput {
     Reopened,
-    Announcement(Digest),
+    Announcement(Announcement),
     Closed(Verified<Signed<Closed>>),
     ClosedCertificate(Verified<Certificate<Closed>>),
     Manifest(Verified<Signed<Manifest>>),

@@ -6,7 +6,7 @@
 //! | Machine | Rules | Reads |
 //! | --- | --- | --- |
 //! | [`Admitter`] | A | whether the round is closed or sealed |
-//! | [`Sealer`] | S | the admitter's [`PendingWork`](sealing::PendingWork) |
+//! | [`Sealer`] | S | what the admitter has yet to finish |
 //! | [`Decider`] | C | the manifests |
 
 mod admission;
@@ -22,7 +22,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{LedgerState, PublicKey, RoundContext, SignedIntent, TransactionId};
+use zkpot_ledger::{
+    BenchmarkDigest, LedgerState, PublicKey, RoundContext, SignedIntent, TransactionId,
+};
 
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
@@ -134,6 +136,11 @@ impl OpenRound {
 
     pub fn handle_intent(&mut self, intent: &SignedIntent, context: &Context) {
         self.admitter.handle_intent(intent, context.clock.get_time());
+    }
+
+    pub fn handle_stored_benchmark(&mut self, digest: BenchmarkDigest) {
+        let benchmark = self.scope.rules.get_benchmark();
+        self.admitter.has_benchmark |= benchmark.is_some_and(|entry| entry.digest == digest);
     }
 
     pub fn handle_vote_sent(&mut self, id: TransactionId, context: &Context) {
@@ -255,8 +262,10 @@ impl OpenRound {
     fn advance_to_manifest(&mut self, limit: ClosingLimit, context: &mut Context) {
         self.store.update_progress();
         if self.scope.can_sign(context) {
+            let (admitter, mut round) = self.borrow_admitter(context);
+            admitter.send_unverified_votes(&mut round);
             let Self { scope, store, admitter, sealer, .. } = self;
-            sealer.advance_sealing(limit, admitter.get_pending_work(), store, scope, context);
+            sealer.advance_sealing(limit, admitter, store, scope, context);
             if sealer.is_sealed() {
                 let refusal = Refusal::Sealed { round: scope.get_round() };
                 admitter.end_requests(|_| Response::Refused(refusal.clone()), context);

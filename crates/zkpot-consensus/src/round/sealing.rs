@@ -9,13 +9,14 @@ use zkpot_ledger::{
     Verified,
 };
 
+use super::admission::Admitter;
 use super::id_sets::Purpose;
 use super::scope::RoundScope;
 use super::store::RoundStore;
 use crate::checker::SealingInput;
 use crate::context::Context;
 use crate::id_set::IdSet;
-use crate::message::RoundMessage;
+use crate::message::{Announcement, RoundMessage};
 use crate::status::Phase;
 use crate::storage::JournalEntry;
 use crate::timer::Timer;
@@ -49,7 +50,9 @@ enum State {
     /// It has sent `Closed`, after the hash of the ids that it had admitted by then.
     Closed {
         since: Duration,
-        announcement: Digest,
+        content_hash: Digest,
+        /// Since when a quorum has closed with exhaustive announcements.
+        exhausted_at: Option<Duration>,
     },
     Sealed {
         manifest: Signed<Manifest>,
@@ -62,6 +65,10 @@ pub(super) struct Sealer {
     state: State,
     /// The validators whose `Closed` came over their own link, and so after their announcement.
     closed_validators: BTreeSet<PublicKey>,
+    /// The validators whose last announcement was exhaustive.
+    exhaustive_validators: BTreeSet<PublicKey>,
+    /// Whether the own announcement is.
+    is_exhaustive: bool,
     closed_claims: QuorumCollector<Closed>,
     certificate: Option<Certificate<Closed>>,
     /// Since when this validator has followed `certificate`, whatever its own clock says.
@@ -149,12 +156,12 @@ impl Sealer {
     pub fn list_messages(&self, scope: &RoundScope, context: &Context) -> Vec<RoundMessage> {
         let mut messages = match &self.state {
             State::Admitting | State::Draining { .. } => Vec::new(),
-            State::Closed { announcement, .. } => {
-                build_closed_messages(*announcement, scope, context)
+            State::Closed { content_hash, .. } => {
+                self.build_closed_messages(*content_hash, scope, context)
             }
             State::Sealed { manifest, .. } => {
                 let mut messages =
-                    build_closed_messages(manifest.claim.content_hash, scope, context);
+                    self.build_closed_messages(manifest.claim.content_hash, scope, context);
                 messages.push(RoundMessage::Manifest(manifest.clone()));
                 messages
             }
@@ -173,8 +180,10 @@ impl Sealer {
     ) {
         match input {
             SealingInput::Announcement(_) if self.is_sealed() => {}
-            SealingInput::Announcement(hash) => {
-                store.id_sets.claim_hashes((peer, Purpose::Announcement), peer, vec![hash]);
+            SealingInput::Announcement(Announcement { content_hash, is_exhaustive }) => {
+                store.id_sets.claim_hashes((peer, Purpose::Announcement), peer, vec![content_hash]);
+                self.exhaustive_validators.remove(&peer);
+                self.exhaustive_validators.extend(is_exhaustive.then_some(peer));
             }
             SealingInput::Closed(closed) => {
                 self.closed_validators.insert(peer);
@@ -200,12 +209,12 @@ impl Sealer {
     pub fn advance_sealing(
         &mut self,
         limit: ClosingLimit,
-        work: PendingWork,
+        admitter: &Admitter,
         store: &mut RoundStore,
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        let now = context.clock.get_time();
+        let (now, work) = (context.clock.get_time(), admitter.get_pending_work());
         // Rule S1 [M]: within the skew, the own clock may be the right one, and the quorum waits for it.
         let lead_ms = scope.get_deadline_ms().saturating_sub(context.clock.get_wall_ms());
         if self.certificate.is_some()
@@ -227,20 +236,34 @@ impl Sealer {
                 }
                 State::Draining { since } => {
                     let bound = find_bound(since, scope, context);
-                    if !(context.clock.is_past(bound) || self.is_drained(work, scope, context)) {
+                    let is_drained = self.is_drained(work, scope, context);
+                    if !(is_drained || context.clock.is_past(bound)) {
                         context.clock.set_timer(Timer::VoteExpiry, work.last_vote_expiry);
                         return context.clock.set_timer(Timer::Settlement, bound);
                     }
-                    let announcement = send_closed(store, scope, context);
-                    self.state = State::Closed { since, announcement };
+                    // Under earlier rules a validator may relay what was on time only at itself.
+                    self.is_exhaustive = is_drained
+                        && scope.rules.get_configuration().has_version_3_rules()
+                        && admitter.has_admitted_all(store);
+                    let content_hash = self.send_closed(store, scope, context);
+                    self.state = State::Closed { since, content_hash, exhausted_at: None };
                 }
-                State::Closed { since, .. } => {
+                State::Closed { since, content_hash, exhausted_at } => {
+                    let exhausted_at = self
+                        .has_exhaustive_quorum(store, scope)
+                        .then(|| exhausted_at.unwrap_or(now));
+                    self.state = State::Closed { since, content_hash, exhausted_at };
+                    // The wait only keeps a validator that is a little slower from becoming a straggler.
+                    let wait = context.get_retry_interval().get_duration();
+                    let wait_end = exhausted_at.map_or(Duration::MAX, |time| time + wait);
                     let bound = find_bound(since, scope, context);
-                    let is_due =
-                        context.clock.is_past(bound) || self.have_all_closed(store, scope, context);
+                    let is_due = context.clock.is_past(bound)
+                        || context.clock.is_past(wait_end)
+                        || self.have_all_closed(store, scope, context);
                     if self.certificate.is_some() && is_due {
                         return self.seal_round(store, scope, context);
                     }
+                    context.clock.set_timer(Timer::Straggler, wait_end);
                     return context.clock.set_timer(Timer::Settlement, bound);
                 }
                 State::Sealed { .. } => return,
@@ -280,13 +303,53 @@ impl Sealer {
     }
 
     /// Rule S4 [M]: a validator has closed only once the admissions that it announced are held.
+    fn has_closed(&self, key: &PublicKey, store: &RoundStore) -> bool {
+        self.closed_validators.contains(key)
+            && store.id_sets.is_claim_complete((*key, Purpose::Announcement))
+    }
+
+    /// Rule S4 [M]: any f + 1 validators at which a transaction was on time include one of this quorum,
+    /// so no other validator can add a transaction that is owed a receipt.
+    fn has_exhaustive_quorum(&self, store: &RoundStore, scope: &RoundScope) -> bool {
+        scope.is_quorum(|key| {
+            self.exhaustive_validators.contains(key) && self.has_closed(key, store)
+        })
+    }
+
+    /// Rule S4 [M].
     fn have_all_closed(&self, store: &RoundStore, scope: &RoundScope, context: &Context) -> bool {
-        let has_closed = |key: &PublicKey| {
-            self.closed_validators.contains(key)
-                && store.id_sets.is_claim_complete((*key, Purpose::Announcement))
-        };
+        let has_closed = |key: &PublicKey| self.has_closed(key, store);
         scope.validators.iter().all(|key| has_closed(key) || !scope.is_active(key, context))
             && scope.is_quorum(has_closed)
+    }
+
+    /// Sends `Closed`, and returns the hash that it has announced.
+    fn send_closed(
+        &self,
+        store: &mut RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) -> Digest {
+        let (key, ids) = ((context.own_key, Purpose::Announcement), store.list_admitted_ids());
+        let content_hash = store.id_sets.claim_admitted_ids(key, ids);
+        for message in self.build_closed_messages(content_hash, scope, context) {
+            scope.send_message(&scope.validators, message, context);
+        }
+        content_hash
+    }
+
+    /// Rule S2 [M]: the announcement precedes `Closed` on the same connection.
+    fn build_closed_messages(
+        &self,
+        content_hash: Digest,
+        scope: &RoundScope,
+        context: &Context,
+    ) -> Vec<RoundMessage> {
+        let announcement = Announcement { content_hash, is_exhaustive: self.is_exhaustive };
+        let closed = context.sign_claim(scope.get_committee(), Closed);
+        closed.map_or_else(Vec::new, |closed| {
+            vec![RoundMessage::Announcement(announcement), RoundMessage::Closed(closed)]
+        })
     }
 
     fn seal_round(&mut self, store: &mut RoundStore, scope: &RoundScope, context: &mut Context) {
@@ -343,27 +406,4 @@ fn find_bound(since: Duration, scope: &RoundScope, context: &Context) -> Duratio
     let wall_bound =
         context.clock.convert_wall_time(scope.get_deadline_ms().saturating_add(interval_ms));
     wall_bound.min(since + Duration::from_millis(interval_ms))
-}
-
-/// Sends `Closed`, and returns the hash that it has announced.
-fn send_closed(store: &mut RoundStore, scope: &RoundScope, context: &mut Context) -> Digest {
-    let announcement = store
-        .id_sets
-        .claim_admitted_ids((context.own_key, Purpose::Announcement), store.list_admitted_ids());
-    for message in build_closed_messages(announcement, scope, context) {
-        scope.send_message(&scope.validators, message, context);
-    }
-    announcement
-}
-
-/// Rule S2 [M]: the announcement precedes `Closed` on the same connection.
-fn build_closed_messages(
-    announcement: Digest,
-    scope: &RoundScope,
-    context: &Context,
-) -> Vec<RoundMessage> {
-    let closed = context.sign_claim(scope.get_committee(), Closed);
-    closed.map_or_else(Vec::new, |closed| {
-        vec![RoundMessage::Announcement(announcement), RoundMessage::Closed(closed)]
-    })
 }

@@ -23,9 +23,6 @@ fn start_cluster(rules_version: u32, proof_cost: Duration) -> Cluster {
     let mut consortium = TestConsortium::new(1, 7, BANK_COUNT + 2);
     consortium.settings.rules_version = rules_version;
     let mut cluster = Cluster::start_with(consortium, ROUND_TRIP / 2);
-    cluster.parameters.max_verify_first_count = 8;
-    (0..7).for_each(|index| cluster.restart(index));
-    cluster.run_for(seconds(1));
     cluster.save(&cluster.sign_submission(BANK_COUNT, 1));
     (5..7).for_each(|index| cluster.stop(index));
     cluster.nodes.iter_mut().for_each(|node| node.verification_cost = proof_cost);
@@ -110,6 +107,25 @@ fn at_light_load_every_vote_is_verified() {
     let votes: Vec<_> =
         admissions.flat_map(|admission| &admission.certificate.signatures).collect();
     assert!(votes.len() > 4 * BANK_COUNT && votes.iter().all(|vote| !vote.is_unverified));
+}
+
+#[test]
+fn a_vote_waits_for_its_verdict_only_until_the_timeout() {
+    // The round has had no verdict, so only the host can tell that the benchmark is stored.
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[0].verification_cost = seconds(1);
+    cluster.deliver(0, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
+    let request = Bank::new(cluster.sign_submission(0, 1)).build_request(&cluster, 0);
+    cluster.stream_request(0, 0, request, Duration::ZERO);
+    let timeout = cluster.parameters.verdict_timeout;
+    for (duration, expected) in
+        [(timeout, &[][..]), (milliseconds(5), &[true]), (seconds(1), &[false])]
+    {
+        cluster.run_for(duration);
+        let responses = cluster.take_new_responses();
+        let votes = responses.iter().filter_map(|(_, response)| extract_vote(response));
+        assert_eq!(Vec::from_iter(votes.map(|vote| vote.is_unverified)), expected);
+    }
 }
 
 #[test]

@@ -8,7 +8,9 @@ use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{CertificateError, DirectRequest, Intent, VOTE_TIMEOUT};
 
 use crate::bank::{Bank, count_acks};
-use crate::cluster::{Cluster, ROUND_DURATION, SETTLEMENT_INTERVAL, milliseconds, seconds};
+use crate::cluster::{
+    Cluster, INVALID_PROOF, ROUND_DURATION, SETTLEMENT_INTERVAL, milliseconds, seconds,
+};
 
 const LATE: Response = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
 /// More than the time from the last `Closed` to the report, at 2 ms of round trip.
@@ -157,8 +159,10 @@ fn a_bank_that_withdraws_delays_nothing() {
 #[test]
 fn only_the_attempts_own_withdrawal_for_this_validator_ends_a_vote() {
     let (mut cluster, bank) = start_before_deadline(4, seconds(1));
-    bank.request_votes(&mut cluster, [0]);
+    // No quorum can then rule out an admission, so all wait for validator 0 (rule S4).
+    bank.request_votes(&mut cluster, [0, 1]);
     let expiry = cluster.now + VOTE_TIMEOUT;
+    bank.send_intent(&mut cluster, [1], Intent::Withdraw);
     Bank { nonce: [8; 16].into(), ..bank.clone() }.send_intent(&mut cluster, [0], Intent::Withdraw);
     cluster.send_request(0, bank.build_intent(&cluster, 3, Intent::Withdraw));
     let DirectRequest::Intent(mut forged) = bank.build_intent(&cluster, 0, Intent::Renew) else {
@@ -231,8 +235,19 @@ fn an_admission_that_reaches_one_voter_is_in_every_manifest_before_the_votes_exp
 }
 
 #[test]
-fn a_faulty_validator_delays_a_round_by_the_settlement_interval_and_no_longer() {
+fn a_faulty_validator_alone_delays_a_round_by_one_retry_interval() {
     let mut cluster = start_with_silent_validator(seconds(600));
+    cluster.save_at(0..6, &cluster.sign_submission(0, 1));
+    let invalid = cluster.consortium.sign_submission(1, 1, 50, INVALID_PROOF);
+    assert_eq!(Bank::new(invalid).request_votes(&mut cluster, 0..6), []);
+    cluster.run_to(seconds(600));
+    assert_eq!(cluster.wait_for_report(1, milliseconds(250) + AGREEMENT_TIME).len(), 1);
+}
+
+#[test]
+fn a_faulty_validator_and_bank_delay_a_round_by_the_settlement_interval_and_no_longer() {
+    let mut cluster = start_with_silent_validator(seconds(600));
+    Bank::new(cluster.sign_submission(6, 1)).request_votes(&mut cluster, 0..6);
     cluster.run_to(seconds(600));
     for index in 0..6 {
         Bank::new(cluster.sign_submission(index, 1)).send_requests(&mut cluster, 0..6);
@@ -256,5 +271,6 @@ fn the_ledger_sets_the_settlement_interval() {
     consortium.settings.settlement_interval_seconds = Some(3);
     let mut cluster = Cluster::start_with(consortium, milliseconds(1));
     cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
+    Bank::new(cluster.sign_submission(0, 1)).request_votes(&mut cluster, 0..3);
     assert_reported_at(&mut cluster, ROUND_DURATION + seconds(3));
 }

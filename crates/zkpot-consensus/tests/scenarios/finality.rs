@@ -63,7 +63,7 @@ fn a_closed_connection_is_suspected_at_once() {
 }
 
 #[test]
-fn ten_proposers_that_only_send_heartbeats_cost_the_settlement_interval_and_no_view_timeout() {
+fn ten_proposers_that_only_send_heartbeats_cost_no_view_timeout() {
     let mut cluster = Cluster::start(31);
     let proposers = list_first_proposers(&cluster, 10);
     cluster.drop_messages(move |from, _, message| {
@@ -71,7 +71,7 @@ fn ten_proposers_that_only_send_heartbeats_cost_the_settlement_interval_and_no_v
     });
     let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
-    assert_eq!(cluster.wait_for_report(1, SETTLEMENT_INTERVAL + milliseconds(100)), [id]);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(300)), [id]);
 }
 
 #[test]

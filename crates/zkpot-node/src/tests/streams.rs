@@ -95,7 +95,7 @@ fn one_stream_admits_in_several_rounds_and_settles_a_resend_from_the_record() {
 #[test]
 fn a_verdict_follows_an_unverified_vote_on_a_stream_and_precedes_the_response_over_http() {
     let mut cluster = TestCluster::new(4, ApiAccess::Members);
-    cluster.configs[0].parameters.max_verify_first_count = 0;
+    cluster.configs[0].parameters.verdict_timeout = std::time::Duration::ZERO;
     cluster.start_nodes(0..4);
     for bank in [0, 1] {
         let response =

@@ -271,7 +271,9 @@ fn rejects_another_protocol_version() {
 
 /// Returns a message of wire version 4, and then one of version 3 in the same traffic class.
 fn build_messages_of_both_versions() -> [Message; 2] {
-    [Message::Round(1, RoundMessage::Announcement([0; 32].into())), Message::RecordRequest(5)]
+    let announcement =
+        zkpot_consensus::Announcement { content_hash: [0; 32].into(), is_exhaustive: true };
+    [Message::Round(1, RoundMessage::Announcement(announcement)), Message::RecordRequest(5)]
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
-use zkpot_consensus::{Admission, RoundMessage};
+use zkpot_consensus::{Admission, Announcement, RoundMessage};
 use zkpot_ledger::claims::{Closed, Vote};
 use zkpot_ledger::{AdmissionCertificate, DirectRequest, Header, TransactionId, VoteSignature};
 
@@ -119,9 +119,11 @@ impl Attack<'_> {
     fn announce_withheld_admissions(&mut self) {
         let fake_id = TransactionId(self.attacker.random.random());
         let ids = self.admission.admissions.keys().copied().chain([fake_id]).collect();
-        let (hash, victims) = (self.register_ids(ids).content_hash, self.attacker.draw_victims());
+        let content_hash = self.register_ids(ids).content_hash;
+        let announcement = Announcement { content_hash, is_exhaustive: true };
+        let victims = self.attacker.draw_victims();
         for (member, closed) in self.coalition.sign_claim(Closed) {
-            self.send_now(member, victims, RoundMessage::Announcement(hash));
+            self.send_now(member, victims, RoundMessage::Announcement(announcement));
             self.send_now(member, victims, RoundMessage::Closed(closed));
         }
         self.coverage.increment(Counter::WithheldAdmissionAnnounced);

@@ -2,7 +2,9 @@
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use zkpot_consensus::{Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot};
+use zkpot_consensus::{
+    Announcement, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot,
+};
 use zkpot_ledger::claims::{Closed, Manifest, Nullify, View};
 use zkpot_ledger::{BootId, Claim, Digest, RecordHash, Round, Signed, TransactionId};
 
@@ -40,7 +42,10 @@ impl Attack<'_> {
             9 => RoundMessage::Admissions(Vec::new()),
             10 => RoundMessage::Closed(self.draw_signed(sender, Closed)),
             11 => RoundMessage::Manifest(self.draw_signed(sender, Manifest { content_hash })),
-            12 => RoundMessage::Announcement(content_hash),
+            12 => RoundMessage::Announcement(Announcement {
+                content_hash,
+                is_exhaustive: view.is_multiple_of(2),
+            }),
             _ => RoundMessage::Ballot(SignedBallot::Nullify(
                 self.draw_signed(sender, Nullify { view }),
             )),

@@ -18,7 +18,7 @@ use std::rc::Rc;
 use enumset::{EnumSet, EnumSetType, enum_set};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use zkpot_consensus::{Message, RoundMessage};
+use zkpot_consensus::{Announcement, IdSet, Message, RoundMessage};
 use zkpot_ledger::claims::Closed;
 use zkpot_ledger::{ChainId, DirectRequest, Round};
 
@@ -58,7 +58,7 @@ pub enum Behavior {
     WithholdAnnounced,
     /// They resend old messages, and pass the banks' requests on to other validators.
     Replay,
-    /// They send `Closed` long before the deadline.
+    /// They send `Closed` long before the deadline, and announce that nothing was on time.
     CloseEarly,
     /// Their replicas recover and send heartbeats, so they are unsuspected, but send nothing else.
     Idle,
@@ -249,7 +249,14 @@ impl Adversary {
         let round = monitor.get_ledger().get_round() + attacker.random.random_range(1..=2);
         if attacker.draw_behavior(Behavior::CloseEarly, 0.1) {
             self.attack_round(round, monitor, |attack| {
+                let content_hash = attack.register_ids(IdSet::default()).content_hash;
+                let announcement = Announcement { content_hash, is_exhaustive: true };
                 for (sender, signed) in attack.coalition.sign_claim(Closed) {
+                    attack.send_now(
+                        sender,
+                        attack.attacker.correct,
+                        RoundMessage::Announcement(announcement),
+                    );
                     attack.send_selectively(sender, RoundMessage::Closed(signed));
                 }
                 attack.coverage.increment(Counter::EarlyClosedSent);

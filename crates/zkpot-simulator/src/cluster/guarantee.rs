@@ -1,9 +1,6 @@
 //! What a healthy quorum owes a round: every transaction of a live bank that it accepted, and a
 //! prompt seal and record.
 
-use std::time::Duration;
-
-use zkpot_consensus::Parameters;
 use zkpot_ledger::{DirectRequest, Intent, Record, Round, Threshold};
 
 use super::obligations::VOTE_TIMEOUT_MS;
@@ -47,8 +44,6 @@ impl Cluster {
         if !self.list_hosts_ready_at_deadline(round).contains(host) {
             return Ok(());
         }
-        let now_ms = self.get_time_ms();
-        self.sealing_periods_ms.entry(round).or_insert(now_ms..now_ms).end = now_ms;
         let (max_ms, counter) = self.compute_max_sealing_ms(round);
         let actual_ms = self.get_time_ms().saturating_sub(deadline_ms);
         self.monitor.coverage.increment(counter);
@@ -72,11 +67,8 @@ impl Cluster {
             stored_times_ms.map(|time_ms| time_ms.map_or(self.get_time_ms(), |t| *t)).max();
         let start_ms = (self.compute_max_sealing_ms(round).0)
             .max(previous_ms.unwrap_or(0).saturating_sub(deadline_ms));
-        // Rule C6. Views time out from the first seal on, so their timeout grows until the last one.
-        let Parameters { view_timeout, max_view_timeout, .. } = self.setup.parameters;
-        let spread_ms =
-            self.sealing_periods_ms.get(&round).map_or(0, |period| period.end - period.start);
-        let timeout = (view_timeout + Duration::from_millis(2 * spread_ms)).min(max_view_timeout);
+        // Rule C6.
+        let timeout = self.setup.parameters.view_timeout;
         let view_ms = timeout.as_millis() as u64 + (2 * 8 + 2) * step_ms;
         let view_count = (log.members - ready).len() as u64 + 1;
         let max_ms = start_ms + view_count * view_ms + MAX_AGREEMENT_STEP_COUNT * step_ms;

@@ -13,7 +13,6 @@ mod progress;
 mod requests;
 mod verifier;
 
-use std::collections::BTreeMap;
 use std::fmt::{self, Write as _};
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
@@ -178,8 +177,6 @@ pub struct Cluster {
     latest_input_ms: u64,
     /// For each notice, the time from its arrival until its use, its timeout or its connection's end.
     notice_periods_ms: Vec<Range<u64>>,
-    /// For each round, the time from the first seal of a ready host to the last.
-    sealing_periods_ms: BTreeMap<Round, Range<u64>>,
     trace: String,
 }
 
@@ -206,7 +203,6 @@ impl Cluster {
             healthy: None,
             latest_input_ms: 0,
             notice_periods_ms: Vec::new(),
-            sealing_periods_ms: BTreeMap::new(),
             trace: String::new(),
             setup,
             genesis,

@@ -3,7 +3,7 @@
 use zkpot_consensus::{Refusal, Response};
 use zkpot_ledger::{DirectRequest, Header, Intent, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
-use super::requests::RequestLog;
+use super::requests::{Origin, RequestLog};
 use super::{BankProcess, Cluster};
 use crate::consortium::HOLDOUT_DIGEST;
 use crate::{HostIndex, HostSet, Submission, Transport, Violation};
@@ -213,7 +213,8 @@ impl Cluster {
         let verdict_at_ms = sent_at_ms
             + self.compute_max_vote_ms(submission)
             + 2 * self.setup.bank_latency_ms.end();
-        let is_excused = verdict_at_ms >= self.compute_earliest_settlement_ms(header.round)
+        let is_excused = (verdict_at_ms >= self.compute_earliest_settlement_ms(header.round)
+            || !self.has_enough_witnesses(header))
             && matches!(response, Response::Refused(Refusal::Sealed { .. }))
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS)
             || self.is_over_limit(header);
@@ -222,6 +223,21 @@ impl Cluster {
             return Err(Violation::ReceiptDenied { host, id, response });
         }
         Ok(())
+    }
+
+    /// Returns whether the transaction was on time at f + 1 ready hosts. Otherwise it is owed no receipt,
+    /// and a quorum may seal without the others (rule S4).
+    fn has_enough_witnesses(&self, header: &Header) -> bool {
+        let Some(round) = self.monitor.get_round(header.round) else { return false };
+        let id = header.compute_id();
+        let logs = self.requests.iter().filter(|log| {
+            log.transaction_id == id
+                && matches!(log.request, DirectRequest::Vote(_))
+                && log.origin != Origin::Replay
+                && log.arrival.is_host_ready
+                && log.arrival.stamp.wall_ms < round.context.get_deadline_ms()
+        });
+        round.has_reached(Threshold::OneCorrect, HostSet::of(logs.map(|log| log.host)))
     }
 
     /// Returns whether the sender of `header` has sent more transactions than its round allows.

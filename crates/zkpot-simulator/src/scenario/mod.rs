@@ -91,8 +91,8 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     setup.max_verification_delay_ms = draw_one(random, &[5, 50, 50, 1_500]);
     setup.bank_latency_ms = draw_one(random, &[0..=1, 1..=10, 5..=60, 20..=150]);
     setup.max_request_delay_ms = draw_one(random, &[0, 0, 10, 300]);
-    // The low limits make a few proofs a burst, in which validators vote before they verify.
-    setup.parameters.max_verify_first_count = draw_one(random, &[0, 1, 4, 64]);
+    setup.parameters.verdict_timeout =
+        std::time::Duration::from_millis(draw_one(random, &[0, 10, 10, 1_000]));
     if !setup.seed.is_multiple_of(4) {
         setup.parameters.max_replay_round_count = MIN_REPLAY_ROUND_COUNT;
     }

@@ -65,7 +65,7 @@ fn ten_byzantine_validators_and_its_bank_cannot_record_a_late_or_invalid_transac
     ];
     let (byzantine, behaviors) = (HostSet::of(21..31), Behavior::SkipChecks | Behavior::Replay);
     let mut setup = Setup { byzantine, behaviors, ..Setup::new(31) };
-    setup.parameters.max_verify_first_count = 0;
+    setup.parameters.verdict_timeout = std::time::Duration::ZERO;
     let (mut cluster, fault) = (start_cluster(setup)?, BankFault::Collude);
     cluster.save_submission(7)?;
     for (bank, kind) in kinds.into_iter().enumerate() {

@@ -1,7 +1,7 @@
 //! Sealing, views and certificates.
 
-use zkpot_consensus::{BallotCertificate, Message, Proposal, RoundMessage, SignedBallot};
-use zkpot_ledger::claims::{Closed, Finalize, Nullify, View};
+use zkpot_consensus::{BallotCertificate, IdSet, Message, Proposal, RoundMessage, SignedBallot};
+use zkpot_ledger::claims::{Closed, Finalize, Manifest, Nullify, View};
 use zkpot_ledger::{Certificate, Claim, Committee, RecordHash, ValidatorSignature};
 use zkpot_simulator::MessageKind::{
     ClosedCertificate, FinalityCertificate, Notarization, Notarize, Nullification,
@@ -127,7 +127,13 @@ fn a_nullified_later_view_does_not_end_an_earlier_one() -> TestResult {
     cluster.apply_action(Action::Pause(byzantine, FOREVER_MS))?;
     let committee = cluster.get_committee(1).expect("round 1 is open");
     let ballot = SignedBallot::Nullify(sign_claim(committee, 1, Nullify { view: 1 }));
-    cluster.inject_message(1, ALL, Message::Round(1, RoundMessage::Ballot(ballot)));
+    // With its manifest, view 0 can time out.
+    let manifest = Manifest { content_hash: IdSet::default().compute_hash() };
+    let manifest = RoundMessage::Manifest(sign_claim(committee, 1, manifest));
+    for message in [manifest, RoundMessage::Ballot(ballot)] {
+        cluster.inject_message(1, ALL, Message::Round(1, message));
+    }
+    cluster.cut_links(ALL, ALL, MessageKind::Proposal)?;
     cluster.cut_links(ALL, select_host(3), MessageKind::Closed | ClosedCertificate)?;
     cluster.run_until(ROUND_MS + 2_000)?;
     assert_eq!(cluster.get_coverage()[Counter::ViewNullified], 2);

@@ -93,7 +93,7 @@ fn of_two_conflicting_changes_exactly_one_applies() -> TestResult {
 #[test]
 fn unverified_votes_begin_with_the_round_of_rules_version_3() -> TestResult {
     let mut setup = Setup { genesis_rules_version: 2, ..Setup::new(7) };
-    setup.parameters.max_verify_first_count = 0;
+    setup.parameters.verdict_timeout = std::time::Duration::ZERO;
     let mut cluster = start_cluster(setup)?;
     cluster.stop_hosts(HostSet::of(5..7))?;
     send_change(&mut cluster, vec![Membership::RaiseRulesVersion])?;

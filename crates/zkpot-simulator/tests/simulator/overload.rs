@@ -144,8 +144,7 @@ fn a_bank_renews_its_votes_while_it_waits_for_a_validator_that_the_others_suspec
 
 #[test]
 fn the_slowest_validator_of_an_exact_quorum_does_not_delay_the_receipts_of_a_burst() -> TestResult {
-    let mut setup = Setup { round_duration_ms: ROUND_MS, bank_count: BANK_COUNT, ..Setup::new(7) };
-    setup.parameters.max_verify_first_count = 4;
+    let setup = Setup { round_duration_ms: ROUND_MS, bank_count: BANK_COUNT, ..Setup::new(7) };
     let mut cluster = start_cluster(setup)?;
     cluster.stop_hosts(HostSet::of(5..7))?;
     cluster.save_submission(0)?;

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::{Ack, UnverifiedVote, Vote};
 use zkpot_ledger::{
-    Admission, BodyKind, Intent, Progress, SignedIntent, Transaction, TransactionId,
+    Admission, BodyKind, Intent, Progress, SignedIntent, Threshold, Transaction, TransactionId,
 };
 
 use self::open_votes::OpenVotes;
 use self::senders::{SenderKey, Senders};
-use self::verification_order::{Plan, plan_verification};
+use self::verification_order::compute_queue_delay;
 use super::scope::RoundScope;
 use super::sealing::{PendingWork, Sealer};
 use super::store::RoundStore;
@@ -26,11 +26,14 @@ use crate::effects::LocalEvent;
 use crate::event::{Effect, Priority, Requester, Response, StreamId, Verdict};
 use crate::refusal::Refusal;
 use crate::storage::{JournalEntry, Write};
+use crate::timer::Timer;
 use crate::timestamp::Timestamp;
 use crate::verification::Job;
 
 /// The most requests that wait for one transaction's verdict. A further one replaces the oldest.
 const MAX_WAITING_REQUEST_COUNT: usize = 4;
+/// Votes whose verdicts time out within this long of each other share one wake-up.
+const VERDICT_TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// What admission uses of its round and its replica.
 pub(super) struct AdmissionContext<'a> {
@@ -65,10 +68,10 @@ pub(super) struct Admitter {
     transactions: BTreeMap<TransactionId, AcceptedTransaction>,
     waiting_requests: BTreeMap<TransactionId, Vec<WaitingRequest>>,
     open_votes: OpenVotes,
-    /// The queued proofs that a receipt probably waits for (rule A5).
-    urgent_ids: BTreeSet<TransactionId>,
-    /// Whether a submission has been verified, which shows that the benchmark is stored.
-    has_benchmark: bool,
+    /// When the requests for each transaction stop waiting for its verdict (rule A5).
+    verdict_timeouts: BTreeSet<(Duration, TransactionId)>,
+    /// Whether the host or a verdict has shown that the round's benchmark is stored.
+    pub has_benchmark: bool,
 }
 
 impl Admitter {
@@ -89,6 +92,16 @@ impl Admitter {
             has_waiting_request: !self.waiting_requests.is_empty(),
             last_vote_expiry: self.open_votes.get_last_expiry(),
         }
+    }
+
+    /// Returns whether each transaction that was on time here, or has a vote of this validator, is
+    /// admitted or invalid (rule S2 [M]).
+    pub fn has_admitted_all(&self, store: &RoundStore) -> bool {
+        let is_invalid = |id| {
+            self.transactions.get(id).is_some_and(|entry| entry.verdict == Some(Verdict::Invalid))
+        };
+        let mut ids = self.senders.iterate_on_time_ids().chain(&store.stored_ids);
+        ids.all(|id| store.is_admitted(id) || is_invalid(id))
     }
 
     /// Votes now or after the verdict, unless it returns a refusal.
@@ -130,7 +143,7 @@ impl Admitter {
                 round,
             )?,
         };
-        let mut waiting =
+        let waiting =
             WaitingRequest { requester, claim, has_unverified_vote: false, is_withdrawn: false };
         if let Some(verdict) = accepted.verdict {
             self.answer_request(waiting, verdict, round);
@@ -139,10 +152,9 @@ impl Admitter {
         if round.context.verifications.is_awaiting_benchmark(&id) {
             return Err(Refusal::BenchmarkUnavailable);
         }
-        if round.store.stored_ids.contains(&id)
-            && self.may_vote_unverified(accepted, requester, round)
-        {
-            self.send_unverified_vote(&mut waiting, round);
+        if self.may_vote_unverified(accepted, requester, round) {
+            let timeout = round.context.parameters.verdict_timeout;
+            self.verdict_timeouts.insert((arrival.monotonic + timeout, id));
         }
         let requests = self.waiting_requests.entry(id).or_default();
         requests.push(waiting);
@@ -152,6 +164,25 @@ impl Admitter {
                 .end_without_vote(Response::Refused(Refusal::Overloaded), round.context);
         }
         Ok(())
+    }
+
+    /// Gives an unverified vote to each request whose verdict has timed out (rule A5).
+    pub fn send_unverified_votes(&mut self, round: &mut AdmissionContext) {
+        while let Some(&(time, id)) = self.verdict_timeouts.first() {
+            if !round.context.clock.is_past(time) && self.waiting_requests.contains_key(&id) {
+                return round.context.clock.set_timer(Timer::Verdict, time + VERDICT_TIMER_SLACK);
+            }
+            self.verdict_timeouts.pop_first();
+            let Some(mut requests) = self.waiting_requests.remove(&id) else { continue };
+            for request in requests.iter_mut().filter(|request| !request.has_unverified_vote) {
+                if round.store.stored_ids.contains(&id)
+                    && self.may_vote_unverified(self.transactions[&id], request.requester, round)
+                {
+                    self.send_unverified_vote(request, round);
+                }
+            }
+            self.waiting_requests.insert(id, requests);
+        }
     }
 
     /// Stores `admission`, and acks it if the manifest lists it or will (rule A7).
@@ -232,13 +263,15 @@ impl Admitter {
     ) {
         let Some(accepted) = self.transactions.get_mut(&id) else { return };
         accepted.verdict = (verdict != Verdict::BenchmarkUnavailable).then_some(verdict);
+        let is_submission = accepted.sender.kind == BodyKind::Submission;
         match verdict {
-            Verdict::Valid => self.has_benchmark |= accepted.sender.kind == BodyKind::Submission,
+            Verdict::Valid => self.has_benchmark |= is_submission,
             Verdict::Invalid => {
                 self.senders.record_invalid_proof(accepted.sender);
                 self.open_votes.remove_vote(&id);
             }
-            Verdict::BenchmarkUnavailable | Verdict::Failed => {}
+            Verdict::BenchmarkUnavailable => self.has_benchmark &= !is_submission,
+            Verdict::Failed => {}
         }
         for request in self.take_requests(&id) {
             self.answer_request(request, verdict, round);
@@ -276,19 +309,16 @@ impl Admitter {
         let priority =
             self.senders.charge_transaction(sender, id, transaction.proof.len(), round.context)?;
         let accepted = AcceptedTransaction { sender, priority, verdict: None };
-        let plan = if self.may_vote_unverified(accepted, requester, round) {
-            plan_verification(&id, self.urgent_ids.len(), round.scope, round.context)
-        } else {
-            Plan::VERIFY_FIRST
-        };
-        if plan.is_vote_first && round.store.stored_ids.insert(id) {
-            let write = Write::Transaction(round.scope.get_round(), id, transaction.clone());
-            round.context.effects.queue_write(write);
+        let mut due_at = arrival.monotonic;
+        if self.may_vote_unverified(accepted, requester, round) {
+            due_at += compute_queue_delay(&id, round.scope, round.context);
+            // The write overlaps the verification, so neither kind of vote waits for both in turn.
+            if round.store.stored_ids.insert(id) {
+                let write = Write::Transaction(round.scope.get_round(), id, transaction.clone());
+                round.context.effects.queue_write(write);
+            }
         }
-        if priority == Priority::Receipt && plan.delay.is_zero() {
-            self.urgent_ids.insert(id);
-        }
-        start_verification(id, transaction, priority, arrival.monotonic + plan.delay, round);
+        start_verification(id, transaction, priority, due_at, round);
         self.transactions.insert(id, accepted);
         Ok(accepted)
     }
@@ -315,16 +345,18 @@ impl Admitter {
         requester: Requester,
         round: &AdmissionContext,
     ) -> bool {
+        let committee = round.scope.get_committee();
         requester.stream_id.is_some()
             && self.has_benchmark
             && accepted.sender.kind == BodyKind::Submission
             && accepted.priority == Priority::Receipt
             && round.scope.rules.get_configuration().has_version_3_rules()
             && round.context.effects.has_capacity()
+            // A single validator's certificate has no room for an unverified vote.
+            && committee.get_required_count(Threshold::OneCorrect) < committee.get_quorum_size()
     }
 
     fn take_requests(&mut self, id: &TransactionId) -> Vec<WaitingRequest> {
-        self.urgent_ids.remove(id);
         self.waiting_requests.remove(id).unwrap_or_default()
     }
 

@@ -69,6 +69,11 @@ impl Senders {
         self.0.values().map(|sender| sender.seen_ids.len()).sum()
     }
 
+    pub fn iterate_on_time_ids(&self) -> impl Iterator<Item = &TransactionId> {
+        let arrivals = self.0.values().flat_map(|sender| &sender.seen_ids);
+        arrivals.filter(|(_, punctuality)| *punctuality == Punctuality::OnTime).map(|(id, _)| id)
+    }
+
     /// Refuses a transaction that is not on time. The arrival counts even if something else refuses
     /// the request, so that the bank can repeat it after the deadline.
     pub fn check_punctuality(

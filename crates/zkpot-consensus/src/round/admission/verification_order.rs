@@ -12,48 +12,19 @@ use zkpot_ledger::{Threshold, TransactionId};
 use crate::context::Context;
 use crate::round::scope::RoundScope;
 
-/// A validator that is not assigned verifies first only below this fraction of the queue limit.
-const UNASSIGNED_LIMIT_DIVISOR: usize = 4;
-
-/// When to verify one proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Plan {
-    /// Whether an unverified vote precedes the verdict.
-    pub is_vote_first: bool,
-    /// How much later than its arrival the proof is ordered in the queue.
-    pub delay: Duration,
-}
-
-impl Plan {
-    pub const VERIFY_FIRST: Self = Self { is_vote_first: false, delay: Duration::ZERO };
-}
-
-/// Plans the verification of the transaction `id`, which `urgent_count` queued proofs precede.
-///
-/// While that queue is short, a verdict costs less time than a second vote. At light load every vote
-/// is therefore verified, and faulty validators delay nothing.
-pub(super) fn plan_verification(
+/// Returns how much later than its arrival the proof of the transaction `id` is ordered in the queue.
+pub(super) fn compute_queue_delay(
     id: &TransactionId,
-    urgent_count: usize,
     scope: &RoundScope,
     context: &Context,
-) -> Plan {
-    let (committee, limit) = (scope.get_committee(), context.parameters.max_verify_first_count);
-    let assigned_count = committee.get_required_count(Threshold::OneCorrect);
-    // A single validator's certificate has no room for an unverified vote.
-    if urgent_count < limit / UNASSIGNED_LIMIT_DIVISOR
-        || assigned_count == committee.get_quorum_size()
-    {
-        return Plan::VERIFY_FIRST;
-    }
+) -> Duration {
+    let assigned_count = scope.get_committee().get_required_count(Threshold::OneCorrect);
+    // Two steps exceed the time from an assigned validator's verdict to the admission, so even the first
+    // backup repeats no work.
+    let step = context.parameters.backup_delay + context.peers.get_quorum_round_trip() / 2;
     match (compute_rank(id, scope, context) + 1).saturating_sub(assigned_count) {
-        0 => Plan { is_vote_first: urgent_count >= limit, delay: Duration::ZERO },
-        backup_number => {
-            // Two steps exceed the time from an assigned validator's verdict to the admission, so even
-            // the first backup repeats no work.
-            let step = context.parameters.backup_delay + context.peers.get_quorum_round_trip() / 2;
-            Plan { is_vote_first: true, delay: step * (backup_number as u32 + 1) }
-        }
+        0 => Duration::ZERO,
+        backup_number => step * (backup_number as u32 + 1),
     }
 }
 

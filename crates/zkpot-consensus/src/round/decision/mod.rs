@@ -94,8 +94,13 @@ impl Decider {
         if sealer.is_sealed() {
             let view = self.ballots.get_current_view();
             self.timer.take_if(|timer| timer.view != view);
-            let timer = self.timer.get_or_insert(ViewTimer::new(view, context.clock.get_time()));
-            let (entered_at, expiry) = (timer.started_at, timer.update_expiry(scope, context));
+            let now = context.clock.get_time();
+            // Rule C6: no fresh proposal is possible earlier, and timeouts would only grow.
+            if sealer.list_complete_manifests(store).count() >= scope.get_quorum_size() {
+                self.timer.get_or_insert(ViewTimer::new(view, now));
+            }
+            let (entered_at, expiry) = (self.timer.as_mut())
+                .map_or((now, Duration::MAX), |t| (t.started_at, t.update_expiry(scope, context)));
             context.clock.set_timer(Timer::View, expiry);
             if get_proposer(view, ledger, scope) == context.own_key {
                 self.try_propose(entered_at, sealer, store, scope, context);

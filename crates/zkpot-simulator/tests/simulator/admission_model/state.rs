@@ -85,6 +85,7 @@ pub struct Validator {
     pub admission: Storage,
     /// Whether its `Announcement` lists the transaction, once it has sent `Closed`.
     pub announcement: Option<bool>,
+    pub is_announcement_exhaustive: bool,
     /// Whether its manifest lists the transaction, once it has sealed.
     pub manifest: Option<bool>,
     pub answers: Answers,
@@ -147,6 +148,7 @@ impl State {
                 && validator.admission != Storage::Durable;
             if !is_delay_bounded {
                 validator.announcement = validator.announcement.and(Some(false));
+                validator.is_announcement_exhaustive = false;
             }
         }
         self.validators.sort_unstable();
@@ -196,6 +198,7 @@ pub enum Rule {
     CloseAfterUnreadRequests,
     CloseAfterOpenVotes,
     CloseAtSettlement,
+    ExhaustiveOnlyIfAdmitted,
     SealAfterUnsuspectedPeers,
     SealAfterAnnouncedAdmissions,
     SealAtSettlement,

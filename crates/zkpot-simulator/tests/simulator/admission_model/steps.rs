@@ -62,6 +62,7 @@ impl AdmissionModel {
                 has_given_up.then_some(Validator { has_open_vote: false, ..validator }),
                 self.may_close(&validator).then_some(Validator {
                     announcement: Some(validator.admission != Storage::Absent),
+                    is_announcement_exhaustive: self.has_admitted_all(&validator),
                     ..validator
                 }),
                 Some(sync_disk(validator)),
@@ -234,6 +235,13 @@ impl AdmissionModel {
                     && !awaits_admission)
     }
 
+    fn has_admitted_all(&self, validator: &Validator) -> bool {
+        let has_request = validator.request.is_some_and(|r| r.stamp == Clock::BeforeDeadline);
+        validator.admission != Storage::Absent
+            || validator.transaction == Storage::Absent && !has_request
+            || !self.has_rule(Rule::ExhaustiveOnlyIfAdmitted)
+    }
+
     /// Rules S3 and S4. If `has_faulty_closed` is set, the faulty validator cooperates.
     fn list_sealing_steps(&self, state: State, has_faulty_closed: bool, steps: &mut Vec<State>) {
         let closed_count = state.count_validators(|v| v.announcement.is_some());
@@ -249,11 +257,15 @@ impl AdmissionModel {
                 && (is_admitted
                     || !is_announced
                     || !self.has_rule(Rule::SealAfterAnnouncedAdmissions));
+            let exhaustive_count = state.count_validators(|v| {
+                v.is_announcement_exhaustive && (is_admitted || v.announcement == Some(false))
+            });
+            let is_exhausted = exhaustive_count + usize::from(has_faulty_closed) >= QUORUM_SIZE;
             let is_settled =
                 validator.clock == Clock::Settled && self.has_rule(Rule::SealAtSettlement);
             if has_certificate
                 && validator.manifest.is_none()
-                && (is_complete || is_settled || may_suspect_peers)
+                && (is_complete || is_exhausted || is_settled || may_suspect_peers)
             {
                 steps.push(state.update_validator(index, |v| v.manifest = Some(is_admitted)));
             }
