@@ -46,6 +46,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 ## Storage and history
 
 - [Storage](storage.md)
+- [Old proofs as shards](shards.md)
 - [Self-repair and restoration](self-repair.md)
 - [Linking reads to the newest record](linked-reads.md)
 - [A client's configuration history](configuration-history.md)

@@ -216,6 +216,32 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_history_spare_shards{job="zkpot-validator", instance="a"}', values: 15x4 14x14}
+      - {series: 'zkpot_history_required_spare_shards{job="zkpot-validator", instance="a"}', values: 15x19}
+    alert_rule_test:
+      - {alertname: ZkpotHistoryMarginLow, eval_time: 14m}
+      - alertname: ZkpotHistoryMarginLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: Too few validators hold shards of the pruned proofs. Start those that are down, and delete no data directory.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_history_overdue_periods{job="zkpot-validator", instance="a"}', values: 0x4 1x400}
+      - {series: 'zkpot_pruned_round{job="zkpot-validator", instance="a"}', values: 144x405}
+    alert_rule_test:
+      - {alertname: ZkpotPruningOverdue, eval_time: 364m}
+      - alertname: ZkpotPruningOverdue
+        eval_time: 365m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: Too few validators hold shards of an old period, so the log keeps growing.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_backfilled_round{job="zkpot-validator", instance="a"}', values: 7x45}
       - {series: 'zkpot_reported_round{job="zkpot-validator", instance="a"}', values: 8x4 9x40}
     alert_rule_test:

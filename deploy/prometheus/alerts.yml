@@ -118,6 +118,20 @@ groups:
         annotations:
           summary: No peer has supplied the damaged data.
 
+      - alert: ZkpotHistoryMarginLow
+        expr: zkpot_history_spare_shards < zkpot_history_required_spare_shards
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few validators hold shards of the pruned proofs. Start those that are down, and delete no data directory.
+
+      - alert: ZkpotPruningOverdue
+        expr: zkpot_history_overdue_periods > 0 and changes(zkpot_pruned_round[6h]) == 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Too few validators hold shards of an old period, so the log keeps growing.
+
       - alert: ZkpotBackfillStalled
         expr: >-
           zkpot_backfilled_round < zkpot_reported_round - 1

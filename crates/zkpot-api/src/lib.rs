@@ -21,7 +21,7 @@ pub use reads::{
     MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
     get_max_configuration_page_length,
 };
-pub use status::{Availability, GatewayStatus, PeerStatus, Status};
+pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, PeerStatus, Status};
 pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
 
 /// The media type of Borsh bodies.

@@ -98,6 +98,38 @@ pub struct Status {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_headers: Vec<FinalHeader>,
+    /// The state of old history, once a period is complete under rules version 3.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<HistoryStatus>,
+}
+
+/// What a validator has last learned about the shards of old proofs and holdouts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryStatus {
+    /// The last round whose proofs it keeps only as shards, or 0.
+    pub pruned_round: Round,
+    /// The complete periods whose pack or shard it has not written yet.
+    pub incomplete_period_count: u64,
+    /// The periods that are older than its `log_retention_seconds`, and not pruned.
+    pub overdue_period_count: u64,
+    /// The lowest margin of the periods that validators have pruned, if there are any.
+    pub margin: Option<HistoryMargin>,
+    /// The former validators that must keep running, because the current ones lack shards.
+    pub needed_retired_validators: Vec<String>,
+}
+
+/// How many faults the pruned history would survive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryMargin {
+    /// How many validators can lie or lose their disks. It is negative if shards are lacking.
+    pub spare_count: i64,
+    /// What `spare_count` must be for a deletion: f, and half as many more.
+    pub required_spare_count: i64,
+    /// The most shards that the decoding of a period needs.
+    pub data_count: i64,
+    /// The validators that hold a shard of every pruned period.
+    pub holders: Vec<PublicKey>,
 }
 
 fn get_first_rules_version() -> u32 {

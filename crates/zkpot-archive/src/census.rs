@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use zkpot_ledger::{
     Configuration, Digest, Period, PublicKey, SignatureScheme, ValidatorIndex, get_fault_limit,
+    get_required_spare_count,
 };
 
-use crate::{
-    Code, Holding, Inventory, ShardId, ShardIndex, SignedInventory, get_required_spare_count,
-};
+use crate::{Code, Holding, Inventory, ShardId, ShardIndex, SignedInventory};
 
 /// A correct validator holds more encodings of a period only while that many committees in a row
 /// have failed to secure it.
@@ -89,6 +88,16 @@ impl Census {
         &self.configuration
     }
 
+    /// Returns this validator's index, if it is a member.
+    pub fn find_own_index(&self) -> Option<ValidatorIndex> {
+        self.configuration.find_validator_index(&self.own_key)
+    }
+
+    /// Returns whether the validator `key` has answered.
+    pub fn has_inventory(&self, key: &PublicKey) -> bool {
+        self.inventories.contains_key(key)
+    }
+
     /// Returns the code of the members.
     pub fn get_code(&self) -> Code {
         Code::new(self.configuration.validators.len()).expect("a configuration has been validated")
@@ -143,21 +152,11 @@ impl Census {
             && self.is_secured(period)
     }
 
-    /// Returns this validator's shards of `period` that are not assigned to it, once it may delete
-    /// them.
-    pub fn list_obsolete_shards(&self, period: Period, keeps_everything: bool) -> Vec<ShardId> {
-        let assigned = self.list_assigned_indexes(keeps_everything);
-        let holdings = self.get_holdings(&self.own_key, period).iter();
-        let mut shards: Vec<_> = holdings
-            .flat_map(|Holding { code, indexes, .. }| {
-                indexes.iter().map(|&index| ShardId { period, code: *code, index })
-            })
-            .filter(|id| id.code != self.get_code() || !assigned.contains(&id.index))
-            .collect();
-        if !shards.is_empty() && !self.permits_deletion(period, keeps_everything) {
-            shards.clear();
-        }
-        shards
+    /// Returns whether this validator may delete its shard `id`, which is not assigned to it.
+    pub fn is_obsolete(&self, id: ShardId, keeps_everything: bool) -> bool {
+        let is_assigned = id.code == self.get_code()
+            && self.list_assigned_indexes(keeps_everything).contains(&id.index);
+        !is_assigned && self.permits_deletion(id.period, keeps_everything)
     }
 
     /// Returns the number of periods whose whole copies cannot be expected from the validators.
@@ -229,10 +228,6 @@ impl Census {
     fn get_holdings(&self, key: &PublicKey, period: Period) -> &[Holding] {
         let holdings = self.inventories.get(key).map_or(&[][..], |i| i.get_holdings(period));
         &holdings[..holdings.len().min(MAX_HOLDING_COUNT_PER_PERIOD)]
-    }
-
-    fn find_own_index(&self) -> Option<ValidatorIndex> {
-        self.configuration.find_validator_index(&self.own_key)
     }
 
     fn get_fault_limit(&self) -> usize {

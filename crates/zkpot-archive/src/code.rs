@@ -14,13 +14,6 @@ const PIECE_ALIGNMENT: usize = 64;
 /// A shard's index in its code. The validator with the same index in the committee holds it.
 pub type ShardIndex = u16;
 
-/// Returns how many shards beyond those that decoding needs must exist before anything is deleted:
-/// f for lying validators, and half as many for lost disks.
-pub const fn get_required_spare_count(validator_count: usize) -> usize {
-    let fault_limit = get_fault_limit(validator_count);
-    fault_limit + fault_limit.div_ceil(2)
-}
-
 /// A systematic Reed-Solomon code of n shards, of which any f + 1 restore the data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct Code {

@@ -17,6 +17,6 @@ mod manifest;
 
 pub use blob::{Blob, BlobId, list_blobs};
 pub use census::{Census, Encoding, Margin};
-pub use code::{Code, MAX_PIECE_LENGTH, ShardIndex, get_required_spare_count};
+pub use code::{Code, MAX_PIECE_LENGTH, ShardIndex};
 pub use inventory::{Holding, Inventory, ShardId, SignedInventory};
 pub use manifest::{Manifest, Stripe};

@@ -82,6 +82,7 @@ impl Scenario {
             Duration::from_millis(workload.get_round_duration_ms()),
             Arc::clone(&public_benchmark),
         );
+        consortium.settings.period_round_count = workload.period_round_count;
         for model in &workload.models {
             let shape = model.kind.to_shape(public_benchmark.get_feature_count())?;
             if consortium.settings.check_model_size(&shape).is_err() {

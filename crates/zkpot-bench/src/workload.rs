@@ -56,6 +56,10 @@ pub struct Workload {
     pub connect_ahead_seconds: f64,
     #[serde(default)]
     pub loss_percent: f64,
+    /// The setting of the genesis.
+    pub period_round_count: Option<u32>,
+    /// The setting of every validator.
+    pub log_retention_seconds: Option<u32>,
     /// The validators' `[parameters]`.
     #[serde(default)]
     pub parameters: Parameters,

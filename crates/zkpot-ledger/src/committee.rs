@@ -21,6 +21,13 @@ pub const fn get_quorum_size(validator_count: usize) -> usize {
     validator_count - get_fault_limit(validator_count)
 }
 
+/// Returns how many shards beyond those that decoding needs must exist before anything is deleted:
+/// f for lying validators, and half as many for lost disks.
+pub const fn get_required_spare_count(validator_count: usize) -> usize {
+    let fault_limit = get_fault_limit(validator_count);
+    fault_limit + fault_limit.div_ceil(2)
+}
+
 /// Why a signed claim or a certificate is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]

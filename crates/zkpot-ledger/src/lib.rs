@@ -59,6 +59,7 @@ pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt
 pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
 pub use committee::{
     CertificateError, Committee, ValidatorIndex, get_fault_limit, get_quorum_size,
+    get_required_spare_count,
 };
 pub use configuration::{Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 pub use context::{HeaderError, RoundContext};

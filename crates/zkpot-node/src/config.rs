@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zkpot_consensus::Parameters;
@@ -18,6 +19,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 /// A verifier then has a tenth of the weight of a thread that receives requests.
 const DEFAULT_VERIFIER_NICENESS: u8 = 10;
 const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1_000).unwrap();
+const DEFAULT_SCRUB_INTERVAL_SECONDS: u32 = 24 * 60 * 60;
+const DEFAULT_LOG_RETENTION_SECONDS: u32 = 7 * 24 * 60 * 60;
 
 /// The content of `validator.toml`. Relative paths start at the directory of that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +66,12 @@ pub struct ValidatorConfig {
     /// The time between the starts of two checks of all stored history. By default it is a day.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_interval_seconds: Option<NonZeroU32>,
+    /// What this validator keeps of pruned rounds.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retention: Retention,
+    /// How long after a period its rounds stay in the log. By default it is seven days.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_retention_seconds: Option<u32>,
     /// Current validators to catch up from if those of the genesis have been replaced. What they
     /// send is verified like any other record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -72,7 +81,7 @@ pub struct ValidatorConfig {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_late_start: bool,
     /// The protocol's local timeouts and limits.
-    #[serde(default, skip_serializing_if = "are_default_parameters")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub parameters: Parameters,
 }
 
@@ -86,6 +95,17 @@ pub enum ApiAccess {
     Public,
     /// HTTP; every client can read the ledger.
     Plaintext,
+}
+
+/// What a validator keeps of the proofs and holdouts of pruned rounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Retention {
+    /// Its own shard.
+    #[default]
+    Shards,
+    /// All of them, so that it needs no other validator to read them.
+    Full,
 }
 
 /// A validator and the `host:port` of its peer listener.
@@ -122,6 +142,8 @@ impl ValidatorConfig {
             verifier_threads: None,
             verifier_niceness: None,
             scrub_interval_seconds: None,
+            retention: Retention::default(),
+            log_retention_seconds: None,
             bootstrap_peers: Vec::new(),
             allow_late_start: false,
             parameters: Parameters::default(),
@@ -141,6 +163,15 @@ impl ValidatorConfig {
 
     pub(crate) fn get_uplink_mbit_s(&self) -> NonZeroU32 {
         self.uplink_mbit_s.unwrap_or(DEFAULT_UPLINK_MBIT_S)
+    }
+
+    pub(crate) fn get_scrub_interval(&self) -> Duration {
+        let seconds = self.scrub_interval_seconds.map(NonZeroU32::get);
+        Duration::from_secs(seconds.unwrap_or(DEFAULT_SCRUB_INTERVAL_SECONDS).into())
+    }
+
+    pub(crate) fn get_log_retention_seconds(&self) -> u32 {
+        self.log_retention_seconds.unwrap_or(DEFAULT_LOG_RETENTION_SECONDS)
     }
 
     pub(crate) fn get_api_thread_count(&self) -> usize {
@@ -192,8 +223,8 @@ impl ValidatorConfig {
     }
 }
 
-fn are_default_parameters(parameters: &Parameters) -> bool {
-    *parameters == Parameters::default()
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn get_default_thread_count() -> usize {

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 use zkpot_consensus::Message;
 use zkpot_ledger::PublicKey;
 use zkpot_secrets::Keyring;
+
+use crate::ArchiveRequest;
 
 /// The source of the time that deadlines are compared with.
 pub trait WallClock: Send + Sync {
@@ -48,6 +51,16 @@ pub trait MessageDecorator: Send + Sync {
     fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message>;
 }
 
+/// Rewrites the answers about old history, to make a validator Byzantine.
+pub trait ArchiveDecorator: Send + Sync {
+    /// Returns the reply that replaces `value`, or `None` for silence.
+    fn decorate_reply(
+        &self,
+        request: ArchiveRequest,
+        value: Option<Bytes>,
+    ) -> Option<Option<Bytes>>;
+}
+
 /// The protocol that a client's connection has negotiated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientProtocol {
@@ -78,6 +91,8 @@ pub struct Environment {
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     /// The decorator of outgoing consensus messages.
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
+    /// The decorator of replies about old history.
+    pub archive_decorator: Option<Arc<dyn ArchiveDecorator>>,
     /// The decorator of clients' connections.
     pub client_stream_decorator: Option<Arc<dyn ClientStreamDecorator>>,
     /// Decrypts the validator's key file.
@@ -90,6 +105,7 @@ impl Default for Environment {
             clock: Arc::new(SystemClock),
             stream_decorator: None,
             message_decorator: None,
+            archive_decorator: None,
             client_stream_decorator: None,
             keyring: Keyring::default(),
         }

@@ -112,6 +112,20 @@ define_metrics! {
     repairs: Counter = Counter::default(),
     /// The completed checks of all stored history.
     scrubs: Counter = Counter::default(),
+    /// The last round whose proofs this validator keeps only as shards.
+    pruned_round: Gauge = Gauge::default(),
+    /// How many validators can lie or lose their disks before a pruned proof is lost.
+    history_spare_shards: Gauge = Gauge::default(),
+    /// What that number should at least be. Both are 0 while nothing is pruned.
+    history_required_spare_shards: Gauge = Gauge::default(),
+    /// The complete periods whose pack or shard this validator lacks.
+    history_incomplete_periods: Gauge = Gauge::default(),
+    /// The periods that are older than the log's retention time, and not pruned.
+    history_overdue_periods: Gauge = Gauge::default(),
+    /// The rounds' proofs and the holdouts that were decoded from shards.
+    reconstructions: Counter = Counter::default(),
+    /// The peers' replies about old history that failed verification.
+    invalid_history_replies: Counter = Counter::default(),
     /// The bytes of the frames sent to peers.
     peer_sent_bytes: Counter = Counter::default(),
     /// The bytes of the frames received from peers.

@@ -14,6 +14,7 @@ use zkpot_ledger::{BootId, Configuration, Round, SecretKey, Signer};
 
 use crate::allocator::BurstAllocator;
 use crate::api::{self, ApiSettings};
+use crate::archive::{ArchiveMailbox, ArchiveSettings, start_archive};
 use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
@@ -74,6 +75,7 @@ pub struct Node {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) workers: WorkerPool,
     repair_mailbox: Arc<RepairMailbox>,
+    archive_mailbox: Arc<ArchiveMailbox>,
     supervisor: Supervisor,
     /// Unlocked last.
     directory: DataDirectory,
@@ -127,6 +129,7 @@ impl Node {
             metrics,
             workers,
             repair_mailbox: Arc::default(),
+            archive_mailbox: Arc::default(),
             supervisor: Supervisor::default(),
             directory,
         };
@@ -153,6 +156,7 @@ impl Node {
         self.inbox.send_input(Input::Stop, None);
         self.workers.stop_threads();
         self.repair_mailbox.request_stop();
+        self.archive_mailbox.request_stop();
         for runtime in self.runtimes.drain(..).rev() {
             runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
         }
@@ -183,7 +187,8 @@ impl Node {
         let (public_key, boot_id) = (secret_key.get_public_key(), BootId(rand::rng().random()));
         let tls_identity = zkpot_tls::Identity::from_seed(secret_key.expose_seed());
         let signer = Arc::new(secret_key);
-        let identity = zkpot_consensus::Identity { signer, scheme: &ValidatorScheme, boot_id };
+        let identity =
+            zkpot_consensus::Identity { signer: signer.clone(), scheme: &ValidatorScheme, boot_id };
         let now = inbox.get_clock().get_timestamp();
         let (parameters, metrics) = (config.parameters.clone(), Arc::clone(&self.metrics));
         let replica = Replica::new(identity, parameters.clone(), durable_state, now);
@@ -216,6 +221,7 @@ impl Node {
             inbox: inbox.clone(),
             benchmark_messages,
             repair_mailbox: Arc::clone(&self.repair_mailbox),
+            archive_mailbox: Arc::clone(&self.archive_mailbox),
             metrics: Arc::clone(&metrics),
         };
         let transport = Transport::start(settings, peer_listener, peer_runtime, supervisor);
@@ -226,7 +232,21 @@ impl Node {
         let states =
             Arc::new(PeriodStates::new(self.directory.get_state_directory(), Arc::clone(&store)));
         Arc::clone(&states).start_thread(Arc::clone(&self.repair_mailbox), supervisor)?;
+        let storage =
+            StorageService::start(writer, inbox.clone(), Arc::clone(&metrics), supervisor)?;
+        let settings = ArchiveSettings {
+            signer,
+            store: Arc::clone(&store),
+            benchmarks: Arc::clone(&benchmarks),
+            transport: transport.clone(),
+            mailbox: Arc::clone(&self.archive_mailbox),
+            decorator: environment.archive_decorator,
+            view: Arc::clone(&view),
+            inbox: inbox.clone(),
+            metrics: Arc::clone(&metrics),
+        };
         let settings = ApiSettings {
+            archive: start_archive(settings, config, storage.create_repair_writer(), supervisor)?,
             states,
             access,
             trusted_proxies: config.trusted_proxies.clone(),
@@ -255,10 +275,8 @@ impl Node {
         supervisor.spawn_task(api_runtime, "API listener", api::serve_api(settings, api_listener));
         log_start(config, &view, public_key, access);
 
-        let storage =
-            StorageService::start(writer, inbox.clone(), Arc::clone(&metrics), supervisor)?;
         let settings = RepairSettings {
-            scrub_interval_seconds: config.scrub_interval_seconds,
+            scrub_interval: config.get_scrub_interval(),
             store: Arc::clone(&store),
             writer: storage.create_repair_writer(),
             identity_file: self.directory.get_identity_file(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use serde::Serialize;
-use zkpot_api::Availability;
+use zkpot_api::{Availability, HistoryStatus};
 use zkpot_client::{Client, Endpoint, RequestError, RoundSelector, format_time, get_time_ms};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, ConfigurationChain, FinalHeader, Metric, RecordHeader, Round,
@@ -15,6 +15,7 @@ use zkpot_ledger::{
 };
 
 use crate::format::format_table;
+use crate::history_health::HistoryHealth;
 
 /// It includes the name look-up, which takes 5 s if the first name server is down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
@@ -57,13 +58,16 @@ pub async fn collect_report(client: &Client) -> Report {
     let witnesses = validators.iter().filter(|row| !row.duplicated_peers.is_empty());
     let has_duplicate = witnesses.count() > validators.len() - quorum_size;
     let conflicting_round = find_conflicting_round(&client.get_chain(), &validators);
+    let statuses = validators.iter().filter_map(|row| row.history.as_ref());
+    let history = HistoryHealth::from_statuses(statuses, validators.len());
     Report {
         is_healthy: ready_count >= quorum_size
             && final_round.is_some()
             && stalled_round.is_none()
             && !is_benchmark_expired
             && !has_duplicate
-            && conflicting_round.is_none(),
+            && conflicting_round.is_none()
+            && history.as_ref().is_none_or(HistoryHealth::is_readable),
         open_round,
         open_round_terms,
         deadline: format_time(timing.get_deadline_ms(open_round)),
@@ -75,6 +79,7 @@ pub async fn collect_report(client: &Client) -> Report {
         is_benchmark_expired,
         ready_count,
         quorum_size,
+        history,
         validators,
     }
 }
@@ -132,6 +137,7 @@ pub struct Report {
     is_benchmark_expired: bool,
     ready_count: usize,
     quorum_size: usize,
+    history: Option<HistoryHealth>,
     validators: Vec<ValidatorRow>,
 }
 
@@ -156,6 +162,7 @@ struct ValidatorRow {
     /// The peers whose key two processes use.
     duplicated_peers: Vec<String>,
     stall_reason: Option<String>,
+    history: Option<HistoryStatus>,
     /// Its latest header and its evidence of a fork, not verified yet.
     #[serde(skip)]
     headers: Vec<FinalHeader>,
@@ -191,6 +198,7 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
                 unreachable_peers: unreachable_peers.map(|peer| peer.name).collect(),
                 duplicated_peers,
                 stall_reason: status.stall_reason,
+                history: status.history,
                 headers: latest.into_iter().chain(status.conflicting_headers).collect(),
             }
         }
@@ -247,6 +255,14 @@ impl fmt::Display for Report {
             "Ready:       {ready_count} of {validator_count}; a quorum is {}",
             self.quorum_size
         )?;
+        self.history
+            .iter()
+            .try_for_each(|history| writeln!(formatter, "History:     {history}"))?;
+        self.write_statements(formatter, |row| {
+            let names = Some(&row.history.as_ref()?.needed_retired_validators)
+                .filter(|names| !names.is_empty())?;
+            Some(format!("Keep running, for their shards: {}", names.join(", ")))
+        })?;
         self.write_statements(formatter, |row| {
             let peers = Some(&row.unreachable_peers).filter(|peers| !peers.is_empty())?;
             Some(format!("Unreachable peers: {}", peers.join(", ")))
@@ -273,6 +289,12 @@ impl fmt::Display for Report {
             None if let Some(error) = &self.read_error => writeln!(formatter, "Unhealthy: {error}"),
             None if self.is_benchmark_expired => {
                 writeln!(formatter, "Unhealthy: no holdout is in force; check `zkpot curator`")
+            }
+            None if self.history.as_ref().is_some_and(|history| !history.is_readable()) => {
+                writeln!(
+                    formatter,
+                    "Unhealthy: pruned proofs cannot be read; start every validator that has shards"
+                )
             }
             None if self.ready_count >= self.quorum_size => {
                 writeln!(formatter, "Unhealthy: a validator runs twice; stop one of its processes")

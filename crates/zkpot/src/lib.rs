@@ -5,6 +5,7 @@ mod commands;
 mod configuration_report;
 mod format;
 mod health;
+mod history_health;
 mod metrics_server;
 mod record_report;
 mod runtime;

@@ -76,9 +76,9 @@ fn a_validator_deletes_nothing_before_it_holds_its_own_shards() {
     let [old, assigned] = [name_shard(28, 3), name_shard(31, 30)];
     let census = take_own_census(30, vec![old]);
     assert_eq!(census.list_missing_shards(0, false), [assigned]);
-    assert!(census.is_secured(0) && census.list_obsolete_shards(0, false).is_empty());
+    assert!(census.is_secured(0) && !census.is_obsolete(old, false));
     let census = take_own_census(30, vec![old, assigned]);
-    assert_eq!(census.list_obsolete_shards(0, false), [old]);
+    assert!(census.is_obsolete(old, false) && !census.is_obsolete(assigned, false));
     let data_shards: Vec<_> = (0..11).map(|index| name_shard(31, index)).collect();
     assert_eq!(census.list_missing_shards(0, true), data_shards);
     assert!(!census.permits_deletion(0, true));

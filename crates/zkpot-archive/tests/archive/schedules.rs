@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use proptest::prelude::*;
-use zkpot_archive::{Census, ShardId, get_required_spare_count};
-use zkpot_ledger::{Configuration, PublicKey, Settings, Signer};
+use zkpot_archive::{Census, ShardId};
+use zkpot_ledger::{Configuration, PublicKey, Settings, Signer, get_required_spare_count};
 
 use crate::support::{
     NONCE, add_inventory, build_committee, build_inventory, derive_validator_key,
@@ -82,9 +82,7 @@ fn run_step(validators: &mut [Validator], own: usize, step: &Step) {
             let Some(census) = validator.census.take() else { return };
             validator.shards.extend(census.list_missing_shards(0, false));
             validator.is_pruned |= census.permits_deletion(0, false);
-            for shard in census.list_obsolete_shards(0, false) {
-                validator.shards.remove(&shard);
-            }
+            validator.shards.retain(|id| !census.is_obsolete(*id, false));
         }
     }
 }

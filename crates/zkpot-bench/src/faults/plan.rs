@@ -164,6 +164,7 @@ impl<'a> FaultPlan<'a> {
             uplink_mbit_s: workload
                 .validator_link_mbit_s
                 .and_then(|rate| NonZeroU32::new(rate.ceil() as u32)),
+            log_retention_seconds: workload.log_retention_seconds,
             parameters: workload.parameters.clone(),
             ..Conditions::default()
         };

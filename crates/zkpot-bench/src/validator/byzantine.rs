@@ -9,7 +9,7 @@ use zkpot_ledger::{
     Claim, Committee, Configuration, Ed25519, PublicKey, RecordHash, Round, SecretKey, Signed,
     TransactionId, Verified,
 };
-use zkpot_node::MessageDecorator;
+use zkpot_node::{ArchiveDecorator, ArchiveRequest, MessageDecorator};
 
 use crate::workload::Behavior;
 
@@ -124,6 +124,21 @@ impl MessageDecorator for Adversary {
             (Some(_), message @ Message::Heartbeat(_)) => vec![message],
             (Some(Behavior::HeartbeatsOnly | Behavior::Withhold), _) => Vec::new(),
             (Some(_), message) => vec![message],
+        }
+    }
+}
+
+/// Every adversary claims its shards, so that the others prune. None then supplies them.
+impl ArchiveDecorator for Adversary {
+    fn decorate_reply(
+        &self,
+        request: ArchiveRequest,
+        value: Option<Bytes>,
+    ) -> Option<Option<Bytes>> {
+        match (*self.behavior.read().expect("no holder panics"), request) {
+            (None, _) | (_, ArchiveRequest::Inventory(_)) => Some(value),
+            (Some(Behavior::HeartbeatsOnly | Behavior::Withhold), _) => None,
+            (Some(_), _) => Some(value.map(|bytes| invert_bytes(&bytes))),
         }
     }
 }

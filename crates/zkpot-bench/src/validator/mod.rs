@@ -33,9 +33,10 @@ use crate::workload::{Behavior, ClientBehavior};
 pub struct Conditions {
     /// The conditions of the bytes that arrive from each peer.
     pub inbound_links: BTreeMap<PublicKey, LinkConditions>,
-    /// Like the next two fields, it applies only when the process starts.
+    /// Like the next three fields, it applies only when the process starts.
     pub has_single_core: bool,
     pub uplink_mbit_s: Option<NonZeroU32>,
+    pub log_retention_seconds: Option<u32>,
     pub parameters: Parameters,
     pub clock_offset_ms: i64,
     pub behavior: Option<Behavior>,
@@ -90,6 +91,7 @@ pub fn run_validator(
         clock: clock.clone(),
         stream_decorator: Some(network.clone()),
         message_decorator: adversary.clone().map(|adversary| adversary as _),
+        archive_decorator: adversary.clone().map(|adversary| adversary as _),
         client_stream_decorator: forger.clone().map(|forger| Arc::new(ClientStreams(forger)) as _),
         ..Environment::default()
     };
@@ -106,7 +108,8 @@ pub fn run_validator(
         restrict_to_current_core()?;
     }
     let (uplink_mbit_s, parameters) = (conditions.uplink_mbit_s, conditions.parameters.clone());
-    let config = ValidatorConfig { uplink_mbit_s, parameters, ..config };
+    let log_retention_seconds = conditions.log_retention_seconds;
+    let config = ValidatorConfig { uplink_mbit_s, log_retention_seconds, parameters, ..config };
     apply_conditions(conditions);
     thread::spawn(move || updates.map_while(Result::ok).for_each(apply_conditions));
     Ok(zkpot_node::run_validator(&config, environment)?)

@@ -1,5 +1,6 @@
 //! The TOML files that describe a genesis and a configuration change. They hold no secret.
 
+mod history_margin;
 mod members;
 mod readiness;
 mod restoration;
@@ -93,6 +94,12 @@ pub enum GovernanceError {
     UnknownException(String),
     #[error("benchmark {digest} was used from round {first_round} on, so its rows are no holdout")]
     ReusedHoldout { digest: BenchmarkDigest, first_round: Round },
+    #[error(
+        "after the change, pruned proofs would survive {actual} faulty validators, expected at least \
+         {expected}; add the new validators first, remove fewer at a time, and wait after each \
+         change until `zkpot status` shows that every shard is written"
+    )]
+    LoweredHistoryMargin { actual: i64, expected: usize },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]

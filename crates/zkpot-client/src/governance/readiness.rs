@@ -8,6 +8,7 @@ use zkpot_ledger::{
     MAX_HEADER_LENGTH, ScheduledBenchmark, Signature, SignedChange, Validator, get_fault_limit,
 };
 
+use super::history_margin::check_history_margin;
 use super::{GovernanceError, check_new_members};
 use crate::Client;
 
@@ -41,6 +42,7 @@ pub async fn review_change(
     if let Ok(child) = change.apply_to(parent, round + ACTIVATION_DELAY) {
         check_new_members(&child, Some(parent))?;
         check_unused_holdouts(&chain, change)?;
+        check_history_margin(client, parent, &child).await?;
     }
     check_rules_support(client, change, exceptions).await
 }

@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tempfile::TempPath;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
 use tokio::sync::OnceCell;
@@ -55,15 +56,25 @@ impl ManifestCache {
 }
 
 impl Api {
-    /// Returns the file of a stored benchmark, and its length.
-    async fn open_benchmark(&self, digest: BenchmarkDigest) -> ApiResult<(File, u64)> {
+    /// Returns the file of a stored benchmark or of a pruned holdout, and its length.
+    async fn open_benchmark(
+        self: &Arc<Self>,
+        client: &Client,
+        digest: BenchmarkDigest,
+    ) -> ApiResult<(File, u64)> {
         self.get_reported_round()?;
-        let path = self.benchmarks.find_path(digest).ok_or_else(|| {
-            let message = format!("this validator does not hold benchmark {digest}");
-            Failure::new(ErrorCode::BenchmarkUnavailable, message)
-        })?;
+        let stored = match self.benchmarks.find_path(digest) {
+            Some(path) => File::open(path).await,
+            None => Err(io::ErrorKind::NotFound.into()),
+        };
+        let file = match stored {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                File::open(&*self.restore_holdout(client, digest).await?).await
+            }
+            stored => stored,
+        };
         let open = async {
-            let file = File::open(path).await?;
+            let file = file?;
             let length = file.metadata().await?.len();
             // An empty file has no frame that could fail the checksum.
             let result = ChecksumStream::new(length).add_bytes(&[]);
@@ -71,6 +82,20 @@ impl Api {
             Ok((file, length))
         };
         self.check_read(open.await.map_err(StorageError::Io))
+    }
+
+    async fn restore_holdout(
+        self: &Arc<Self>,
+        client: &Client,
+        digest: BenchmarkDigest,
+    ) -> ApiResult<Arc<TempPath>> {
+        let find_round =
+            move |api: &Arc<Self>| api.check_read(api.store.get_packs().find_holdout(digest));
+        let round = self.run_read(client, find_round).await?.ok_or_else(|| {
+            let message = format!("this validator does not hold benchmark {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        Ok(self.archive.restore_holdout(round, digest, &client.quota).await?)
     }
 }
 
@@ -91,7 +116,7 @@ pub(super) async fn get_benchmark(
     PathParameters(digest): PathParameters<BenchmarkDigest>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let (mut file, file_length) = api.open_benchmark(digest).await?;
+    let (mut file, file_length) = api.open_benchmark(&client, digest).await?;
     let part = match Part::from_headers(&headers, file_length) {
         Ok(part) => part,
         Err(error) => return Ok(error.into_response()),
@@ -129,7 +154,7 @@ pub(super) async fn get_benchmark_manifest(
     responder: Responder,
 ) -> ApiResult<Response> {
     let compute = async || {
-        let (file, length) = api.open_benchmark(digest).await?;
+        let (file, length) = api.open_benchmark(&client, digest).await?;
         let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
         api.run_read(&client, move |api| {
             let result = Manifest::from_reader(file, length);

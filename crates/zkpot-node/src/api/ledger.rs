@@ -13,12 +13,11 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
     AdjacentEntries, ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
-    ErrorCode, FormerMember, HeaderQuery, MAX_WAIT_MS, Manifest, PageQuery,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths,
+    ErrorCode, FormerMember, HeaderQuery, MAX_WAIT_MS, Manifest, PageQuery, WaitQuery, paths,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
-    Settings, Transaction, TransactionId,
+    Settings, TransactionId,
 };
 
 use super::downloads::Part;
@@ -73,13 +72,6 @@ impl Api {
 
     fn load_header(&self, round: Round) -> ApiResult<FinalHeader> {
         self.check_read(self.store.read_header(round))?.ok_or_else(|| refuse_round(round))
-    }
-
-    fn load_transaction(&self, round: Round, id: TransactionId) -> ApiResult<Transaction> {
-        self.check_read(self.store.read_recorded_transaction(round, id))?.ok_or_else(|| {
-            let message = format!("this validator does not hold transaction {id} of round {round}");
-            Failure::new(ErrorCode::NotFound, message)
-        })
     }
 
     /// Returns the proof that a reported round contains the transaction, if it does. It blocks.
@@ -137,7 +129,7 @@ pub(super) struct RoundPath {
 #[into_params(parameter_in = Path)]
 pub(super) struct TransactionPath {
     /// The transaction's id.
-    id: TransactionId,
+    pub id: TransactionId,
 }
 
 /// The round of a [`RoundPath`], once it is reported within the time of the [`WaitQuery`].
@@ -316,67 +308,6 @@ pub(super) async fn get_adjacent_entries(
             previous: lower_count.checked_sub(1).and_then(prove_entry),
             next: prove_entry(entries.partition_point(|entry| entry.header.compute_id() <= id)),
         }))
-    })
-    .await
-}
-
-/// Returns a recorded transaction, with its sender's signature and its proof, in Borsh.
-#[utoipa::path(
-    get,
-    path = paths::TRANSACTION,
-    params(RoundPath, TransactionPath, WaitQuery),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError)
-    )
-)]
-pub(super) async fn get_transaction(
-    State(api): ApiState,
-    client: Client,
-    PathParameters(TransactionPath { id }): PathParameters<TransactionPath>,
-    ReportedRound(round): ReportedRound,
-    responder: Responder,
-) -> ApiResult<Response> {
-    let transaction = api.run_read(&client, move |api| api.load_transaction(round, id)).await?;
-    Ok(responder.wrap_bytes(
-        Encoding::Borsh,
-        borsh::to_vec(&transaction).expect("a Vec accepts every write"),
-    ))
-}
-
-/// Lists recorded transactions in Borsh, in the order of the record's entries. The list ends at
-/// 1 MiB, or before the first transaction that this validator does not hold.
-#[utoipa::path(
-    get,
-    path = paths::TRANSACTIONS,
-    params(RoundPath, TransactionQuery, WaitQuery),
-    responses(
-        (status = 200, description = "The transactions", content_type = "application/octet-stream"),
-        (status = "default", description = "A failure", body = ApiError)
-    )
-)]
-pub(super) async fn list_transactions(
-    State(api): ApiState,
-    client: Client,
-    QueryParameters(query): QueryParameters<TransactionQuery>,
-    ReportedRound(round): ReportedRound,
-    responder: Responder,
-) -> ApiResult<Response> {
-    api.run_read(&client, move |api| {
-        let (mut transactions, mut page_length) = (Vec::new(), 0);
-        for id in query.select_ids(&api.load_record(round)?.0.final_record.record) {
-            let transaction = match api.load_transaction(round, id) {
-                Err(_) if !transactions.is_empty() => break,
-                result => result?,
-            };
-            page_length += borsh::object_length(&transaction).unwrap_or(TRANSACTION_PAGE_LENGTH);
-            transactions.push(transaction);
-            if page_length >= TRANSACTION_PAGE_LENGTH {
-                break;
-            }
-        }
-        let bytes = borsh::to_vec(&transactions).expect("a Vec accepts every write");
-        Ok(responder.wrap_bytes(Encoding::Borsh, bytes))
     })
     .await
 }

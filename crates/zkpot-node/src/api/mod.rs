@@ -17,6 +17,7 @@ mod short_reads;
 mod statements;
 mod states;
 mod stream;
+mod transactions;
 mod upload;
 
 use std::num::NonZeroU32;
@@ -47,6 +48,7 @@ use self::response::{ApiResult, Failure};
 pub(crate) use self::server::ApiListener;
 use self::server::Client;
 use self::upload::UploadBudgets;
+use crate::archive::ArchiveReader;
 use crate::benchmarks::BenchmarkStore;
 use crate::budget::EvictingBudget;
 use crate::inbox::Inbox;
@@ -85,6 +87,7 @@ pub(crate) struct ApiSettings {
     pub store: Arc<Store>,
     pub states: Arc<PeriodStates>,
     pub benchmarks: Arc<BenchmarkStore>,
+    pub archive: ArchiveReader,
     pub transport: Transport,
     pub metrics: Arc<Metrics>,
 }
@@ -155,8 +158,8 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_record_manifest))
         .routes(routes!(benchmarks::get_benchmark_manifest))
         .routes(routes!(benchmarks::get_schema_benchmark))
-        .routes(routes!(ledger::get_transaction))
-        .routes(routes!(ledger::list_transactions))
+        .routes(routes!(transactions::get_transaction))
+        .routes(routes!(transactions::list_transactions))
         .routes(routes!(ledger::get_balances))
         .routes(routes!(states::get_state))
         .routes(routes!(states::get_state_hash))

@@ -134,6 +134,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         peers,
         newest_rules_version: zkpot_ledger::NEWEST_RULES_VERSION,
         conflicting_headers,
+        history: api.archive.get_status(),
     })
 }
 
@@ -193,10 +194,21 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
         api.connections.get_total_cost() + api.background_connections.get_total_cost(),
     );
     api.update_alert_gauges(&status, gateway.open_round);
+    api.update_history_gauges();
     ([(header::CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], metrics.encode_text()).into_response()
 }
 
 impl Api {
+    fn update_history_gauges(&self) {
+        let (metrics, history) = (&self.metrics, self.archive.get_status().unwrap_or_default());
+        let margin = history.margin.unwrap_or_default();
+        set_gauge(&metrics.pruned_round, self.store.get_pruned_round());
+        set_gauge(&metrics.history_spare_shards, margin.spare_count);
+        set_gauge(&metrics.history_required_spare_shards, margin.required_spare_count);
+        set_gauge(&metrics.history_incomplete_periods, history.incomplete_period_count);
+        set_gauge(&metrics.history_overdue_periods, history.overdue_period_count);
+    }
+
     /// Sets the gauges that exist for `deploy/prometheus/alerts.yml`.
     fn update_alert_gauges(&self, status: &zkpot_consensus::Status, open_round: Round) {
         let (metrics, ledger) = (&self.metrics, self.view.get_ledger_view().ledger);

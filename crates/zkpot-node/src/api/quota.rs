@@ -23,6 +23,8 @@ const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
 const READ_TIME_FACTOR: u32 = 20;
 /// The most requests of one client between the API and the replica.
 const MAX_QUEUED_REQUEST_COUNT: usize = 4;
+/// The most pruned rounds and holdouts that are being restored for one client.
+const MAX_RESTORE_COUNT: usize = 2;
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -49,6 +51,7 @@ pub(crate) struct Quota {
     requests: Mutex<TokenBucket>,
     last_invalid_signature: Mutex<Option<Instant>>,
     queue_slots: Arc<Semaphore>,
+    restore_slots: Arc<Semaphore>,
     /// The start of the last turn that a download of this client has reserved.
     pub(super) download_turn_time: tokio::sync::Mutex<tokio::time::Instant>,
 }
@@ -62,6 +65,7 @@ impl Default for Quota {
             requests: Mutex::default(),
             last_invalid_signature: Mutex::default(),
             queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
+            restore_slots: Arc::new(Semaphore::new(MAX_RESTORE_COUNT)),
             download_turn_time: tokio::time::Instant::now().into(),
         }
     }
@@ -106,6 +110,12 @@ impl Quota {
     /// Waits until this client may queue another request for the replica.
     pub async fn acquire_queue_slot(&self) -> OwnedSemaphorePermit {
         let slot = Arc::clone(&self.queue_slots).acquire_owned().await;
+        slot.expect("the semaphore is never closed")
+    }
+
+    /// Waits until this client may have another pruned round or holdout restored.
+    pub async fn acquire_restore_slot(&self) -> OwnedSemaphorePermit {
+        let slot = Arc::clone(&self.restore_slots).acquire_owned().await;
         slot.expect("the semaphore is never closed")
     }
 

@@ -268,7 +268,6 @@ impl BenchmarkStore {
 
     /// Deletes a holdout that shards have replaced, and returns the length of its file. It keeps a
     /// public benchmark, which [`Self::find_schema_benchmark`] may name, whatever its rounds called it.
-    #[allow(dead_code, reason = "the archive job is its only user")]
     pub fn remove_holdout(&self, digest: BenchmarkDigest) -> io::Result<u64> {
         let (_guard, path) = (self.import_lock.lock(), self.get_path(digest));
         if schemas::read_preamble(&path).is_ok_and(|(_, salt)| salt == Benchmark::PUBLIC_SALT) {

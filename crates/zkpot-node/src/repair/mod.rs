@@ -8,7 +8,6 @@ mod history;
 mod mailbox;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +24,6 @@ use crate::transport::Transport;
 use crate::view::ReplicaView;
 use crate::{NodeError, StorageError};
 
-const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 /// How often the open rounds' data is checked, unless the scrub interval is shorter.
 const HEAD_INTERVAL: Duration = Duration::from_secs(60);
 /// How often failed reads are collected, and failed repairs are repeated at first.
@@ -37,7 +35,7 @@ const DEADLINE_MARGIN_DIVISOR: u64 = 10;
 
 /// What a repairer is built from.
 pub(crate) struct RepairSettings {
-    pub scrub_interval_seconds: Option<NonZeroU32>,
+    pub scrub_interval: Duration,
     pub store: Arc<Store>,
     pub writer: RepairWriter,
     pub identity_file: IdentityFile,
@@ -51,7 +49,6 @@ pub(crate) struct RepairSettings {
 
 struct Repairer {
     settings: RepairSettings,
-    scrub_interval: Duration,
     /// The rounds to check before the scrub continues. An open one waits for its record.
     suspected_rounds: BTreeSet<Round>,
     /// When those are checked next, and the interval after that.
@@ -78,11 +75,8 @@ pub(crate) fn start_repairer(
     settings: RepairSettings,
     supervisor: &Supervisor,
 ) -> Result<(), NodeError> {
-    let scrub_interval = (settings.scrub_interval_seconds)
-        .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into()));
-    let first_check_time = Instant::now() + scrub_interval.min(HEAD_INTERVAL);
+    let first_check_time = Instant::now() + settings.scrub_interval.min(HEAD_INTERVAL);
     let mut repairer = Repairer {
-        scrub_interval,
         suspected_rounds: BTreeSet::new(),
         retry: (Instant::now(), POLL_INTERVAL),
         next_head_time: first_check_time,
@@ -130,7 +124,7 @@ impl Repairer {
         if Instant::now() >= self.retry.0 {
             self.repair_suspected_rounds();
         }
-        if self.is_deadline_near() {
+        if is_deadline_near(&self.store, &self.inbox) {
             return Ok(POLL_INTERVAL);
         }
         if Instant::now() >= self.next_head_time {
@@ -247,13 +241,14 @@ impl Repairer {
         self.has_checkpoint = self.writer.commit_repair(Repair::ReplayCheckpoint).is_some();
         self.metrics.repairs.inc();
     }
+}
 
-    fn is_deadline_near(&self) -> bool {
-        let timing = self.store.get_genesis().timing;
-        let deadline_ms = timing.get_deadline_ms(self.store.get_last_record().0 + 1);
-        let time_ms = self.inbox.get_clock().get_timestamp().wall_ms;
-        time_ms.abs_diff(deadline_ms) < timing.round_duration_ms / DEADLINE_MARGIN_DIVISOR
-    }
+/// Returns whether banks are likely to submit now, so that background work should wait.
+pub(crate) fn is_deadline_near(store: &Store, inbox: &Inbox) -> bool {
+    let timing = store.get_genesis().timing;
+    let deadline_ms = timing.get_deadline_ms(store.get_last_record().0 + 1);
+    let time_ms = inbox.get_clock().get_timestamp().wall_ms;
+    time_ms.abs_diff(deadline_ms) < timing.round_duration_ms / DEADLINE_MARGIN_DIVISOR
 }
 
 impl std::ops::Deref for Repairer {

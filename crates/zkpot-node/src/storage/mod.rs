@@ -4,8 +4,6 @@
 //! reads one snapshot of the open rounds and the log after it, whatever the length of the ledger. See
 //! `journal/storage.md` and `journal/packs.md`.
 
-#![allow(dead_code, unused_imports, reason = "the archive job is the only user of packs")]
-
 mod directory;
 mod disk;
 mod error;
@@ -127,11 +125,6 @@ impl Store {
     /// Returns whether `round` is final and its record is stored, if perhaps damaged.
     pub fn has_record(&self, round: Round) -> bool {
         self.head.lock().snapshot.has_record(round)
-    }
-
-    /// Returns the round from which every final record is stored.
-    pub fn get_first_stored_round(&self) -> Round {
-        self.head.lock().snapshot.coverage.get_first_stored_round()
     }
 
     /// Returns the round up to which transactions may be absent, because the peers had pruned them.

@@ -232,7 +232,11 @@ impl TestCluster {
 
     /// Opens a TCP connection to validator 0's API and sends `bytes`.
     pub fn send_raw(&self, bytes: &[u8]) -> TcpStream {
-        let mut stream = TcpStream::connect(self.configs[0].api_listen_address).unwrap();
+        self.send_raw_to(0, bytes)
+    }
+
+    pub fn send_raw_to(&self, index: usize, bytes: &[u8]) -> TcpStream {
+        let mut stream = TcpStream::connect(self.configs[index].api_listen_address).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.write_all(bytes).unwrap();
         stream

@@ -6,6 +6,8 @@
 mod access;
 mod aged_configuration;
 mod aged_ledger;
+mod archive;
+mod archive_power_loss;
 mod cluster;
 mod connections;
 mod direct;

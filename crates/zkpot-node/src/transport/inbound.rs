@@ -233,6 +233,11 @@ async fn read_frames(
         let (mut envelopes, mut batch_length, mut is_urgent) = (Vec::new(), 0, false);
         for Received { message, length, arrival_time, permit } in batch {
             let message = match message {
+                PeerMessage::Archive(message) => {
+                    context.archive_mailbox.deliver_message(peer.public_key, message, permit);
+                    continue;
+                }
+                _ if peer.is_retired() => continue,
                 PeerMessage::Consensus(message) => message,
                 PeerMessage::Benchmark(message) => {
                     // The receiver is gone only during shutdown.

@@ -17,6 +17,7 @@ mod wire;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
@@ -24,16 +25,17 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::{Checker, Parameters, TrafficClass};
-use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
+use zkpot_consensus::{Checker, Event, Parameters, TrafficClass};
+use zkpot_ledger::{BootId, ConfigurationHash, PublicKey, Validator};
 use zkpot_tls::Identity;
 
 use self::boot_history::BootHistory;
 use self::cpu_share::CpuShare;
 use self::inbound::InboundLane;
 use self::queue::SendQueue;
-use self::wire::ConnectionError;
 pub(crate) use self::wire::PeerMessage;
+use self::wire::{ARCHIVE_WIRE_VERSION, ConnectionError};
+use crate::archive::ArchiveMailbox;
 use crate::benchmarks::BenchmarkMessage;
 use crate::budget::EvictingBudget;
 use crate::inbox::Inbox;
@@ -61,6 +63,7 @@ pub(crate) struct TransportSettings {
     pub inbox: Inbox,
     pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,
     pub repair_mailbox: Arc<RepairMailbox>,
+    pub archive_mailbox: Arc<ArchiveMailbox>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -83,14 +86,24 @@ struct Context {
     settings: TransportSettings,
     public_key: PublicKey,
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
+    endpoints: Mutex<Endpoints>,
     large_frames: EvictingBudget,
     last_refusal_log: Mutex<Option<Instant>>,
+}
+
+/// The validators to keep links to.
+#[derive(Default)]
+struct Endpoints {
+    active: BTreeMap<PublicKey, PeerEndpoint>,
+    /// Their links carry only the archive's messages, unless they are also active.
+    retired: BTreeMap<PublicKey, PeerEndpoint>,
 }
 
 struct Peer {
     public_key: PublicKey,
     name: String,
     address: String,
+    is_retired: AtomicBool,
     /// Indexed by traffic class.
     queues: [SendQueue; TrafficClass::ALL.len()],
     inbound_lanes: [InboundLane; TrafficClass::ALL.len()],
@@ -118,6 +131,7 @@ impl Transport {
             public_key: PublicKey(settings.identity.get_public_key()),
             settings,
             peers: RwLock::default(),
+            endpoints: Mutex::default(),
             large_frames: EvictingBudget::new(inbound::LARGE_FRAME_BUDGET),
             last_refusal_log: Mutex::default(),
         });
@@ -126,8 +140,27 @@ impl Transport {
         Self { context, runtime: runtime.clone(), supervisor: supervisor.clone() }
     }
 
-    /// Keeps links to exactly these validators. A link whose address is unchanged stays open.
-    pub fn set_peers(&self, mut endpoints: BTreeMap<PublicKey, PeerEndpoint>) {
+    /// Keeps links to these validators, and to those of [`Self::set_retired_peers`].
+    pub fn set_peers(&self, active: BTreeMap<PublicKey, PeerEndpoint>) {
+        let mut endpoints = self.context.endpoints.lock();
+        endpoints.active = active;
+        self.update_links(&endpoints);
+    }
+
+    /// Keeps links for the archive's messages to the former members `validators`.
+    pub fn set_retired_peers(&self, validators: &[Validator]) {
+        let describe = |Validator { public_key, name, peer_address, .. }: &Validator| {
+            (*public_key, PeerEndpoint { name: name.clone(), address: peer_address.clone() })
+        };
+        let mut endpoints = self.context.endpoints.lock();
+        endpoints.retired = validators.iter().map(describe).collect();
+        self.update_links(&endpoints);
+    }
+
+    /// A link whose address is unchanged stays open.
+    fn update_links(&self, Endpoints { active, retired }: &Endpoints) {
+        let mut endpoints: BTreeMap<_, _> =
+            retired.iter().chain(active).map(|(key, endpoint)| (*key, endpoint.clone())).collect();
         endpoints.remove(&self.context.public_key);
         let mut peers = self.context.peers.write();
         peers.retain(|key, peer| {
@@ -138,8 +171,22 @@ impl Transport {
             is_kept
         });
         for (public_key, endpoint) in endpoints {
-            peers.entry(public_key).or_insert_with(|| self.start_link(public_key, endpoint));
+            let is_retired = !active.contains_key(&public_key);
+            let peer = peers
+                .entry(public_key)
+                .or_insert_with(|| self.start_link(public_key, endpoint, is_retired));
+            // A new connection makes the replica send what the retired link has dropped.
+            if peer.is_retired.swap(is_retired, Ordering::Relaxed) && !is_retired {
+                peer.unreachable.notify_waiters();
+            }
         }
+    }
+
+    /// Returns the peers that the archive's messages can be sent to at present.
+    pub fn list_connected_peers(&self) -> Vec<PublicKey> {
+        let is_open =
+            |peer: &Peer| peer.queues[TrafficClass::CatchUp as usize].is_open(ARCHIVE_WIRE_VERSION);
+        self.context.peers.read().values().filter(|p| is_open(p)).map(|p| p.public_key).collect()
     }
 
     /// Returns the key and name of each peer.
@@ -155,6 +202,9 @@ impl Transport {
         };
         let (peers, wire_version) = (self.context.peers.read(), message.get_wire_version());
         for peer in recipients.iter().filter_map(|recipient| peers.get(recipient)) {
+            if peer.is_retired() && !matches!(message, PeerMessage::Archive(_)) {
+                continue;
+            }
             if !peer.queues[message.get_class() as usize].push_frame(&frame, wire_version) {
                 self.context.metrics.peer_dropped_messages.inc();
             }
@@ -180,11 +230,17 @@ impl Transport {
         peers.values().flat_map(|peer| &peer.queues).map(SendQueue::get_byte_count).sum()
     }
 
-    fn start_link(&self, public_key: PublicKey, endpoint: PeerEndpoint) -> Arc<Peer> {
+    fn start_link(
+        &self,
+        public_key: PublicKey,
+        endpoint: PeerEndpoint,
+        is_retired: bool,
+    ) -> Arc<Peer> {
         let peer = Arc::new(Peer {
             public_key,
             name: endpoint.name,
             address: endpoint.address,
+            is_retired: AtomicBool::new(is_retired),
             queues: TrafficClass::ALL.map(SendQueue::new),
             inbound_lanes: TrafficClass::ALL.map(|_| InboundLane::new()),
             cpu_share: CpuShare::default(),
@@ -200,6 +256,19 @@ impl Transport {
             link.await;
         });
         peer
+    }
+}
+
+impl Peer {
+    fn is_retired(&self) -> bool {
+        self.is_retired.load(Ordering::Relaxed)
+    }
+
+    /// Makes the replica send what the link has dropped. It would take a retired peer for an active one.
+    fn report_connection(&self, context: &Context) {
+        if !self.is_retired() {
+            context.inbox.send_event(Event::PeerConnected(self.public_key));
+        }
     }
 }
 

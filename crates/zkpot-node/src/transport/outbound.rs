@@ -120,7 +120,7 @@ async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, 
     let wire_version = protocols.flat_map(parse_wire_version).min();
     peer.queues.iter().for_each(|queue| queue.reset(wire_version));
     tracing::info!(peer = peer.name, wire_version, "connected");
-    context.inbox.send_event(Event::PeerConnected(peer.public_key));
+    peer.report_connection(context);
 
     let run_connection = async |((connection, _), queue): ((Connection, _), &SendQueue)| {
         let (reader, writer) = tokio::io::split(connection);
@@ -172,7 +172,7 @@ async fn write_frames(
         let byte_count = frames.iter().map(Bytes::len).sum();
         context.metrics.peer_sent_bytes.inc_by(byte_count as u64);
         if queue.complete_batch(byte_count) {
-            context.inbox.send_event(Event::PeerConnected(peer.public_key));
+            peer.report_connection(context);
         }
     }
 }

@@ -88,6 +88,7 @@ impl TestNetwork {
             stream_decorator,
             inbox,
             benchmark_messages: mpsc::unbounded_channel().0,
+            archive_mailbox: Arc::default(),
             repair_mailbox: Arc::default(),
             metrics: Arc::new(Metrics::new()),
         };

@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use zkpot_consensus::{Message, NEWEST_WIRE_VERSION, TrafficClass, WIRE_VERSION};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
 
+use crate::archive::ArchiveMessage;
 use crate::benchmarks::BenchmarkMessage;
 
 /// Precedes the dialer's hexadecimal key in an ALPN entry.
@@ -25,6 +26,8 @@ pub(super) const DIALER_ALPN_PREFIX: &str = "zkpot-peer/";
 pub(super) const MAGIC: [u8; 8] = *b"ZKPOTP2P";
 /// The version in the preamble. It stays constant, because every release refuses any other.
 const VERSION: (u32, u32) = (1, 2);
+/// The first wire version that has [`PeerMessage::Archive`].
+pub(super) const ARCHIVE_WIRE_VERSION: u32 = 4;
 
 /// The limit on everything from the TCP connection to the first frame.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -115,13 +118,14 @@ impl Hello {
 pub(crate) enum PeerMessage {
     Consensus(Message),
     Benchmark(BenchmarkMessage),
+    Archive(ArchiveMessage),
 }
 
 impl PeerMessage {
     pub(super) fn get_class(&self) -> TrafficClass {
         match self {
             Self::Consensus(message) => message.get_class(),
-            Self::Benchmark(_) => TrafficClass::CatchUp,
+            Self::Benchmark(_) | Self::Archive(_) => TrafficClass::CatchUp,
         }
     }
 
@@ -129,6 +133,7 @@ impl PeerMessage {
         match self {
             Self::Consensus(message) => message.get_wire_version(),
             Self::Benchmark(_) => WIRE_VERSION,
+            Self::Archive(_) => ARCHIVE_WIRE_VERSION,
         }
     }
 

@@ -185,15 +185,24 @@ impl Cluster {
         validator_count: usize,
         customize: impl FnOnce(&mut Consortium),
     ) -> Self {
+        let mut cluster = Self::create_with(workspace, validator_count, customize);
+        cluster.start_validators();
+        cluster
+    }
+
+    /// Writes the files of a consortium without starting it.
+    pub fn create_with(
+        workspace: Workspace,
+        validator_count: usize,
+        customize: impl FnOnce(&mut Consortium),
+    ) -> Self {
         let benchmark = Arc::new(workspace.read_benchmark("public"));
         let mut consortium =
             Consortium::generate(KeySource::Random, validator_count, 3, ROUND_DURATION, benchmark);
         customize(&mut consortium);
         let (layout, launcher) = (Layout::new(workspace.0.path()), Launcher::new(PROGRAM));
         let devnet = Devnet::create(layout, &consortium, ApiScheme::Https, launcher).unwrap();
-        let mut cluster = Self { devnet, workspace };
-        cluster.start_validators();
-        cluster
+        Self { devnet, workspace }
     }
 
     /// Starts the validators that are not running, and waits until those of the genesis are ready.

@@ -1,0 +1,347 @@
+//! The background job: take a census, delete what it permits, and write what it finds missing.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use zkpot_api::HistoryStatus;
+use zkpot_archive::{Census, ShardId};
+use zkpot_consensus::Event;
+use zkpot_ledger::{
+    BenchmarkDigest, Configuration, MAX_PERIOD_ROUND_COUNT, Period, Round, Validator,
+    get_required_spare_count,
+};
+
+use super::retired::ValidatorHistory;
+use super::{Archive, Pacer};
+use crate::repair::is_deadline_near;
+use crate::storage::{PruningHost, Repair, RepairWriter, report_damage};
+use crate::supervisor::Supervisor;
+use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::{NodeError, Retention, StorageError, ValidatorConfig};
+
+/// How often the job looks for work. After any progress, censuses start at this interval.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval of censuses doubles up to this, or to the scrub interval if that is shorter.
+const MAX_CENSUS_INTERVAL: Duration = Duration::from_secs(60);
+/// A pass starts no further period after this time, so that its census stays recent.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
+const DISK_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+
+/// Why a step has not completed.
+pub(super) enum StepError {
+    /// Neither this validator nor its peers can supply the data at present.
+    Unavailable,
+    Stopped,
+    /// A write has failed.
+    Storage(StorageError),
+}
+
+impl From<StorageError> for StepError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+pub(super) struct Job {
+    archive: Arc<Archive>,
+    writer: RepairWriter,
+    keeps_everything: bool,
+    /// How many rounds after its end a period may be pruned.
+    retention_round_count: Round,
+    scrub_interval: Duration,
+    disk_pacer: Pacer,
+    validator_history: ValidatorHistory,
+    damaged_packs: BTreeSet<Period>,
+    /// Where the next pass starts to write, so that an unavailable period blocks no other.
+    next_period: Period,
+    /// Whether a pruning that a kill may have interrupted has been completed.
+    has_resumed_pruning: bool,
+    next_scrub_time: Instant,
+    /// The shards that the current scrub has left.
+    unscrubbed_shards: Vec<ShardId>,
+}
+
+/// What a pass depends on, apart from the inventories. A change starts a pass at once.
+#[derive(Clone, PartialEq, Eq)]
+struct Progress {
+    configuration: Arc<Configuration>,
+    /// The periods whose rounds are all reported.
+    complete_count: u64,
+    /// Those for which backfill has ended.
+    backfilled_count: u64,
+    /// Those that are older than the retention time.
+    expired_count: u64,
+}
+
+pub(super) fn start_job(
+    archive: Arc<Archive>,
+    config: &ValidatorConfig,
+    writer: RepairWriter,
+    supervisor: &Supervisor,
+) -> Result<(), NodeError> {
+    let genesis = archive.store.get_genesis();
+    let retention_ms = u64::from(config.get_log_retention_seconds()) * 1_000;
+    let scrub_interval = config.get_scrub_interval();
+    let mut job = Job {
+        writer,
+        keeps_everything: config.retention == Retention::Full,
+        retention_round_count: retention_ms.div_ceil(genesis.timing.round_duration_ms),
+        scrub_interval,
+        disk_pacer: Pacer::new(DISK_BYTES_PER_SECOND),
+        validator_history: ValidatorHistory::new(genesis),
+        damaged_packs: BTreeSet::new(),
+        next_period: 0,
+        has_resumed_pruning: false,
+        next_scrub_time: Instant::now() + scrub_interval.min(MAX_CENSUS_INTERVAL),
+        unscrubbed_shards: Vec::new(),
+        archive,
+    };
+    supervisor.spawn_thread("archive-job", move || {
+        lower_thread_priority(BACKGROUND_NICENESS);
+        match job.run_until_stopped() {
+            StepError::Storage(error) if !job.mailbox.is_stopped() => Err(error.into()),
+            _ => Ok(()),
+        }
+    })
+}
+
+impl Job {
+    fn run_until_stopped(&mut self) -> StepError {
+        let (mut last_progress, mut interval) = (None, POLL_INTERVAL);
+        let (mut next_pass_time, mut pause) = (Instant::now(), Duration::ZERO);
+        while self.mailbox.sleep_for(pause).is_some() {
+            pause = POLL_INTERVAL;
+            let Some(progress) = self.read_progress() else { continue };
+            let damaged_packs = self.store.get_packs().take_damaged_periods();
+            if !damaged_packs.is_subset(&self.damaged_packs)
+                || last_progress.as_ref() != Some(&progress)
+            {
+                (next_pass_time, interval) = (Instant::now(), POLL_INTERVAL);
+            }
+            self.damaged_packs.extend(damaged_packs);
+            if Instant::now() >= next_pass_time {
+                let max_interval = self.scrub_interval.min(MAX_CENSUS_INTERVAL);
+                interval = match self.run_pass(&progress) {
+                    Ok(true) => POLL_INTERVAL / 2,
+                    Ok(false) => max_interval.min(2 * interval),
+                    Err(error) => return error,
+                };
+                (next_pass_time, last_progress) = (Instant::now() + interval, Some(progress));
+            } else if self.scrub_next_shard() {
+                pause = Duration::ZERO;
+            }
+        }
+        StepError::Stopped
+    }
+
+    /// Returns `None` during recovery, before rules version 3, and before a period is complete.
+    fn read_progress(&self) -> Option<Progress> {
+        let view = self.view.get_ledger_view();
+        let round = view.reported_round?;
+        let count_complete = |round| self.periods.count_complete(round);
+        let is_active = view.ledger.get_configuration().has_version_3_rules();
+        (is_active && count_complete(round) > 0).then(|| Progress {
+            configuration: Arc::clone(view.ledger.get_newest_configuration()),
+            complete_count: count_complete(round),
+            backfilled_count: count_complete(round.min(self.store.get_backfilled_round())),
+            expired_count: count_complete(round.saturating_sub(self.retention_round_count)),
+        })
+    }
+
+    /// Returns whether it has changed any file.
+    fn run_pass(&mut self, progress: &Progress) -> Result<bool, StepError> {
+        *self.configuration_hash.lock() = progress.configuration.get_hash();
+        let census = self.take_census(Arc::clone(&progress.configuration));
+        let pruned_count =
+            census.count_pruned_periods(progress.expired_count).min(progress.complete_count);
+        if pruned_count > progress.backfilled_count {
+            self.inbox.send_event(Event::HistoryPruned(self.get_last_round(pruned_count)));
+        }
+        let retired =
+            self.link_retired_validators(&census, pruned_count.max(progress.expired_count));
+        let packs = self.list_intact_packs();
+        self.publish_status(&census, progress, pruned_count, &packs, retired);
+        if census.find_own_index().is_none() {
+            return Ok(false);
+        }
+        let has_removed = self.remove_obsolete_shards(&census)?;
+        let has_pruned = self.prune_expired_periods(&census, progress, &packs)?;
+        Ok(self.write_missing_files(&census, progress, &packs)? || has_removed || has_pruned)
+    }
+
+    /// Keeps links to the retired validators that may hold shards of one of the first
+    /// `period_count` periods, until the members have secured it.
+    fn link_retired_validators(&mut self, census: &Census, period_count: u64) -> Vec<Validator> {
+        let unsecured_period = (0..period_count).find(|period| !census.is_secured(*period));
+        let retired = unsecured_period.map_or_else(Vec::new, |period| {
+            let (round, store) = (self.get_last_round(period + 1), &self.archive.settings.store);
+            self.validator_history.list_retired(store, census.get_configuration(), round)
+        });
+        self.transport.set_retired_peers(&retired);
+        retired
+    }
+
+    fn list_intact_packs(&self) -> BTreeSet<Period> {
+        let files = self.store.get_packs().list_files().unwrap_or_default().into_iter();
+        let periods = files.filter(|(_, name)| name == "pack").map(|(period, _)| period);
+        periods.filter(|period| !self.damaged_packs.contains(period)).collect()
+    }
+
+    fn publish_status(
+        &self,
+        census: &Census,
+        progress: &Progress,
+        pruned_count: u64,
+        packs: &BTreeSet<Period>,
+        retired: Vec<Validator>,
+    ) {
+        let is_incomplete = |period: &Period| {
+            !packs.contains(period)
+                || !census.list_missing_shards(*period, self.keeps_everything).is_empty()
+        };
+        let margin = census.compute_margin(pruned_count);
+        let answering = retired.into_iter().filter(|entry| census.has_inventory(&entry.public_key));
+        *self.status.lock() = Some(HistoryStatus {
+            pruned_round: self.store.get_pruned_round(),
+            incomplete_period_count: (0..progress.complete_count).filter(is_incomplete).count()
+                as u64,
+            overdue_period_count: progress
+                .expired_count
+                .saturating_sub(self.get_pruned_period_count()),
+            margin: margin.map(|margin| zkpot_api::HistoryMargin {
+                spare_count: margin.spare_count,
+                required_spare_count: get_required_spare_count(
+                    progress.configuration.validators.len(),
+                ) as i64,
+                data_count: margin.data_count as i64,
+                holders: margin.holders.into_iter().collect(),
+            }),
+            needed_retired_validators: answering.map(|validator| validator.name).collect(),
+        });
+    }
+
+    fn remove_obsolete_shards(&self, census: &Census) -> Result<bool, StepError> {
+        let mut shards = self.shards.list_all();
+        shards.retain(|id| census.is_obsolete(*id, self.keeps_everything));
+        shards.iter().try_for_each(|id| self.shards.remove_file(*id))?;
+        Ok(!shards.is_empty())
+    }
+
+    fn prune_expired_periods(
+        &mut self,
+        census: &Census,
+        progress: &Progress,
+        packs: &BTreeSet<Period>,
+    ) -> Result<bool, StepError> {
+        let old_count = self.get_pruned_period_count();
+        let is_prunable = |period: &Period| {
+            packs.contains(period) && census.permits_deletion(*period, self.keeps_everything)
+        };
+        let max_added_count = self.periods.count_complete(MAX_PERIOD_ROUND_COUNT.into());
+        let candidates = old_count..progress.expired_count.min(progress.backfilled_count);
+        let added_count = candidates.take(max_added_count as usize).take_while(is_prunable).count();
+        let Some(last_period) = (old_count + added_count as u64).checked_sub(1) else {
+            return Ok(false);
+        };
+        if added_count == 0 && self.has_resumed_pruning {
+            return Ok(false);
+        }
+        let result = self.store.prune_periods(last_period, &mut &*self);
+        self.has_resumed_pruning = result.is_ok();
+        match result {
+            Ok(()) => tracing::info!(round = self.store.get_pruned_round(), "pruned the log"),
+            Err(error @ StorageError::Io(_)) => return Err(error.into()),
+            Err(error) => report_damage(&error, &self.metrics),
+        }
+        Ok(self.has_resumed_pruning)
+    }
+
+    fn write_missing_files(
+        &mut self,
+        census: &Census,
+        progress: &Progress,
+        packs: &BTreeSet<Period>,
+    ) -> Result<bool, StepError> {
+        let (start_time, mut has_written) = (Instant::now(), false);
+        let first_period = self.next_period.min(progress.backfilled_count);
+        for period in (first_period..progress.backfilled_count).chain(0..first_period) {
+            let shards = census.list_missing_shards(period, self.keeps_everything);
+            if packs.contains(&period) && shards.is_empty() {
+                continue;
+            }
+            self.next_period = period + 1;
+            let mut result = Ok(());
+            if !packs.contains(&period) {
+                result = self.write_pack(period).map(|()| {
+                    // Writing the pack has read the damaged one.
+                    self.damaged_packs
+                        .extend(self.archive.store.get_packs().take_damaged_periods());
+                    self.damaged_packs.remove(&period);
+                });
+            }
+            match result.and_then(|()| self.write_shards(&shards)) {
+                Ok(()) => {
+                    tracing::info!(period, shard_count = shards.len(), "stored a period");
+                    has_written = true;
+                }
+                Err(StepError::Unavailable) if !self.mailbox.is_stopped() => {
+                    tracing::warn!(period, "too few validators can supply the data of a period");
+                }
+                Err(error) => return Err(error),
+            }
+            if start_time.elapsed() >= MAX_PASS_DURATION {
+                break;
+            }
+        }
+        Ok(has_written)
+    }
+
+    /// Returns whether a scrub is in progress. It begins at a random shard, so that restarts do not
+    /// favour any.
+    fn scrub_next_shard(&mut self) -> bool {
+        if self.unscrubbed_shards.is_empty() && Instant::now() >= self.next_scrub_time {
+            self.next_scrub_time = Instant::now() + self.scrub_interval;
+            self.unscrubbed_shards = self.shards.list_all().into_iter().collect();
+            let middle = rand::random_range(0..=self.unscrubbed_shards.len());
+            self.unscrubbed_shards.rotate_left(middle);
+        }
+        let Some(id) = self.unscrubbed_shards.pop() else { return false };
+        self.shards.verify_shard(id, |length| self.pace_work(length).ok()).is_some()
+    }
+
+    /// Limits the rate after `length` bytes of work, and waits while banks are likely to submit.
+    pub(super) fn pace_work(&self, length: u64) -> Result<(), StepError> {
+        let mut pause = self.disk_pacer.reserve_bytes(length);
+        loop {
+            self.mailbox.sleep_for(pause).ok_or(StepError::Stopped)?;
+            if !is_deadline_near(&self.store, &self.inbox) {
+                return Ok(());
+            }
+            pause = POLL_INTERVAL;
+        }
+    }
+}
+
+impl PruningHost for &Job {
+    fn commit_checkpoint(&mut self) -> Option<()> {
+        self.writer.commit_repair(Repair::ReplayCheckpoint)
+    }
+
+    fn remove_holdout(&mut self, digest: BenchmarkDigest) -> io::Result<u64> {
+        self.benchmarks.remove_holdout(digest)
+    }
+
+    fn pause_after(&mut self, length: u64) -> bool {
+        self.pace_work(length).is_ok()
+    }
+}
+
+impl std::ops::Deref for Job {
+    type Target = Archive;
+
+    fn deref(&self) -> &Archive {
+        &self.archive
+    }
+}

@@ -1,0 +1,209 @@
+//! Restores pruned proofs and holdouts for the API, and keeps the last ones for their next pages.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::{Arc, Once, mpsc};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use tempfile::{NamedTempFile, TempPath};
+use tokio::sync::OwnedSemaphorePermit;
+use zkpot_api::{ApiError, ErrorCode, HistoryStatus};
+use zkpot_archive::{Blob, BlobId};
+use zkpot_ledger::{BenchmarkDigest, Round, Transaction, TransactionId};
+
+use super::{Archive, ArchiveSettings};
+use crate::NodeError;
+use crate::api::Quota;
+use crate::supervisor::Supervisor;
+use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
+
+/// They wait for peers most of the time.
+const THREAD_COUNT: usize = 4;
+const MAX_PENDING_COUNT: usize = 32;
+const MAX_CACHED_COUNT: usize = 32;
+/// The bytes of the cached values, apart from the two that were used last.
+const MAX_CACHED_LENGTH: usize = 128 << 20;
+const MIN_CACHED_COUNT: usize = 2;
+
+/// All transactions of a round.
+pub(crate) type RestoredTransactions = BTreeMap<TransactionId, Transaction>;
+
+#[derive(Clone)]
+enum Value {
+    Transactions(Arc<RestoredTransactions>),
+    /// A temporary file, which is removed with the last reference.
+    Holdout(Arc<TempPath>),
+}
+
+/// A value and its length, once a thread has restored it. It is cancelled if that has failed.
+type SharedValue = Shared<oneshot::Receiver<(Value, usize)>>;
+
+struct Task {
+    round: Round,
+    blob_id: BlobId,
+    sender: oneshot::Sender<(Value, usize)>,
+    /// Counts against the client that has caused the task, even after it has disconnected.
+    _slot: OwnedSemaphorePermit,
+}
+
+/// The API's handle of the archive. Its threads end when it is dropped.
+pub(crate) struct ArchiveReader {
+    archive: Arc<Archive>,
+    tasks: mpsc::Sender<Task>,
+    /// The most recently used entry is last.
+    cache: Mutex<Vec<(BlobId, SharedValue)>>,
+}
+
+impl ArchiveReader {
+    pub(super) fn start(archive: Arc<Archive>, supervisor: &Supervisor) -> Result<Self, NodeError> {
+        thread_local!(static LOWER_PRIORITY: Once = const { Once::new() });
+        let thread_archive = Arc::clone(&archive);
+        let tasks =
+            supervisor.spawn_workers("archive-reader", THREAD_COUNT, move |task: Task| {
+                LOWER_PRIORITY
+                    .with(|once| once.call_once(|| lower_thread_priority(BACKGROUND_NICENESS)));
+                let value = match task.blob_id {
+                    BlobId::Proofs(round) => thread_archive.restore_transactions(round),
+                    BlobId::Holdout(digest) => thread_archive.restore_holdout(task.round, digest),
+                };
+                let _ = value.map(|value| task.sender.send(value));
+            })?;
+        Ok(Self { archive, tasks, cache: Mutex::default() })
+    }
+
+    /// Returns the result of the last census, if there has been one.
+    pub fn get_status(&self) -> Option<HistoryStatus> {
+        self.archive.status.lock().clone()
+    }
+
+    /// Returns whether `round` has a pack, although its backfill was skipped.
+    pub fn is_restorable(&self, round: Round) -> bool {
+        let Archive { settings: ArchiveSettings { store, .. }, periods, .. } = &*self.archive;
+        round <= store.get_skipped_round() && store.get_packs().has_pack(periods.find_period(round))
+    }
+
+    /// Returns the transactions of `round`, which has a pack.
+    pub async fn restore_transactions(
+        &self,
+        round: Round,
+        quota: &Quota,
+    ) -> Result<Arc<RestoredTransactions>, ApiError> {
+        match self.restore_value(round, BlobId::Proofs(round), quota).await? {
+            Value::Transactions(transactions) => Ok(transactions),
+            Value::Holdout(_) => unreachable!("the blob id determines the variant"),
+        }
+    }
+
+    /// Returns a file with the holdout `digest`, on which the packed `round` has a proof.
+    pub async fn restore_holdout(
+        &self,
+        round: Round,
+        digest: BenchmarkDigest,
+        quota: &Quota,
+    ) -> Result<Arc<TempPath>, ApiError> {
+        match self.restore_value(round, BlobId::Holdout(digest), quota).await? {
+            Value::Holdout(path) => Ok(path),
+            Value::Transactions(_) => unreachable!("the blob id determines the variant"),
+        }
+    }
+
+    async fn restore_value(
+        &self,
+        round: Round,
+        blob_id: BlobId,
+        quota: &Quota,
+    ) -> Result<Value, ApiError> {
+        let cached = use_entry(&mut self.cache.lock(), blob_id);
+        let shared = match cached {
+            Some(shared) => shared,
+            None => self.start_task(round, blob_id, quota.acquire_restore_slot().await)?,
+        };
+        shared.await.map(|(value, _)| value).map_err(|_| {
+            let message = format!(
+                "round {round} is pruned, and this validator reaches too few of its shards; ask \
+                 another"
+            );
+            ApiError::new(ErrorCode::Internal, message)
+        })
+    }
+
+    fn start_task(
+        &self,
+        round: Round,
+        blob_id: BlobId,
+        slot: OwnedSemaphorePermit,
+    ) -> Result<SharedValue, ApiError> {
+        let mut cache = self.cache.lock();
+        if let Some(shared) = use_entry(&mut cache, blob_id) {
+            return Ok(shared);
+        }
+        if cache.iter().filter(|(_, shared)| poll_value(shared).is_none()).count()
+            >= MAX_PENDING_COUNT
+        {
+            let message = format!("{MAX_PENDING_COUNT} reads of pruned rounds are already waiting");
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        let (sender, receiver) = oneshot::channel();
+        // After a failure of the threads, the dropped task cancels the value.
+        let _ = self.tasks.send(Task { round, blob_id, sender, _slot: slot });
+        let shared = receiver.shared();
+        cache.push((blob_id, shared.clone()));
+        Ok(shared)
+    }
+}
+
+/// Returns the length of a restored value, `Some(None)` after a failure, or `None` if it is pending.
+fn poll_value(shared: &SharedValue) -> Option<Option<usize>> {
+    shared.clone().now_or_never().map(|result| result.ok().map(|(_, length)| length))
+}
+
+/// Evicts the failed and the least recently used entries, and returns that of `blob_id`.
+fn use_entry(cache: &mut Vec<(BlobId, SharedValue)>, blob_id: BlobId) -> Option<SharedValue> {
+    cache.sort_by_key(|(id, _)| *id == blob_id);
+    let (mut count, mut total_length) = (0, 0);
+    cache.reverse();
+    cache.retain(|(_, shared)| match poll_value(shared) {
+        None => true,
+        Some(None) => false,
+        Some(Some(length)) => {
+            count += 1;
+            total_length += if count > MIN_CACHED_COUNT { length } else { 0 };
+            count <= MAX_CACHED_COUNT && total_length <= MAX_CACHED_LENGTH
+        }
+    });
+    cache.reverse();
+    cache.last().filter(|(id, _)| *id == blob_id).map(|(_, shared)| shared.clone())
+}
+
+impl Archive {
+    fn restore_transactions(&self, round: Round) -> Option<(Value, usize)> {
+        let packed = self.store.read_packed_round(round).ok()??;
+        let entries = &packed.record.record.entries;
+        let (mut proofs, mut length) = (Vec::new(), borsh::object_length(&packed).ok()?);
+        if entries.iter().any(|entry| entry.header.get_submission().is_some()) {
+            let blob = Blob::describe_proofs(&packed.record.record);
+            let bytes = self.reconstruct_blob(self.periods.find_period(round), &blob)?;
+            (proofs, length) = (Blob::split_proofs(&bytes)?, length + bytes.len());
+        }
+        let mut proofs = proofs.into_iter();
+        let transactions = entries.iter().enumerate().map(|(index, entry)| {
+            let proof =
+                entry.header.get_submission().map_or(Some(Bytes::new()), |_| proofs.next())?;
+            Some((entry.header.compute_id(), packed.build_transaction(index, proof)))
+        });
+        Some((Value::Transactions(Arc::new(transactions.collect::<Option<_>>()?)), length))
+    }
+
+    fn restore_holdout(&self, round: Round, digest: BenchmarkDigest) -> Option<(Value, usize)> {
+        let (_guard, period) = (self.holdout_lock.lock(), self.periods.find_period(round));
+        let bytes = self.reconstruct_blob(period, &Blob::describe_holdout(digest))?;
+        let path = NamedTempFile::new_in(self.benchmarks.get_staging_directory())
+            .and_then(|mut file| file.write_all(&bytes).map(|()| file.into_temp_path()))
+            .inspect_err(|error| tracing::error!(%error, "cannot write a restored holdout"));
+        Some((Value::Holdout(Arc::new(path.ok()?)), bytes.len()))
+    }
+}

@@ -1,0 +1,64 @@
+//! Answers the peers' requests. It works during recovery, and on a retired validator.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zkpot_archive::{Inventory, SignedInventory};
+use zkpot_ledger::{Digest, PublicKey};
+
+use super::{Archive, ArchiveMessage, ArchiveRequest, Pacer};
+use crate::NodeError;
+use crate::supervisor::Supervisor;
+use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::transport::PeerMessage;
+
+pub(super) fn start_server(
+    archive: Arc<Archive>,
+    pacer: Pacer,
+    supervisor: &Supervisor,
+) -> Result<(), NodeError> {
+    supervisor.spawn_thread("archive-server", move || {
+        lower_thread_priority(BACKGROUND_NICENESS);
+        while let Some(received) = archive.mailbox.take_request() {
+            let mut value = archive.answer_request(&received.peer, received.request);
+            if let Some(decorator) = &archive.decorator {
+                let Some(decorated) = decorator.decorate_reply(received.request, value) else {
+                    continue;
+                };
+                value = decorated;
+            }
+            let length = value.as_ref().map_or(0, Bytes::len);
+            archive.mailbox.sleep_for(pacer.reserve_bytes(length as u64));
+            let reply = PeerMessage::Archive(ArchiveMessage::Reply(received.id, value));
+            archive.transport.send_message(&[received.peer], &reply);
+        }
+        Ok(())
+    })
+}
+
+impl Archive {
+    pub(super) fn sign_inventory(&self, nonce: Digest) -> SignedInventory {
+        // The shards are listed after the hash is read, so they include the effect of every
+        // deletion under an earlier configuration.
+        let configuration_hash = *self.configuration_hash.lock();
+        let shards = self.shards.list_intact();
+        Inventory::new(configuration_hash, self.get_pruned_period_count(), shards)
+            .sign(&*self.signer, nonce)
+    }
+
+    /// A retired validator may be a peer, but has no right to read.
+    fn answer_request(&self, peer: &PublicKey, request: ArchiveRequest) -> Option<Bytes> {
+        self.view.get_ledger_view().find_validator(peer)?;
+        let bytes = match request {
+            ArchiveRequest::Inventory(nonce) => borsh::to_vec(&self.sign_inventory(nonce)).ok(),
+            ArchiveRequest::Manifest(id) => self.shards.read_manifest_bytes(id),
+            ArchiveRequest::Piece(id, offset, length) => {
+                self.shards.read_piece(id, offset, length as usize)
+            }
+            ArchiveRequest::Round(round) => {
+                borsh::to_vec(&self.store.read_packed_round(round).ok()??).ok()
+            }
+        };
+        bytes.map(Bytes::from)
+    }
+}

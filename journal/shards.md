@@ -1,0 +1,42 @@
+# Old proofs as shards
+
+## Problem
+
+Release 0.2 keeps 11.4 MB per round of 600 banks on every validator, or 3 TB after five years. Proofs and holdouts are 89% of that, and only audits read them.
+The goal was a tenth of the growth, with every round auditable and no outside service. This deletes copies of confirmed data, so nothing may be deleted until
+the history would survive 10 lying validators and 5 more lost disks.
+
+A paper design existed: Reed-Solomon with f + 1 of n, a manifest per day, a stored certificate of 21 signatures on it, and separate procedures for packing, repair,
+replacement and growth. The code and its parameters were kept. The protocol around them was not.
+
+## Options
+
+None of the rejected options below was built or measured. [Whole copies on a subset](../experiments/README.md) were.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What permits a deletion | A stored certificate. It says who held a shard once: after seven days, 10 of its signers may have been wiped or replaced. It also has to be fetched, repaired and renewed. | A census just before the deletion, of inventories that are signed with its nonce. The same census finds missing shards and gives the margin for `status`. |
+| Who vouches for a manifest | The certificate | Nobody. The records authenticate every decoded blob, so a manifest only tells wrong pieces from right ones. One surviving validator with all data shards can therefore restore the others. |
+| Packing, repair, replacement, growth | Four procedures | One: write the assigned shard if it is missing, from the own blob or from decoded shards. Delete other copies once the period is secured. |
+| Channel | HTTP between validators. The node would depend on the client, and on a port that operators may firewall or proxy. | Two opaque messages on the existing authenticated links. The consensus state machine gets one event, which skips the backfill of pruned rounds. |
+| `retention = "full"` | A log that is never pruned, and a second way to refill it after a wipe | The code is systematic, so such a validator is assigned the k data shards as well. No other code knows the setting. |
+| Decoding | In the auditor, which adds a second trust path and leaves out older clients | In the validator, once per round |
+| Unit of coding | A whole round: a 512 MB holdout gives shards of 46 MB, which fit no message | Stripes with pieces of 256 KiB. Their hashes add 0.4% to a shard. |
+| Retention time | An agreed setting, with its edit and its encoding | A local one. Safety does not depend on it. |
+| A changed validator count | A code that depends only on k, with validators keeping or choosing free indexes. It would save most re-encodings, but needs agreement on the indexes. | Encode again. **The price:** each addition or removal makes every validator download the history once. |
+
+## What the rules had to include
+
+- **Inventories name a configuration.** Take a committee that changes from A to B and back to A. One validator knows of the second change, sees that its peers hold
+  their shards for A, and deletes its shard for B. The peers still follow B, and delete their shards for A. So only inventories with the asker's configuration count.
+- **The job, not the ledger, sets that configuration.** Writing the model test in `zkpot-archive` showed that a validator must not act on a census of B once it has
+  answered for A. The hash in the inventories now changes only at the start of a pass.
+- **Retired validators stay reachable.** The consensus rule V3 drops them a few rounds after a change, because the members "hold" every round. After 7 became 2, the members
+  had two of the three shards needed. The commands refuse such a change, but the ledger's rules cannot know who holds what.
+- **One validator's word can skip a backfill.** With f + 1 reports as the only rule, a committee of mostly new members would wait for ever for whole proofs that nobody has.
+- **A damaged shard is still served.** Otherwise one flipped bit would cost a whole period when exactly k shards are left.
+
+## Wrong guesses
+
+- A link to a retired validator reported `PeerConnected`, and the replica made an entry for every key in that event. `status` then listed retired validators as unreachable for ever.
+- The job paced a reconstructed blob twice, as a download and then as a read from the disk, which would have halved the rate of repair.
