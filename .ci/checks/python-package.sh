@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the wheel, installs it in clean environments, checks its types, and runs its tests and the
+# Builds the wheel as a release does, installs it in clean environments, checks its types, and runs its tests and the
 # example against devnets. The steps overlap, because most of them wait for downloads or rounds.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -10,14 +10,15 @@ trap 'wait; rm -rf "$directory"' EXIT
 export OMP_NUM_THREADS=1 PIP_ROOT_USER_ACTION=ignore
 python3 -m venv "$directory/environment"
 source "$directory/environment/bin/activate"
-pip install --quiet --no-compile maturin
 
-# With the feature that zkpot-bench enables, only PyO3 and the module are compiled.
-maturin build --quiet --release --features zkpot-ledger/test-support --out "$directory" &
+# With the feature that zkpot-simulator enables, only PyO3 and the module are compiled.
+scripts/build-wheel.sh "$directory" --quiet --features zkpot-ledger/test-support &
 build_process_id=$!
 pip install --quiet --no-compile --constraint .ci/requirements.txt \
   catboost lightgbm mypy pandas-stubs polars pytest pytest-xdist xgboost-cpu
 wait "$build_process_id"
+scripts/check-wheel.sh "$directory"/*.whl &
+wheel_process_id=$!
 
 # PyPI's PyTorch needs gigabytes of CUDA libraries. This also tests the oldest supported Python.
 test_torch() {
@@ -43,4 +44,5 @@ types_process_id=$!
 
 pytest --quiet --numprocesses 3 --basetemp "$directory/tests" python/tests --ignore python/tests/test_torch.py
 wait "$types_process_id"
+wait "$wheel_process_id"
 wait "$torch_process_id"
