@@ -18,6 +18,9 @@ const FULL_RATE_PEER_COUNT: u32 = 50;
 /// A peer may make one costly request per this interval, and this burst of them.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const REQUEST_BURST: u32 = 64;
+/// A peer gets one snapshot per this interval, and this burst of them.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
+const SNAPSHOT_BURST: u32 = 2;
 const MAX_PENDING_READS: usize = 4;
 /// The constant part of a view's timeout covers faster writes, so they are announced as zero.
 const MIN_ANNOUNCED_WRITE_LATENCY: Duration = Duration::from_millis(100);
@@ -45,6 +48,7 @@ pub(crate) struct Peer {
     needs_resend: bool,
     next_resend_at: Duration,
     requests: TokenBucket,
+    snapshots: TokenBucket,
     pending_read_count: usize,
 }
 
@@ -252,6 +256,12 @@ impl Peers {
         let capacity = REQUEST_INTERVAL * REQUEST_BURST;
         let peer = self.peers.get_mut(&key);
         peer.is_some_and(|peer| peer.requests.try_charge(REQUEST_INTERVAL, capacity, now))
+    }
+
+    pub fn charge_snapshot(&mut self, key: PublicKey, now: Duration) -> bool {
+        let capacity = SNAPSHOT_INTERVAL * SNAPSHOT_BURST;
+        let peer = self.peers.get_mut(&key);
+        peer.is_some_and(|peer| peer.snapshots.try_charge(SNAPSHOT_INTERVAL, capacity, now))
     }
 
     /// Returns whether `key` may have another read outstanding, and if so counts it.

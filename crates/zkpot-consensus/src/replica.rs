@@ -271,7 +271,7 @@ impl Replica {
                 self.backfill.handle_scan(result, context);
             }
             Event::ReadCompleted(ReadResult(QueryResult::CheckedSnapshot(peer, result))) => {
-                self.state_fetcher.handle_checked_snapshot(peer, result);
+                self.state_fetcher.handle_checked_snapshot(peer, result, now);
             }
             Event::ReadCompleted(ReadResult(QueryResult::CheckedHistory(peer, records))) => {
                 self.history_fetcher.handle_checked_page(peer, records, context);
@@ -320,8 +320,10 @@ impl Replica {
                 self.state_fetcher.handle_summary(peer, challenge, hashes);
             }
             Message::SnapshotRequest(known_round) => {
-                let state = Box::new(self.ledger.clone());
-                self.start_read(peer, Query::Snapshot { peer, state, known_round });
+                if context.peers.charge_snapshot(peer, now) {
+                    let state = Box::new(self.ledger.clone());
+                    self.start_read(peer, Query::Snapshot { peer, state, known_round });
+                }
             }
             Message::Snapshot(snapshot) => {
                 self.state_fetcher.handle_snapshot(peer, snapshot, &self.ledger, context);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{FileError, FileFormat, IfExists};
-use zkpot_ledger::{Digest, LedgerState, RecordError, Round};
+use zkpot_ledger::{Digest, LedgerState, RecordError, RecordHash, Round};
 
 use crate::NodeError;
 use crate::repair::RepairMailbox;
@@ -27,6 +27,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// A state in the forms in which it is served.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateFile {
+    record_hash: RecordHash,
     pub hash: Digest,
     pub encoding: Vec<u8>,
 }
@@ -65,7 +66,14 @@ impl PeriodStates {
             tracing::error!(%error, "a stored state is damaged; deriving it again");
             self.remove_file(round);
         };
-        StateFile::read_file(&path).inspect_err(discard_file).ok()
+        let file = StateFile::read_file(&path).inspect_err(discard_file).ok()?;
+        // A file of another history can remain after a restore of only the log.
+        let header = self.store.read_header(round).ok()??.header;
+        if header.compute_hash() != file.record_hash {
+            self.remove_file(round);
+            return None;
+        }
+        Some(file)
     }
 
     /// Starts the thread, which runs until [`RepairMailbox::request_stop`].
@@ -105,14 +113,14 @@ impl PeriodStates {
         let Ok(Some(final_record)) = self.store.read_record(round) else {
             return Ok(POLL_INTERVAL);
         };
-        // A file of another history can remain after a restore of only the log.
-        let base_round = periods.get_rounds(periods.find_period(round)).start() - 1;
-        *current = current
-            .apply_record(&final_record.record)
-            .inspect_err(|_| self.remove_file(base_round))?;
+        *current = current.apply_record(&final_record.record)?;
         if periods.is_last_round(round) {
             let encoding = borsh::to_vec(current).expect("a state has a total Borsh encoding");
-            let file = StateFile { hash: current.compute_hash(), encoding };
+            let file = StateFile {
+                record_hash: current.get_record_hash(),
+                hash: current.compute_hash(),
+                encoding,
+            };
             file.write_file(&self.get_path(round), IfExists::Replace)?;
             if self.get_path(round + periods.get_round_count()).exists() {
                 *state = None;
@@ -121,12 +129,13 @@ impl PeriodStates {
         Ok(Duration::ZERO)
     }
 
-    /// Returns the state before the first period that has no file, unless its file is damaged.
+    /// Returns the state before the first period that has no file, unless it cannot be read.
     fn load_base_state(&self) -> Option<LedgerState> {
         let genesis = self.store.get_genesis();
         let last_rounds = (0..).map(|period| *genesis.get_periods().get_rounds(period).end());
-        let Some(round) = last_rounds.take_while(|round| self.get_path(*round).exists()).last()
-        else {
+        let is_stored =
+            |round: &Round| self.store.has_record(*round) && self.get_path(*round).exists();
+        let Some(round) = last_rounds.take_while(is_stored).last() else {
             return Some(LedgerState::from_genesis(Arc::clone(genesis)));
         };
         borsh::from_slice(&self.read_state(round)?.encoding)

@@ -21,7 +21,7 @@ use crate::storage::Query;
 use crate::timer::Timer;
 use crate::{Effect, Message, Read, StateQuery};
 
-/// An attempt fails this many request timeouts after a peer has become reachable.
+/// An attempt requests snapshots for this many request timeouts after a peer has become reachable.
 const ATTEMPT_TIMEOUT_FACTOR: u32 = 4;
 /// After an attempt without a state, records are replayed for this many request timeouts.
 const REPLAY_DURATION_FACTOR: u32 = 8;
@@ -32,6 +32,8 @@ const MAX_PARALLEL_REQUEST_COUNT: usize = 8;
 pub(crate) struct StateFetcher {
     attempt: Option<Attempt>,
     next_attempt_at: Duration,
+    /// The snapshots that a [`Read`] is checking.
+    pending_check_count: usize,
     /// Whether the result of [`Self::list_validators`] may have changed.
     pub has_new_validators: bool,
 }
@@ -43,6 +45,7 @@ struct Attempt {
     /// A value that no other party can predict, from which the challenges are derived.
     secret: Digest,
     first_query_at: Option<Duration>,
+    last_candidate_at: Duration,
     last_query_times: BTreeMap<PublicKey, Duration>,
     /// Each peer's last reply to its challenge.
     recent_hashes: BTreeMap<PublicKey, Vec<RecordHash>>,
@@ -88,6 +91,7 @@ impl StateFetcher {
                 (Arc::clone(ledger.get_newest_configuration()), context.identity.scheme);
             let query = Query::CheckSnapshot { peer, snapshot, known, scheme };
             context.effects.emit_effect(Effect::Read(Read(query)));
+            self.pending_check_count += 1;
         }
     }
 
@@ -95,13 +99,13 @@ impl StateFetcher {
         &mut self,
         peer: PublicKey,
         result: Option<Box<CertifiedState>>,
+        now: Duration,
     ) {
+        self.pending_check_count -= 1;
         let Some(attempt) = &mut self.attempt else { return };
         match result {
             Some(candidate) => {
-                attempt.candidates.insert(peer, *candidate);
-                // The replies so far may precede its record.
-                attempt.last_query_times.clear();
+                attempt.add_candidate(peer, *candidate, now);
                 self.has_new_validators = true;
             }
             None => attempt.next_request_at = Duration::ZERO,
@@ -139,10 +143,18 @@ impl StateFetcher {
         let has_no_state = |key: &PublicKey| {
             *key == context.own_key || attempt.recent_hashes.get(key).is_some_and(Vec::is_empty)
         };
-        if scope.is_quorum(has_no_state) || end_time.is_some_and(|at| context.clock.is_past(at)) {
+        let is_overdue = end_time.is_some_and(|at| context.clock.is_past(at));
+        // Snapshots that are costly to reject must not force a replay by delaying a correct one.
+        let confirmation_end_time = attempt.last_candidate_at + request_timeout;
+        let has_failed = is_overdue
+            && self.pending_check_count == 0
+            && context.clock.is_past(confirmation_end_time);
+        if has_failed || scope.is_quorum(has_no_state) {
             self.next_attempt_at = now + request_timeout * REPLAY_DURATION_FACTOR;
             context.clock.set_timer(Timer::Fetch, self.next_attempt_at);
             self.end_attempt();
+        } else if is_overdue {
+            context.clock.set_timer(Timer::Fetch, confirmation_end_time);
         } else {
             context.clock.set_timer(Timer::Fetch, end_time.unwrap_or(Duration::MAX));
             attempt.request_snapshots(ledger, context);
@@ -178,6 +190,7 @@ impl Attempt {
             final_round,
             secret: compute_hash(Domain::StateChallenge, &signature),
             first_query_at: None,
+            last_candidate_at: Duration::ZERO,
             last_query_times: BTreeMap::new(),
             recent_hashes: BTreeMap::new(),
             sources: Sources::default(),
@@ -185,6 +198,13 @@ impl Attempt {
             request_count: 0,
             candidates: BTreeMap::new(),
         }
+    }
+
+    fn add_candidate(&mut self, peer: PublicKey, candidate: CertifiedState, now: Duration) {
+        self.candidates.insert(peer, candidate);
+        self.last_candidate_at = now;
+        // The replies so far may precede its record.
+        self.last_query_times.clear();
     }
 
     fn compute_challenge(&self, peer: PublicKey) -> Digest {

@@ -177,6 +177,9 @@ fn serves_the_state_of_each_period_and_derives_a_damaged_one_again() {
             .unwrap();
     }
     [30, 20].into_iter().for_each(check_state);
+    let directory = cluster.configs[0].data_directory.join("states");
+    fs::copy(directory.join("10"), directory.join("40")).unwrap();
+    check_state(40);
 }
 
 #[test]

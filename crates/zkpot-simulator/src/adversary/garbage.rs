@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use zkpot_consensus::{
-    Announcement, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot,
+    Announcement, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot, StateQuery,
 };
 use zkpot_ledger::claims::{Closed, Manifest, Nullify, View};
 use zkpot_ledger::{BootId, Claim, Digest, RecordHash, Round, Signed, TransactionId};
@@ -15,11 +15,19 @@ impl Attack<'_> {
     pub(super) fn send_garbage(&mut self) {
         let (sender, victims) = (self.draw_member(), self.attacker.draw_victims());
         let round = self.draw_round();
-        let message = match self.attacker.random.random_range(0..12) {
+        let message = match self.attacker.random.random_range(0..16) {
             0 => Message::RecordRequest(round),
             1 => Message::TransactionRequest(round, self.draw_ids().as_slice().to_vec()),
             2 => Message::Transactions(round, Vec::new()),
             3 => Message::Heartbeat(self.draw_heartbeat()),
+            4 => Message::SnapshotRequest(round),
+            5 => Message::HistoryRequest(self.draw_round(), round),
+            6 => Message::StateQuery(StateQuery {
+                challenge: Digest([0; 32]),
+                final_round: self.draw_number(0),
+                record_hash: RecordHash([0; 32]),
+                min_round: round,
+            }),
             _ => Message::Round(round, self.draw_round_message(sender)),
         };
         self.attacker.send_after(0, sender, victims, message);

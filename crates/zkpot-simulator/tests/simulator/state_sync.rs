@@ -75,6 +75,33 @@ fn ten_liars_delay_an_empty_validator_by_under_5_seconds() -> TestResult {
 }
 
 #[test]
+fn a_check_that_outlasts_the_attempt_does_not_cause_a_replay() -> TestResult {
+    let mut cluster = start_cluster(build_setup(4))?;
+    cluster.wait_until_reported(DISTANT_ROUND)?;
+    // A check of a snapshot takes as long as a read.
+    cluster.apply_action(Action::SlowDisks(select_host(0), 60_000))?;
+    wipe_host(&mut cluster, 0)?;
+    cluster.run_for(5_000)?;
+    assert_eq!(cluster.get_replica(0).map(|replica| replica.get_ledger().get_round()), Some(0));
+    cluster.finish_without(HostSet::EMPTY)
+}
+
+#[test]
+fn a_flood_of_requests_gets_one_snapshot_a_second() -> TestResult {
+    let mut cluster = start_cluster(build_setup(4))?;
+    cluster.wait_until_reported(1)?;
+    cluster.intercept_messages(select_host(3));
+    for _ in 0..100 {
+        cluster.impersonate_validator(3, 0, Message::SnapshotRequest(1));
+        cluster.run_for(50)?;
+    }
+    let messages = cluster.take_intercepted_messages();
+    let snapshots = messages.iter().filter(|(.., message)| matches!(message, Message::Snapshot(_)));
+    assert_eq!(snapshots.count(), 6);
+    Ok(())
+}
+
+#[test]
 fn it_votes_without_the_earlier_records_and_resumes_their_download_after_a_restart() -> TestResult {
     let mut cluster = start_cluster(build_setup(4))?;
     cluster.save_submission(0)?;
