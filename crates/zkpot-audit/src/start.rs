@@ -85,12 +85,10 @@ async fn fetch_period_state(client: &Client, round: Round) -> Result<LedgerState
     let genesis = Arc::clone(client.get_chain().get_trusted());
     let periods = genesis.get_periods();
     let (mut period_count, mut step) = (periods.count_complete(round), 1);
-    while let last_round @ 1.. = period_count * periods.get_round_count()
-        && client.get_configuration(last_round).has_version_3_rules()
-    {
+    while let last_round @ 1.. = period_count * periods.get_round_count() {
         match client.fetch_state(last_round).await {
             // Validators derive these states in the background, oldest first.
-            Err(ReadError::Absent { .. }) => {}
+            Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => {}
             result => return result,
         }
         (period_count, step) = (period_count.saturating_sub(step), 2 * step);

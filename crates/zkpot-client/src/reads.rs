@@ -233,12 +233,23 @@ impl Client {
         self.query_existing("the balances".to_owned(), HEDGE_DELAY, fetch).await
     }
 
-    /// Returns the state after `round`, which is the last of a period and has rules version 3.
+    /// Returns the state after `round`, which is the last of a period. Before rules version 3 its
+    /// header omits the registrations, so f + 1 validators must give the same hash of the state.
     pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, ReadError> {
         let header = &self.fetch_header(round).await?.header;
+        let fetch_hash =
+            |endpoint: Arc<Endpoint>| async move { endpoint.fetch_state_hash(round).await };
+        let expected_hash = match header.commitments {
+            Some(commitments) => commitments.state_hash,
+            None => {
+                self.query_agreement(format!("the state hash of round {round}"), fetch_hash).await?
+            }
+        };
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let state = endpoint.fetch_state(round).await?;
-            state.verify_commitment(header).map(|()| state).map_err(RequestError::from_invalid)
+            state.check_header(header).map_err(RequestError::from_invalid)?;
+            check_answer(state.compute_hash() == expected_hash, "a state with another hash")?;
+            Ok(state)
         };
         self.query_any(format!("the state after round {round}"), BULK_HEDGE_DELAY, fetch).await
     }

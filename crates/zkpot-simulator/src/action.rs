@@ -34,6 +34,8 @@ pub enum Action {
     SnapshotDisks(HostSet),
     /// Each write of the hosts takes up to this long.
     SlowDisks(HostSet, u64),
+    /// Each read of these hosts, and so each check of a snapshot, takes this many milliseconds longer.
+    SlowReads(HostSet, u64),
     /// The hosts verify one proof at a time, each for this long. A healthy host may be that slow.
     SlowVerifiers(HostSet, u64),
     /// The hosts answer one handshake or request at a time, each after this long. A healthy

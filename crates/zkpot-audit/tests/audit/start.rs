@@ -140,6 +140,22 @@ async fn starts_from_the_genesis_before_rules_version_3() {
 }
 
 #[tokio::test]
+async fn f_validators_cannot_alter_the_registrations_of_a_state_of_rules_version_2() {
+    // With these rounds, a period has ten.
+    let cluster = MockCluster::start_with(ROUND_COUNT + 1, |consortium| {
+        consortium.settings.rules_version = 2;
+        consortium.settings.timing.round_duration_ms = 8_640_000;
+    })
+    .await;
+    write_history(&cluster, 0, 5);
+    cluster.set_behaviours(&[Forging, Forging]);
+    let expected = cluster.lock_ledger().states[50].clone();
+    for _ in 0..20 {
+        assert_eq!(cluster.create_client().fetch_state(50).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn refuses_every_changed_byte_of_an_exported_state() {
     let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
     let audit = create_offline_audit(&cluster, directory.path(), 45..=45).await;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zkpot_api::{Availability, ErrorCode};
-use zkpot_client::RoundSelector;
+use zkpot_client::{RoundSelector, Session};
 use zkpot_consensus::{Event, Message};
 use zkpot_devnet::testing::wait_for_value;
 use zkpot_ledger::{
@@ -183,18 +183,15 @@ fn serves_the_state_of_each_period_and_derives_a_damaged_one_again() {
 }
 
 #[test]
-fn serves_the_state_and_its_hash_under_rules_version_2() {
+fn a_client_verifies_a_state_under_rules_version_2() {
     // A period has the 24 rounds of a day.
     let cluster = start_cluster(|cluster| cluster.consortium.settings.rules_version = 2);
-    let state = wait_for_state(&cluster, 0, 24);
-    let header = cluster
-        .runtime
-        .block_on(cluster.connect_to(0).fetch_header(RoundSelector::Number(24), Duration::ZERO))
-        .unwrap()
-        .header;
-    assert_eq!(state.check_header(&header), Ok(()));
+    let states = [0, 1, 2].map(|index| wait_for_state(&cluster, index, 24));
+    let config_path = cluster.get_path("client.toml");
+    fs::write(&config_path, "genesis = 'genesis'\nstate_directory = 'client'").unwrap();
+    let state = cluster.runtime.block_on(async {
+        Session::open(&config_path).unwrap().get_client().fetch_state(24).await.unwrap()
+    });
+    assert!(states.iter().all(|other| *other == state));
     assert_eq!(state.get_registration(0).unwrap().1.sequence_number, 24);
-    wait_for_state(&cluster, 1, 24);
-    let hash = cluster.runtime.block_on(cluster.connect_to(1).fetch_state_hash(24));
-    assert_eq!(hash.unwrap(), state.compute_hash());
 }

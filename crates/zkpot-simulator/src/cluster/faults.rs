@@ -51,6 +51,9 @@ impl Cluster {
             Action::SlowDisks(hosts, delay_ms) => {
                 list_hosts(hosts).for_each(|index| self.hosts[index].max_disk_delay_ms = delay_ms);
             }
+            Action::SlowReads(hosts, delay_ms) => {
+                list_hosts(hosts).for_each(|index| self.hosts[index].read_delay_ms = delay_ms);
+            }
             Action::SlowVerifiers(hosts, cost_ms) => {
                 list_hosts(hosts).for_each(|i| self.hosts[i].verification_cost_ms = cost_ms);
             }

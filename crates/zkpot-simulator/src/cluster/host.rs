@@ -43,6 +43,7 @@ pub(super) struct Host {
     /// It has lost its disk, and has not yet made up for that.
     pub is_rebuilding: bool,
     pub max_disk_delay_ms: u64,
+    pub read_delay_ms: u64,
     /// How long one proof occupies the verifier.
     pub verification_cost_ms: u64,
     /// When the last job that occupied the verifier ends.
@@ -106,6 +107,7 @@ impl Host {
             has_holdout_rows: false,
             is_rebuilding: false,
             max_disk_delay_ms: setup.max_disk_delay_ms,
+            read_delay_ms: 0,
             verification_cost_ms: 0,
             verifier_busy_until_ms: 0,
             is_verifier_failing: false,
@@ -386,7 +388,8 @@ impl Cluster {
                 Effect::Send(keys, message) => self.send_message(index, &keys, message)?,
                 Effect::Write(batch) => self.start_write(index, batch)?,
                 Effect::Read(read) => {
-                    let delay_ms = self.random.random_range(0..=self.setup.max_disk_delay_ms);
+                    let delay_ms = self.random.random_range(0..=self.setup.max_disk_delay_ms)
+                        + self.hosts[index].read_delay_ms;
                     self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
                 }
                 Effect::CheckBenchmark(..) => unreachable!("no simulated consortium has a curator"),

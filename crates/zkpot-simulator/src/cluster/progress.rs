@@ -34,6 +34,7 @@ impl Cluster {
             Action::RepairLinks,
             Action::SetClocks(HostSet::ALL, 0),
             Action::SlowDisks(HostSet::ALL, self.setup.max_disk_delay_ms),
+            Action::SlowReads(HostSet::ALL, 0),
             Action::SlowVerifiers(HostSet::ALL, 0),
             Action::SlowApis(HostSet::ALL, 0),
             Action::FailVerifiers(HostSet::ALL, false),

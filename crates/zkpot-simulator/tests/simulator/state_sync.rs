@@ -78,11 +78,10 @@ fn ten_liars_delay_an_empty_validator_by_under_5_seconds() -> TestResult {
 fn a_check_that_outlasts_the_attempt_does_not_cause_a_replay() -> TestResult {
     let mut cluster = start_cluster(build_setup(4))?;
     cluster.wait_until_reported(DISTANT_ROUND)?;
-    // A check of a snapshot takes as long as a read.
-    cluster.apply_action(Action::SlowDisks(select_host(0), 60_000))?;
+    cluster.apply_action(Action::SlowReads(select_host(0), 10_000))?;
     wipe_host(&mut cluster, 0)?;
-    cluster.run_for(5_000)?;
-    assert_eq!(cluster.get_replica(0).map(|replica| replica.get_ledger().get_round()), Some(0));
+    assert!(measure_recovery(&mut cluster, 0)? >= 10_000);
+    assert_eq!(count_adoptions(&cluster), 1);
     cluster.finish_without(HostSet::EMPTY)
 }
 
