@@ -78,7 +78,8 @@ impl ForgedHistory {
             boot_id: BootId([1; 16]),
             sequence_number,
             link_epoch: 0,
-            final_round: Round::MAX,
+            // At first it supports the recovery answers, which list no round.
+            final_round: if sequence_number < 20 { 0 } else { Round::MAX },
             backfilled_round: 0,
             is_recovering: false,
             is_receiving: true,

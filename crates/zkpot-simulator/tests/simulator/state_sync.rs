@@ -119,6 +119,22 @@ fn it_votes_without_the_earlier_records_and_resumes_their_download_after_a_resta
 }
 
 #[test]
+fn a_liar_that_is_the_only_source_gets_no_altered_record_or_certificate_stored() -> TestResult {
+    for seed in 0..10 {
+        let (byzantine, behaviors) = (select_host(3), Behavior::LieInCatchUp.into());
+        let mut cluster = start_cluster(Setup { seed, byzantine, behaviors, ..build_setup(4) })?;
+        cluster.save_submission(0)?;
+        cluster.wait_until_reported(DISTANT_ROUND)?;
+        cluster.cut_links(ALL - byzantine, select_host(0), MessageKind::History)?;
+        wipe_host(&mut cluster, 0)?;
+        cluster.run_for(60_000)?;
+        assert!(cluster.get_coverage()[Counter::FalseHistorySent] > 0, "seed {seed}");
+        cluster.finish_without(HostSet::EMPTY)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_running_validator_that_was_cut_off_twice_fills_both_gaps() -> TestResult {
     let mut cluster = start_cluster(build_setup(4))?;
     for count in 1..=2 {
