@@ -17,6 +17,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Ed25519 certificates or aggregated BLS](certificate-signatures.md)
 - [Clock jumps](clock-jumps.md)
 - [Admission by one route on separate machines](one-route-on-separate-machines.md)
+- [Who verifies which proof, and when](verification-order.md)
+- [Not waiting for a validator that can add nothing](exhaustive-announcements.md)
 
 ## Admission in releases 0.1 and 0.2
 

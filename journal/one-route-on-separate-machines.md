@@ -48,11 +48,12 @@ slack, and the slowest one sets both phases. The 11th vote has a p99 of 380 ms, 
 
 ## Open problems
 
-- In `split-15-16`, the checker found 14 answers, for two transactions, that were a vote where `minority_is_refused` expects a refusal. We have not traced them.
-  Eight workloads shared the machines in that run.
+- In `split-15-16`, the checker found 14 answers, for two transactions, that were a vote where `minority_is_refused` expects a refusal. The checker was wrong.
+  Those validators had voted just before they detected the split, a vote is a last answer, and the others refused at once. The missing submissions there were all refused with
+  `no_quorum`, which that workload and `quorum-loss` intend.
 - 12,000 agents that synchronize and read results at the deadline delay the record from 1.2 s to 6.7 s.
 - Receipts took 3.3 s in the round of the downloads. The runner's downloading banks synchronize on new connections when that round opens, and we did not separate the two causes.
-- With ten lying validators the record waits until their fault ends, 15 s after the deadline. Release 0.2 took 2.9 s.
+- With ten lying validators the record waits until their fault ends, 15 s after the deadline. Release 0.2 took 2.9 s. [Sealing has changed since](exhaustive-announcements.md).
 - Result reads exhaust 20,000 file descriptors in one generator, which failed `disk-loss`, `holdout`, `rejoin` and `wipe-all` on one machine, without a violation or a missing submission.
 
 `crashing-banks`, `lost-signers`, `lossy-wan`, `deadline-faults`, `kill-all`, `quorum-loss` and `weak-quorum` had no violation on separate machines, nor had `byzantine`, `bad-links`,

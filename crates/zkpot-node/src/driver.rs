@@ -165,7 +165,10 @@ impl Driver {
     }
 
     fn handle_request(&mut self, (event, request): CheckedRequest) {
-        let ClientRequest { arrival, label, sender, .. } = request;
+        let ClientRequest { arrival, received_at, label, sender, .. } = request;
+        let now = self.inbox.get_clock().get_timestamp().monotonic;
+        received_at
+            .inspect(|time| self.services.workers.observe_request_wait(now.saturating_sub(*time)));
         let arrival_time = arrival.time;
         self.open_requests.insert(arrival.request_id, (label, sender));
         drop(arrival);

@@ -46,6 +46,8 @@ pub(crate) type ResponseSender = mpsc::UnboundedSender<Box<(RequestLabel, Respon
 /// What accompanies a request's event on its way to the replica.
 pub(crate) struct ClientRequest {
     pub arrival: Arrival,
+    /// The monotonic time at which the kernel had its last byte, unless it runs in the background.
+    pub received_at: Option<Duration>,
     pub label: RequestLabel,
     pub sender: ResponseSender,
     pub quota: Arc<Quota>,

@@ -117,7 +117,9 @@ impl Api {
             arrived_at: arrival.time.monotonic,
         };
         let event = Event::Request { request_id: arrival.request_id, request, stream_id };
-        let request = ClientRequest { arrival, label, sender, quota, _permits };
+        let received_at =
+            (!is_background).then(|| client.socket.get_arrival_time(|_| false).monotonic);
+        let request = ClientRequest { arrival, received_at, label, sender, quota, _permits };
         if is_background {
             self.workers.queue_background_request(event, request);
         } else {

@@ -5,9 +5,10 @@
 //! their edits through a channel, and wake a worker to apply them. See `journal/arrival-stamps.md`.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -21,6 +22,9 @@ pub(super) struct Dispatcher<R> {
     /// `None` once it is stopped.
     state: Mutex<Option<State<R>>>,
     workers: Vec<Worker>,
+    creation_time: Instant,
+    /// Until when, in milliseconds since `creation_time`, only half of the workers start batches.
+    throttle_end_ms: AtomicU64,
 }
 
 struct State<R> {
@@ -40,7 +44,14 @@ impl<R> Dispatcher<R> {
     pub fn new(worker_count: usize) -> Self {
         let (edit_sender, edits) = mpsc::channel();
         let state = Mutex::new(Some(State { queue: JobQueue::new(worker_count), edits }));
-        Self { edit_sender, state, workers: (0..worker_count).map(|_| Worker::default()).collect() }
+        let workers = (0..worker_count).map(|_| Worker::default()).collect();
+        Self {
+            edit_sender,
+            state,
+            workers,
+            creation_time: Instant::now(),
+            throttle_end_ms: 0.into(),
+        }
     }
 
     /// Has `edit` applied before the next batch starts, after all earlier ones. It never blocks.
@@ -59,8 +70,16 @@ impl<R> Dispatcher<R> {
         self.workers.len()
     }
 
+    /// Lets only half of the workers start batches for `duration`. It never blocks.
+    pub fn throttle_workers(&self, duration: Duration) {
+        let end = self.creation_time.elapsed() + duration;
+        self.throttle_end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    /// Returns whether a worker is idle, and not because of a throttle.
     pub fn has_idle_worker(&self) -> bool {
-        self.workers.iter().any(|worker| worker.is_idle.load(Ordering::Relaxed))
+        !self.is_throttled()
+            && self.workers.iter().any(|worker| worker.is_idle.load(Ordering::Relaxed))
     }
 
     /// Applies `edit` at once. Only a worker may call it, from its `run_batch`.
@@ -90,6 +109,9 @@ impl<R> Dispatcher<R> {
                 queue.finish_batch(class);
             }
             edits.try_iter().for_each(|edit| edit(queue));
+            // After a throttle, the next edit or the end of a batch wakes the other workers.
+            queue.worker_count =
+                self.workers.len().div_ceil(if self.is_throttled() { 2 } else { 1 });
             let (next_batch, has_more_batches) = (queue.start_batch(), queue.has_batch());
             drop(guard);
             let Some((class, batch)) = next_batch else {
@@ -106,6 +128,11 @@ impl<R> Dispatcher<R> {
         }
     }
 
+    fn is_throttled(&self) -> bool {
+        let end = Duration::from_millis(self.throttle_end_ms.load(Ordering::Relaxed));
+        self.creation_time.elapsed() < end
+    }
+
     fn wake_idle_worker(&self) {
         let worker = self.workers.iter().find(|w| w.is_idle.swap(false, Ordering::AcqRel));
         worker.and_then(|worker| worker.thread.get()).inspect(|thread| thread.unpark());
@@ -118,6 +145,38 @@ mod tests {
 
     use super::*;
     use crate::tests::TIMEOUT;
+
+    #[test]
+    fn half_of_the_workers_start_batches_until_the_throttle_ends() {
+        let dispatcher = Arc::new(Dispatcher::<Receiver<()>>::new(2));
+        let (start_sender, starts) = mpsc::channel();
+        dispatcher.throttle_workers(Duration::from_hours(1));
+        let threads = [0, 1].map(|worker_index| {
+            let (dispatcher, start_sender) = (Arc::clone(&dispatcher), start_sender.clone());
+            thread::spawn(move || {
+                dispatcher.run_worker(worker_index, |batch| {
+                    let Batch::Requests(releases) = batch else { panic!("expected requests") };
+                    start_sender.send(()).unwrap();
+                    releases.iter().for_each(|release| _ = release.recv());
+                });
+            })
+        });
+        let queue_request = |client_id| {
+            let (release_sender, release) = mpsc::channel();
+            dispatcher.send_edit(move |queue| queue.push_request(client_id, release));
+            release_sender
+        };
+        let release_senders = [0, 1].map(queue_request);
+        starts.recv_timeout(TIMEOUT).unwrap();
+        assert!(starts.recv_timeout(Duration::from_millis(100)).is_err());
+        assert!(!dispatcher.has_idle_worker());
+        dispatcher.throttle_workers(Duration::ZERO);
+        drop(queue_request(2));
+        starts.recv_timeout(TIMEOUT).unwrap();
+        drop(release_senders);
+        dispatcher.stop_workers();
+        threads.into_iter().for_each(|thread| thread.join().unwrap());
+    }
 
     /// Each request occupies its worker until all have started, so a lost wake-up is a timeout.
     #[test]

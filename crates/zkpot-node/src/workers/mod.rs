@@ -42,6 +42,9 @@ const BACKGROUND_NICENESS_OFFSET: u8 = 9;
 /// waits is also postponed while every foreground worker is busy, in steps and up to a limit.
 const POSTPONEMENT_STEP: Duration = Duration::from_millis(10);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
+/// A request that waits longer than this for the replica throttles the workers for [`THROTTLE_DURATION`].
+const MAX_REQUEST_WAIT: Duration = Duration::from_millis(20);
+const THROTTLE_DURATION: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WorkerSettings {
@@ -127,6 +130,14 @@ impl WorkerPool {
     pub fn queue_background_request(&self, event: Event, request: ClientRequest) {
         let client_id = Arc::as_ptr(&request.quota).addr();
         self.background.send_edit(move |queue| queue.push_request(client_id, (event, request)));
+    }
+
+    /// Leaves half of the cores to the requests while those queue. A nice value alone does not, and every
+    /// admission that is late makes all validators verify more. See `journal/verification-order.md`.
+    pub fn observe_request_wait(&self, wait: Duration) {
+        if wait > MAX_REQUEST_WAIT {
+            self.foreground.throttle_workers(THROTTLE_DURATION);
+        }
     }
 
     /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].

@@ -115,7 +115,8 @@ pub(super) struct JobQueue<R> {
     pub confirmations: Confirmations,
     /// From the least recently served class on.
     class_order: VecDeque<JobClass>,
-    worker_count: usize,
+    /// How many batches may be in progress.
+    pub worker_count: usize,
     /// The class of each batch in progress.
     running_classes: Vec<JobClass>,
 }
@@ -186,6 +187,7 @@ impl<R> JobQueue<R> {
         let count_running = |class| self.running_classes.iter().filter(|&&c| c == class).count();
         let confirmation_count = count_running(JobClass::Reward) + count_running(JobClass::Leader);
         match class {
+            _ if self.running_classes.len() >= self.worker_count => 0,
             JobClass::Proof if self.proofs.is_next_batch_short() => 0,
             JobClass::ShortBatch
                 if count_running(class) > 0 || !self.proofs.is_next_batch_short() =>
