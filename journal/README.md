@@ -49,6 +49,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 
 - [Storage](storage.md)
 - [Old proofs as shards](shards.md)
+- [Packs and pruning](packs.md)
 - [Self-repair and restoration](self-repair.md)
 - [Linking reads to the newest record](linked-reads.md)
 - [A client's configuration history](configuration-history.md)

@@ -63,10 +63,9 @@ impl Repairer {
         Some((record, length as u64))
     }
 
-    /// Returns the length of a packed round once it is intact. The archive job replaces a damaged pack.
-    pub(super) fn check_packed_round(&mut self, round: Round) -> Option<u64> {
-        let result = self.store.get_packs().verify_round(round);
-        let length = result.inspect_err(|error| report_damage(error, &self.metrics)).ok()?;
+    /// Like [`Self::repair_round`], but the archive job replaces a damaged pack. It needs the
+    /// configurations for that, so they are repaired first.
+    pub(super) fn check_packed_round(&mut self, round: Round) -> Option<(Record, u64)> {
         let activation_round = round + ACTIVATION_DELAY;
         if self.store.get_activation_rounds().contains(&activation_round)
             && let Err(error) =
@@ -76,8 +75,10 @@ impl Repairer {
             let configuration = self.load_configuration(round)?;
             self.replace_record(round, configuration)?;
         }
-        self.store.record_repair(round);
-        Some(length)
+        let result = self.store.get_packs().verify_round(round).and_then(|length| {
+            Ok(self.store.read_record(round)?.map(|stored| (stored.record, length)))
+        });
+        result.inspect_err(|error| report_damage(error, &self.metrics)).ok()?
     }
 
     /// Returns the record of `round` if all that was written with it is intact too.

@@ -185,18 +185,24 @@ impl Repairer {
 
     /// Repairs `round` and checks its benchmark. Returns the bytes read, unless damage remains.
     fn check_round(&mut self, round: Round) -> Option<u64> {
-        if self.store.is_packed(round) {
-            return self.check_packed_round(round);
-        }
         if !self.store.has_record(round) {
             // The replica is fetching it.
             return Some(0);
         }
-        let (record, length) = self.repair_round(round)?;
+        let (record, length) = match self.store.is_packed(round) {
+            true => self.check_packed_round(round)?,
+            false => self.repair_round(round)?,
+        };
         self.store.record_repair(round);
         let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());
         let digest = record.header.benchmark.map(|benchmark| benchmark.digest);
-        let is_stored = has_proof && self.store.is_backfilled(round);
+        let is_public = record.header.benchmark.is_some_and(|b| b.get_cutoff_round().is_none());
+        let is_stored = has_proof
+            && if self.store.is_packed(round) {
+                is_public
+            } else {
+                self.store.is_backfilled(round)
+            };
         let Some(digest) = digest.filter(|d| is_stored && Some(*d) != self.scrubbed_benchmark)
         else {
             return Some(length);

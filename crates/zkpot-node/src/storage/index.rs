@@ -18,9 +18,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use redb::{
-    BackendError, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
+    BackendError, CompactionMode, Database, ReadOnlyTable, ReadableDatabase, ReadableTable,
+    TableDefinition,
 };
 use zkpot_consensus::{HistoryCoverage, ReportingState};
 use zkpot_ledger::{LedgerState, Round, TransactionId};
@@ -32,6 +33,9 @@ use super::panic_guard::invalidate_on_panic;
 use super::pruning::PruningState;
 
 const CACHE_LENGTH: usize = 8 << 20;
+/// A file is compacted once it exceeds this many bytes, and this multiple of its values' length.
+const COMPACTION_THRESHOLD: (u64, u64) = (4 << 20, 8);
+const OPEN_DATABASE: &str = "the database is open until the index is dropped";
 /// Keyed by round first, so that new rounds go to the end of the tree.
 const TABLE: TableDefinition<(Round, u8), &[u8]> = TableDefinition::new("index");
 
@@ -101,8 +105,8 @@ pub(super) fn decode_coverage(reader: &mut impl io::Read) -> io::Result<HistoryC
 }
 
 pub(super) struct Index {
-    /// `None` only during `drop`.
-    database: Option<Database>,
+    /// `None` only during `open` and `drop`. Only a compaction locks it for writing.
+    database: RwLock<Option<Database>>,
     file: Arc<dyn DiskFile>,
     is_damaged: Arc<AtomicBool>,
     /// Audits and catch-up read one round's transactions after another.
@@ -114,9 +118,9 @@ impl Index {
     pub fn open(file: Arc<dyn DiskFile>) -> Result<Self, StorageError> {
         let is_damaged = Arc::<AtomicBool>::default();
         let backend = Backend { file: Arc::clone(&file), is_damaged: Arc::clone(&is_damaged) };
-        let mut index =
-            Self { database: None, file, is_damaged, last_read_transactions: Mutex::default() };
-        index.database = Some(index.guard_redb(|| {
+        let (database, last_read_transactions) = Default::default();
+        let index = Self { database, file, is_damaged, last_read_transactions };
+        *index.database.write() = Some(index.guard_redb(|| {
             Ok(Database::builder().set_cache_size(CACHE_LENGTH).create_with_backend(backend)?)
         })?);
         Ok(index)
@@ -234,13 +238,35 @@ impl Index {
         self.commit_transaction(values, Some(1..=pruning_state.current.round))
     }
 
+    /// Returns whether most of the file is free. redb reuses free pages, but does not release them.
+    pub fn is_sparse(&self) -> Result<bool, StorageError> {
+        let ((min_length, ratio), length) = (COMPACTION_THRESHOLD, self.file.get_length()?);
+        self.read_table(|table| {
+            let (mut entries, mut used_length) = (table.iter()?, 0);
+            while length > min_length.max(ratio * used_length) {
+                let Some(entry) = entries.next() else { return Ok(true) };
+                used_length += entry?.1.value().len() as u64;
+            }
+            Ok(false)
+        })
+    }
+
+    /// Shortens the file. Reads wait meanwhile.
+    pub fn compact_file(&self) -> Result<(), StorageError> {
+        let mut database = self.database.write();
+        let database = database.as_mut().expect(OPEN_DATABASE);
+        let compact = || Ok(database.compact(CompactionMode::Maximum).map(drop)?);
+        self.guard_redb(|| invalidate_on_panic(&self.file, compact))
+    }
+
     fn commit_transaction(
         &self,
         values: Vec<((Round, Kind), Vec<u8>)>,
         removed_rounds: Option<RangeInclusive<Round>>,
     ) -> Result<(), StorageError> {
         self.guard_redb(|| {
-            let mut transaction = self.get_database().begin_write()?;
+            let database = self.get_database();
+            let mut transaction = database.begin_write()?;
             // A two-phase commit with the allocator state: no start scans the file.
             transaction.set_quick_repair(true);
             let mut table = transaction.open_table(TABLE)?;
@@ -309,8 +335,10 @@ impl Index {
         StorageError::DamagedIndex(cause.to_string())
     }
 
-    fn get_database(&self) -> &Database {
-        self.database.as_ref().expect("the database is open until the index is dropped")
+    fn get_database(&self) -> MappedRwLockReadGuard<'_, Database> {
+        RwLockReadGuard::map(self.database.read(), |database| {
+            database.as_ref().expect(OPEN_DATABASE)
+        })
     }
 }
 
@@ -327,7 +355,7 @@ fn decode_entry<T: BorshDeserialize>(key: (Round, u8), stored: &[u8]) -> Option<
 
 impl Drop for Index {
     fn drop(&mut self) {
-        let database = self.database.take();
+        let database = self.database.get_mut().take();
         if self.is_damaged() {
             // Closing writes to the file, which may hold the next index by now.
             return std::mem::forget(database);

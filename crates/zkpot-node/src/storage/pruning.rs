@@ -178,7 +178,9 @@ impl Store {
         let freed = self.pruning_state.lock().freed;
         let state = PruningState { current: boundary, freed };
         self.write_pruning_state(state)?;
-        index.remove_rounds(state)
+        index.remove_rounds(state)?;
+        // The window's entries fill most of the file, except after a backlog.
+        if index.is_sparse()? { index.compact_file() } else { Ok(()) }
     }
 
     fn free_space(&self, host: &mut impl PruningHost) -> Result<(), StorageError> {

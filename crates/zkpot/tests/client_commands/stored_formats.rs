@@ -16,10 +16,10 @@ use zkpot_ledger::{Configuration, ConfigurationChain, Transaction};
 use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
 
-use crate::cluster::{Process, Workspace, wait_until};
+use crate::cluster::{Workspace, wait_until};
 
-struct Fixture {
-    archive_name: &'static str,
+pub struct Fixture {
+    pub archive_name: &'static str,
     bank_config_path: &'static str,
     /// `{}` stands for the validator's index.
     validator_config_path: &'static str,
@@ -28,7 +28,7 @@ struct Fixture {
 }
 
 /// One validator of release 0.1.
-const FORMAT_1: Fixture = Fixture {
+pub const FORMAT_1: Fixture = Fixture {
     archive_name: "format-1.tar.gz",
     bank_config_path: "bank-0/bank.toml",
     validator_config_path: "validator-{}/validator.toml",
@@ -36,7 +36,7 @@ const FORMAT_1: Fixture = Fixture {
 };
 
 /// Four validators of release 0.2, with a curator and an agent.
-const FORMAT_2: Fixture = Fixture {
+pub const FORMAT_2: Fixture = Fixture {
     archive_name: "format-2.tar.gz",
     bank_config_path: "bank-0.toml",
     validator_config_path: "validator-{}.toml",
@@ -78,12 +78,12 @@ impl Fixture {
         assert_eq!(new, old);
     }
 
-    /// Starts the validators on their data directories and on free ports.
-    fn start_validators(
+    /// Moves the validators to free ports, and returns each with the path of its configuration.
+    pub fn configure_validators(
         &self,
         workspace: &Workspace,
         genesis: &Configuration,
-    ) -> Vec<(Endpoint, Process, [PortLease; 2])> {
+    ) -> Vec<(Endpoint, String, [PortLease; 2])> {
         let mut validators = genesis.validators.clone();
         let mut configs = Vec::new();
         for (index, validator) in validators.iter_mut().enumerate() {
@@ -105,21 +105,32 @@ impl Fixture {
             let (key, address) = (validator.public_key, &validator.peer_address);
             format!("{{ public_key = '{key}', peer_address = '{address}' }},")
         }));
-        let started =
+        let configured =
             validators.into_iter().zip(configs).map(|(validator, (path, text, leases))| {
                 let additions = format!("api_access = 'public'\nbootstrap_peers = [{peers}]");
                 workspace.write_text(&path, format!("{additions}\n{text}"));
-                let process = workspace.spawn_command(format!("validator --config {path}"));
-                (Endpoint::new(validator, None), process, leases)
+                (Endpoint::new(validator, None), path, leases)
             });
-        started.collect()
+        configured.collect()
     }
 
     /// Every validator must serve each saved transaction, also those of the interrupted round.
     fn check_validators(&self) {
         let workspace = extract_archive(self.archive_name);
         let genesis = Configuration::read_file(&workspace.get_path("genesis.zkc")).unwrap();
-        let validators = self.start_validators(&workspace, &genesis);
+        let validators = self.configure_validators(&workspace, &genesis);
+        let start = |(_, path, _): &(_, String, _)| {
+            workspace.spawn_command(format!("validator --config {path}"))
+        };
+        let _processes = Vec::from_iter(validators.iter().map(start));
+        self.check_saved_transactions(&workspace, validators.iter().map(|(endpoint, ..)| endpoint));
+    }
+
+    pub fn check_saved_transactions<'a>(
+        &self,
+        workspace: &Workspace,
+        endpoints: impl Iterator<Item = &'a Endpoint>,
+    ) {
         // The bank's state directory has the configurations that follow the genesis.
         let session = Session::open(&workspace.get_path(self.bank_config_path)).unwrap();
         let chain = session.get_client().get_chain();
@@ -127,7 +138,7 @@ impl Fixture {
         assert_eq!(transactions.len(), self.saved_count);
 
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        for (endpoint, ..) in &validators {
+        for endpoint in endpoints {
             for expected in &transactions {
                 let (round, id) = (expected.get_header().round, expected.get_header().compute_id());
                 let selector = RoundSelector::Number(round);

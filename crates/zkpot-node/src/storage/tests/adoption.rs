@@ -5,19 +5,22 @@ use std::sync::Arc;
 use zkpot_consensus::Write;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    Body, Change, Edit, FinalRecord, LedgerState, Round, SignedChange, Transaction,
+    Body, Change, ConfigurationTransition, Edit, FinalRecord, LedgerState, Round, Signature,
+    SignedChange, Transaction,
 };
 
+use super::archive::{Archiver, Environment};
 use super::scenario::Scenario;
 use super::simulated_disk::{INDEX, SimulatedDisk};
-use crate::storage::Repair;
+use crate::storage::{PackedRound, Repair, Store};
 
 const CHANGE_ROUND: Round = 3;
 
 /// Round 1 is final, and round 2 has transactions, when the state of round 5 is adopted. After
 /// round 6, that of round 9 is. The records follow, newest first.
 fn build_scenario() -> Scenario {
-    let consortium = TestConsortium::new(1, 1, 3);
+    let mut consortium = TestConsortium::new(1, 1, 3);
+    consortium.settings.period_round_count = Some(1);
     let mut scenario = Scenario::with_consortium(&consortium, 9, |state| {
         let (key, parent) = (&consortium.validator_keys[0], state.get_configuration());
         let edits = vec![Edit::SetMaxBenchmarkAgeSeconds(9)].into();
@@ -106,4 +109,40 @@ fn serves_no_transaction_of_a_round_without_its_record() {
     };
     assert!(writer.get_store().read_transaction(round, discarded_id).unwrap().is_some());
     assert_eq!(writer.get_store().read_recorded_transaction(round, discarded_id).unwrap(), None);
+}
+
+#[test]
+fn replays_a_pruned_log_that_begins_before_between_or_after_the_adopted_states() {
+    let (scenario, disk) = (build_scenario(), SimulatedDisk::default());
+    let writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), ..);
+    let mut environment = Environment::default();
+    let mut archiver = Archiver::new(writer, &mut environment);
+    let read_round = |store: &Store, round| {
+        let record = store.read_record(round).unwrap().unwrap();
+        let ids = record.record.entries.iter().map(|entry| entry.header.compute_id());
+        let transactions = Vec::from_iter(ids.map(|id| store.read_transaction(round, id).ok()));
+        (record, transactions)
+    };
+    let expected = Vec::from_iter((1..=9).map(|round| read_round(&archiver.store, round)));
+    for (period, (record, _)) in (0..).zip(&expected) {
+        let signatures = vec![Signature([0; 64]); record.record.entries.len()];
+        let mut pack = archiver.store.get_packs().create_pack(period).unwrap();
+        pack.add_round(&PackedRound { record: record.clone(), signatures }).unwrap();
+        pack.finish().unwrap();
+        archiver.prune_periods(period).unwrap();
+
+        let copy = disk.copy_after_power_loss();
+        copy.edit_file(INDEX, Vec::clear);
+        let writer = scenario.open_writer(&copy).unwrap();
+        let store = writer.get_store();
+        for (round, (expected_record, expected_transactions)) in (1..).zip(&expected) {
+            let (record, transactions) = read_round(store, round);
+            assert_eq!(&record, expected_record);
+            assert!(store.is_packed(round) || transactions == *expected_transactions, "{round}");
+        }
+        assert_eq!(store.get_skipped_round(), 2);
+        assert_eq!(store.list_activation_rounds_after(0), Some(vec![CHANGE_ROUND + 2]));
+        assert!(store.read_transition::<ConfigurationTransition>(CHANGE_ROUND + 2).is_ok());
+        assert!(store.take_damaged_rounds().is_empty(), "period {period}");
+    }
 }

@@ -4,6 +4,7 @@ mod adoption;
 mod archive;
 mod damage;
 mod directory;
+mod disk_usage;
 mod origin;
 mod packs;
 mod pruning;

@@ -90,6 +90,25 @@ fn loses_nothing_at_a_kill_a_power_loss_or_an_error_at_any_operation() {
 }
 
 #[test]
+fn loses_nothing_at_any_operation_of_a_compaction() {
+    let scenario = create_scenario();
+    let (initial_disk, environment) = build_pruned_disk(&scenario, 2);
+    for operation_index in 0.. {
+        let disk = initial_disk.copy_after_crash();
+        let writer = scenario.open_writer(&disk).unwrap();
+        disk.schedule_fault(operation_index, EIO);
+        disk.0.lock().is_fault_permanent = true;
+        let result = writer.get_store().get_index().compact_file();
+        assert_recoverable(&scenario, &disk, &environment);
+        assert_recoverable(&scenario, &disk.copy_after_power_loss(), &environment);
+        if result.is_ok() {
+            assert!(disk.get_content(INDEX).len() < initial_disk.get_content(INDEX).len());
+            break;
+        }
+    }
+}
+
+#[test]
 fn serves_everything_at_each_pause_and_completes_an_interrupted_call() {
     let scenario = create_scenario();
     let (expected_disk, expected_environment) = build_pruned_disk(&scenario, 2);
