@@ -56,7 +56,7 @@ A [trial](independent-trial-0.3.md) got four more kinds of files accepted. None 
 - **Negated and swapped columns.** A lower limit on the AUC had refused ordinary drift. The new test asks whether undoing the edit explains the difference. In a prototype, drift
   improved the fit of the values by a factor of up to 12, and of values and correlations together by up to 4.3. The limits are 25 and 10.
 
-Files came from the card data's training part, and were checked by `benchmark create --holdout`. The limits were set on these same files.
+Files came from the card data's training part, and were checked by `benchmark create --holdout`. The limits were set on these same files, and [changed](independent-trial-0.3.md#holdouts) after a trial on other tables.
 
 | Files | Refused |
 | --- | --- |

@@ -48,7 +48,7 @@ against day 2, and with 5,000 benchmark rows; scikit-learn's breast cancer and d
 | The most predictive column swapped with a random one, on the card data | **2 of 19** |
 | The same on the other tables | 33 of 35 |
 
-The limits were set on these same models, so the first row is optimistic. The card data's columns are redundant: after such a swap a model ranks the 86 frauds as well as
+The limits were set on these same models, so the first row is optimistic: [new models](independent-trial-0.3.md#columns-without-names) were refused far more often, and the rules changed. The card data's columns are redundant: after such a swap a model ranks the 86 frauds as well as
 before, although up to 655 predictions change. Refusing whenever some swap is no worse would refuse the right order too. The files' leaf counts and scaler means
 might separate these cases, but class weights and resampling distort both; that was not tried.
 

@@ -28,19 +28,95 @@ fn check_model(
         edit_line(index, &mut cells);
         cells.join(",") + "\n"
     });
+    check_rows(&path, options, &String::from_iter(lines))
+}
+
+fn check_rows(path: &Path, options: &ImportOptions, csv: &str) -> Result<(), UnstatedFact> {
     let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, String::from_iter(lines)).unwrap();
-    let names = ["city", "merchant", "channel"].into_iter().filter(|_| name.starts_with("trees/"));
+    fs::write(&file, csv).unwrap();
+    let names = ["city", "merchant", "channel"].into_iter().filter(|name| csv.contains(name));
     let categorical_columns = names.map(String::from).collect();
     let table_options = TableOptions { categorical_columns, ..TableOptions::default() };
     let (dataset, _) = read_dataset(file.path(), "label", &table_options).unwrap();
     let schema = dataset.fit_schema().unwrap();
     let (benchmark, values) = dataset.into_benchmark(schema, Benchmark::PUBLIC_SALT).unwrap();
-    let model = import_model_file(&path, benchmark.get_schema(), options).unwrap();
+    let model = import_model_file(path, benchmark.get_schema(), options).unwrap();
     let [estimated, measured] =
         [None, Some(&values)].map(|values| model.check_assumptions(&[(&benchmark, values)]));
-    assert_eq!(estimated.is_ok(), measured.is_ok(), "{name}: {estimated:?}, {measured:?}");
+    assert_eq!(estimated.is_ok(), measured.is_ok(), "{path:?}: {estimated:?}, {measured:?}");
     measured
+}
+
+/// Checks a LightGBM model without column names against 1,000 rows. Each stump has a column index
+/// and a threshold, above which it votes for fraud. `get_row` returns two values and the label.
+fn check_stumps(
+    stumps: &[(usize, f64)],
+    get_row: impl Fn(usize) -> (usize, usize, bool),
+) -> Result<(), UnstatedFact> {
+    let mut text = "tree\nversion=v4\nnum_class=1\nnum_tree_per_iteration=1\nlabel_index=0\n\
+                    max_feature_idx=1\nobjective=binary sigmoid:1\n\
+                    feature_names=Column_0 Column_1\nfeature_infos=[0:9999] [0:9999]\n\n"
+        .to_owned();
+    for (index, (column_index, threshold)) in stumps.iter().enumerate() {
+        text += &format!(
+            "Tree={index}\nnum_leaves=2\nnum_cat=0\nsplit_feature={column_index}\n\
+             threshold={threshold}\ndecision_type=2\nleft_child=-1\nright_child=-2\n\
+             leaf_value=-1 1\nis_linear=0\nshrinkage=1\n\n"
+        );
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text + "end of trees\n\npandas_categorical:null\n").unwrap();
+    let lines = (0..1000).map(get_row).map(|(a, b, label)| format!("{a},{b},{label}\n"));
+    let csv = format!("a,b,label\n{}", String::from_iter(lines));
+    check_rows(file.path(), &ImportOptions::default(), &csv)
+}
+
+/// A permutation of the numbers below 1,000 that does not follow the order of the rows.
+fn scramble_index(index: usize) -> usize {
+    index * 387 % 1000
+}
+
+#[test]
+fn a_forest_may_have_been_trained_on_other_times() {
+    let stumps = [(0, 2000.5), (0, 3000.5), (0, 4000.5), (0, 5000.5), (1, 9000.5)];
+    let check_times = |get_time: fn(usize) -> usize| {
+        let get_amount = |index| index * 613 % 1000 * 10;
+        check_stumps(&stumps, |index| {
+            (get_time(index), get_amount(index), get_amount(index) > 9000)
+        })
+    };
+    assert_eq!(check_times(|index| index), Ok(()));
+    let result = check_times(scramble_index);
+    let is_expected =
+        matches!(result, Err(UnstatedFact::ColumnOrder(OrderEvidence::Thresholds { .. })));
+    assert!(is_expected, "{result:?}");
+}
+
+#[test]
+fn a_better_order_counts_only_if_it_keeps_the_thresholds_in_range() {
+    // Only column b predicts the labels. With a `scale` of 10, it also fits the thresholds of a.
+    let check_scale = |scale: usize| {
+        let stumps = [(0, 80.5), (0, 500.5), (0, 600.5), (1, 60.5 * scale as f64)];
+        check_stumps(&stumps, |index| {
+            let value = index * 613 % 100;
+            (scramble_index(index), value * scale, value > 60)
+        })
+    };
+    assert_eq!(check_scale(1), Ok(()));
+    let result = check_scale(10);
+    let is_expected =
+        matches!(result, Err(UnstatedFact::ColumnOrder(OrderEvidence::BetterOrder { .. })));
+    assert!(is_expected, "{result:?}");
+}
+
+#[test]
+fn a_model_must_beat_chance_only_if_a_column_does() {
+    let check_labels = |get_label: fn(usize) -> bool| {
+        check_stumps(&[(0, 500.5)], |index| (scramble_index(index), index % 2, get_label(index)))
+    };
+    assert_eq!(check_labels(|index| index % 7 == 0), Ok(()));
+    let expected = Err(UnstatedFact::ColumnOrder(OrderEvidence::NoSupport));
+    assert_eq!(check_labels(|index| index % 2 == 1), expected);
 }
 
 #[test]

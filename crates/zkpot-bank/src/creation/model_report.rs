@@ -145,8 +145,8 @@ impl fmt::Display for ModelReport {
         if self.is_column_order_assumed {
             writeln!(
                 formatter,
-                "The model has no column names, so it is given the benchmark's columns in order. The \
-                 labels favour no other order that was tried."
+                "The model has no column names, so it is given the benchmark's columns in order. If it \
+                 was trained on another order, state that with --input-columns."
             )?;
         }
         if self.is_estimated {

@@ -13,8 +13,11 @@ use crate::share::compute_g_statistic;
 /// The quantile bins of the negative rows, and of the positive ones.
 const BIN_COUNTS: [usize; 2] = [16, 4];
 const MAX_CORRELATION_ROW_COUNT: usize = 8192;
-/// The least decrease of the misfit, which chance gives less than once in 10^8 comparisons.
+/// The least decrease of the misfit, beyond the misfit that sampling error alone gives.
 const MIN_MISFIT_DECREASE: f64 = 40.0;
+/// The negative rows' misfit for one row after a shift by 0.4 standard deviations. Drift often gives
+/// a smaller one that happens to fit an edit, so that is no evidence.
+const MIN_MISFIT_PER_ROW: f64 = 0.15;
 /// The largest increase of the positive rows' misfit.
 const MAX_POSITIVE_MISFIT_INCREASE: f64 = 10.0;
 /// Each view has the weights of a [`Misfit`], and the factor by which their sum must fall. See
@@ -60,6 +63,7 @@ struct Profile {
     /// Spearman's coefficients.
     correlations: Array2<f64>,
     correlation_row_count: usize,
+    negative_row_count: usize,
 }
 
 impl Profile {
@@ -92,7 +96,9 @@ impl Profile {
             ranks /= ranks.dot(&ranks).sqrt().max(1.0);
             distributions.push(pair);
         }
-        Self { distributions, correlations: ranks.dot(&ranks.t()), correlation_row_count }
+        let correlations = ranks.dot(&ranks.t());
+        let negative_row_count = rows.get_row_count() - rows.get_positive_count();
+        Self { distributions, correlations, correlation_row_count, negative_row_count }
     }
 }
 
@@ -123,6 +129,13 @@ impl ProfilePair {
         Misfit::from(vec![negative, positive, differences.dot(&differences) / variance])
     }
 
+    /// Returns the mean misfit of a column that differs only by sampling error.
+    fn compute_noise(&self) -> Misfit {
+        // The few positive rows get no allowance for noise, or a drifted column would pass as moved.
+        let degrees = [BIN_COUNTS[0] - 1, 0, self.actual.distributions.len()];
+        Misfit::from_iter(degrees.map(|count| count as f64))
+    }
+
     /// Returns the misfits of `column_count` columns before and after an edit, in a view in which
     /// the edit explains the file.
     fn compare_misfits(
@@ -131,14 +144,20 @@ impl ProfilePair {
         after: &Misfit,
         column_count: f64,
     ) -> Option<[f64; 2]> {
-        // The few positive rows get no allowance for noise, or a drifted column would pass as moved.
-        let degrees = [BIN_COUNTS[0] - 1, 0, self.actual.distributions.len()];
-        let noise = Misfit::from_iter(degrees.map(|count| count as f64 * column_count));
+        let noise = self.compute_noise() * column_count;
+        let variance: f64 = [&self.expected, &self.actual]
+            .map(|profile| (profile.negative_row_count as f64).recip())
+            .iter()
+            .sum();
+        let mut evidence = before - after - &noise;
+        if before[0] * variance < MIN_MISFIT_PER_ROW * column_count {
+            evidence[0] = 0.0;
+        }
         let views = VIEWS.iter().filter(|_| after[1] - before[1] <= MAX_POSITIVE_MISFIT_INCREASE);
         views.into_iter().find_map(|(weights, min_factor)| {
-            let [before, after, noise] =
-                [before, after, &noise].map(|misfit| misfit.dot(&ndarray::aview1(weights)));
-            (before - after > MIN_MISFIT_DECREASE && before > min_factor * (after - noise))
+            let [before, after, noise, evidence] = [before, after, &noise, &evidence]
+                .map(|misfit| misfit.dot(&ndarray::aview1(weights)));
+            (evidence > MIN_MISFIT_DECREASE && before > min_factor * (after - noise))
                 .then_some([before, after])
         })
     }
@@ -161,7 +180,8 @@ pub(super) fn find_rearrangements(
         Vec::from_iter((0..columns.len()).map(|index| pair.compute_misfit(index, index, 1.0)));
     let is_categorical = |index: usize| columns[index].get_categories().is_some();
     let list_others = |index: usize| {
-        let may_differ = misfits[index].sum() > MIN_MISFIT_DECREASE / 2.0;
+        let excess = (&misfits[index] - pair.compute_noise()).mapv(|value| value.max(0.0));
+        let may_differ = excess.sum() > MIN_MISFIT_DECREASE / 2.0;
         (0..columns.len()).filter(move |other| {
             may_differ && *other != index && is_categorical(*other) == is_categorical(index)
         })
@@ -169,15 +189,21 @@ pub(super) fn find_rearrangements(
     let compare_move = |index: usize, other: usize| {
         pair.compare_misfits(&misfits[index], &pair.compute_misfit(index, other, 1.0), 1.0)
     };
-    let is_moved = Vec::from_iter(
-        (0..columns.len())
-            .map(|index| list_others(index).any(|other| compare_move(index, other).is_some())),
-    );
+    let mut targets = Vec::from_iter((0..columns.len()).map(|index| {
+        Vec::from_iter(list_others(index).filter(|other| compare_move(index, *other).is_some()))
+    }));
+    // Columns can drift towards each other in a chain, but the moves of a permutation form cycles.
+    let mut is_moved = vec![true; columns.len()];
+    while let Some(end) =
+        (0..columns.len()).find(|index| is_moved[*index] && targets[*index].is_empty())
+    {
+        is_moved[end] = false;
+        targets.iter_mut().for_each(|others| others.retain(|other| *other != end));
+    }
     let describe_column = |index: usize| {
         let negation =
             pair.compare_misfits(&misfits[index], &pair.compute_misfit(index, index, -1.0), 1.0);
         let negation = negation.filter(|_| !is_categorical(index));
-        // One column can drift towards another. That other must then have moved as well.
         let moves = list_others(index).filter_map(|other| {
             let after =
                 pair.compute_misfit(index, other, 1.0) + pair.compute_misfit(other, index, 1.0);

@@ -139,6 +139,37 @@ fn refuses_negated_and_misplaced_columns_that_hardly_predict_the_labels() {
 }
 
 #[test]
+fn accepts_drift_and_sampling_error_that_resemble_a_negation_or_a_move() {
+    let generate_shifted_rows = |seed, means: [f64; 4]| {
+        let mut rows = generate_rows(seed, 4 * ROW_COUNT, 0.01);
+        for row in &mut rows {
+            row.signals[4..].iter_mut().zip(means).for_each(|(value, mean)| *value += mean);
+        }
+        rows
+    };
+    // A small mean changes its sign, and ascending means each rise to the next one's.
+    let cases = [
+        ([0.12, 0.0, 0.0, 0.0], [-0.12, 0.0, 0.0, 0.0]),
+        ([1.0, 1.6, 2.2, 2.8], [1.6, 2.2, 2.8, 3.4]),
+    ];
+    for (means, drifted_means) in cases {
+        let benchmark = create_benchmark(&generate_shifted_rows(0, means));
+        let rows = generate_shifted_rows(1, drifted_means);
+        assert_event(&Fixture::with_benchmarks(vec![benchmark]), &rows, "[accepted]");
+    }
+
+    let generate_sparse_rows = |seed| {
+        let (mut rows, mut rng) =
+            (generate_rows(seed, ROW_COUNT, 0.05), StdRng::seed_from_u64(!seed));
+        let mut draw_value = || f64::from(rng.random_bool(0.03)) * rng.random::<f64>();
+        rows.iter_mut().for_each(|row| row.signals.extend((0..60).map(|_| draw_value())));
+        rows
+    };
+    let fixture = Fixture::with_benchmarks(vec![create_benchmark(&generate_sparse_rows(0))]);
+    assert_event(&fixture, &generate_sparse_rows(1)[..300], "[accepted]");
+}
+
+#[test]
 fn refuses_a_rounded_part_of_the_benchmark_and_a_rounded_copy_with_few_columns() {
     let round_row: Edit =
         |row| row.signals.iter_mut().for_each(|value| *value = (*value / 0.14).round() * 0.14);

@@ -72,6 +72,8 @@ pub(super) struct Process {
     /// The time of the last input that was not a request.
     stamped_at_ms: u64,
     pub recovered_at_ms: Option<u64>,
+    /// The time of the last input that it got while it was recovering after a jump of its clock.
+    recovering_at_ms: u64,
     /// The validators that it keeps links to.
     pub peers: HostSet,
     pub outstanding_batch: Option<Vec<Write>>,
@@ -172,6 +174,7 @@ impl Cluster {
             started_at_ms: now_ms,
             stamped_at_ms: now_ms,
             recovered_at_ms: None,
+            recovering_at_ms: 0,
             peers: HostSet::EMPTY,
             outstanding_batch: None,
             verifier: VerifierQueue::default(),
@@ -252,6 +255,12 @@ impl Cluster {
         let host = &mut self.hosts[index];
         let now = host.read_clocks(now_ms);
         let Some(process) = &mut host.process else { return Ok(()) };
+        let (min_offset_ms, max_offset_ms) = host.clock_offset_range_ms;
+        if max_offset_ms - min_offset_ms > MIN_RECOVERY_JUMP_MS
+            && process.replica.get_status().is_recovering
+        {
+            process.recovering_at_ms = now_ms;
+        }
         process.report_request_backlog();
         match event {
             Some(event) => {
@@ -465,14 +474,9 @@ impl Cluster {
         if self.hosts[index].is_byzantine {
             return Ok(());
         }
-        let recovered_at_ms = self.hosts[index].process.as_ref().and_then(|p| p.recovered_at_ms);
-        let may_have_recovered_again = self.hosts[index].clock_offset_range_ms.1
-            - self.hosts[index].clock_offset_range_ms.0
-            > MIN_RECOVERY_JUMP_MS;
-        self.monitor.observe_report(
-            index,
-            round,
-            recovered_at_ms.filter(|_| !may_have_recovered_again),
-        )
+        let process = self.hosts[index].process.as_ref();
+        let recovered_at_ms = process
+            .and_then(|process| Some(process.recovered_at_ms?.max(process.recovering_at_ms)));
+        self.monitor.observe_report(index, round, recovered_at_ms)
     }
 }

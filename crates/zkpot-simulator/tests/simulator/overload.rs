@@ -132,6 +132,15 @@ fn peers_wait_for_the_demoted_proof_at_a_validator_whose_clock_is_behind() -> Te
 }
 
 #[test]
+fn validators_that_have_voted_wait_for_a_verdict_that_outlasts_their_votes() -> TestResult {
+    let mut cluster = start_slow_cluster(HostSet::EMPTY, 0)?;
+    cluster.apply_action(Action::SlowVerifiers(select_host(0), 9_000))?;
+    let process =
+        cluster.start_bank(Submission { reachable: HostSet::of(0..5), ..build_submission(0) })?;
+    cluster.expect_receipt(process).map(drop)
+}
+
+#[test]
 fn a_bank_renews_its_votes_while_it_waits_for_a_validator_that_the_others_suspect() -> TestResult {
     let mut cluster = start_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(4) })?;
     cluster.apply_action(Action::SlowVerifiers(select_host(0), 9_000))?;

@@ -125,9 +125,14 @@ pub(super) struct ColumnSample {
     /// In ascending order.
     pub numbers: Vec<f64>,
     pub has_missing_cells: bool,
+    /// Whether it follows the order of the rows, as a time does. Its range in training is then unknown.
+    pub is_sequence: bool,
 }
 
-fn sample_columns(benchmark: &Benchmark, values: Option<&OriginalValues>) -> Vec<ColumnSample> {
+pub(super) fn sample_columns(
+    benchmark: &Benchmark,
+    values: Option<&OriginalValues>,
+) -> Vec<ColumnSample> {
     let row_count = benchmark.get_row_count();
     let row_indexes =
         Vec::from_iter((0..row_count).step_by(row_count.div_ceil(MAX_SAMPLE_ROW_COUNT)));
@@ -137,8 +142,10 @@ fn sample_columns(benchmark: &Benchmark, values: Option<&OriginalValues>) -> Vec
         let to_number = |&value: &f64| Cell::new(value, rows.get_categories(index)).to_number();
         let mut numbers = Vec::from_iter(cells.column(index).iter().filter_map(to_number));
         let has_missing_cells = numbers.extract_if(.., |number| number.is_nan()).count() > 0;
+        let is_sequence = numbers.first() != numbers.last()
+            && (numbers.is_sorted() || numbers.iter().rev().is_sorted());
         numbers.sort_unstable_by(f64::total_cmp);
-        ColumnSample { numbers, has_missing_cells }
+        ColumnSample { numbers, has_missing_cells, is_sequence }
     });
     columns.collect()
 }

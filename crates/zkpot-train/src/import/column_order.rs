@@ -1,6 +1,6 @@
 //! Tests the assumption that a model without column names takes the schema's columns in order.
 //!
-//! The file cannot prove that. So the labels must support this order, and neither they nor a
+//! The file cannot prove that. So labels that can must support this order, and neither they nor a
 //! forest's thresholds may favour another. `journal/import-refusals.md` has the measured rates.
 
 use std::ops::Add;
@@ -9,7 +9,7 @@ use ndarray::{Array2, Axis, aview1};
 use rayon::prelude::*;
 use zkpot_model::Benchmark;
 
-use super::assumptions::{ColumnSample, LabelledRows, UnstatedFact};
+use super::assumptions::{ColumnSample, LabelledRows, UnstatedFact, sample_columns};
 use crate::forest::SourceTest;
 use crate::original_values::OriginalRows;
 use crate::{SourceForest, SourceModel};
@@ -25,6 +25,8 @@ const SWAP_COUNT_RANGE: (usize, usize) = (128, 2048);
 const MAX_COMBINED_COUNT: usize = 24;
 /// The standard deviations by which the assumed order must beat chance.
 const MIN_SUPPORT: f64 = 2.0;
+/// That is required only if one column alone reaches this. Otherwise right orders also miss it.
+const MIN_COLUMN_SUPPORT: f64 = 8.0;
 /// The standard deviations by which another order must beat the assumed one: the best of all
 /// candidates, one that was chosen on other rows, and such a one if its gain is also large.
 const MIN_CANDIDATE_GAIN: f64 = 4.0;
@@ -59,39 +61,67 @@ pub enum OrderEvidence {
 /// For each column that the model is assumed to read, the column that it reads instead.
 type Permutation = Vec<usize>;
 
+/// A forest's distinct thresholds for each column, in ascending order, and the values that they test.
+struct ThresholdFit<'a> {
+    thresholds: Vec<Vec<f64>>,
+    columns: &'a [ColumnSample],
+}
+
+impl<'a> ThresholdFit<'a> {
+    fn new(forest: &SourceForest, columns: &'a [ColumnSample]) -> Self {
+        let thresholds = (0..columns.len()).map(|index| {
+            let splits = forest.iter_number_splits(index);
+            let mut values = Vec::from_iter(splits.filter_map(|split| match split.test {
+                SourceTest::AtMost(threshold) => Some(threshold),
+                SourceTest::InSet(_) => None,
+            }));
+            values.sort_unstable_by(f64::total_cmp);
+            values.dedup();
+            values
+        });
+        Self { thresholds: thresholds.collect(), columns }
+    }
+
+    /// Counts the thresholds of `feature_index` outside the range of the column at `column_index`.
+    fn count_outside(&self, feature_index: usize, column_index: usize) -> usize {
+        let (values, numbers) =
+            (&self.thresholds[feature_index], &self.columns[column_index].numbers);
+        let Some((min, max)) = numbers.first().zip(numbers.last()) else { return values.len() };
+        values.partition_point(|value| value < min) + values.len()
+            - values.partition_point(|value| value <= max)
+    }
+
+    fn is_mostly_outside(&self, feature_index: usize, column_index: usize) -> bool {
+        2 * self.count_outside(feature_index, column_index) > self.thresholds[feature_index].len()
+    }
+
+    /// Returns whether `order` moves most thresholds of a column out of the range that they fit.
+    fn contradicts_order(&self, order: &Permutation) -> bool {
+        order.iter().enumerate().any(|(index, other)| {
+            self.is_mostly_outside(index, *other) && !self.is_mostly_outside(index, index)
+        })
+    }
+}
+
 /// Refuses a forest if swapping two columns brings most thresholds of one into its range.
 pub(super) fn check_thresholds(
     forest: &SourceForest,
     benchmark: &Benchmark,
     columns: &[ColumnSample],
 ) -> Result<(), UnstatedFact> {
-    let thresholds = Vec::from_iter((0..columns.len()).map(|index| {
-        let splits = forest.iter_number_splits(index);
-        let mut values = Vec::from_iter(splits.filter_map(|split| match split.test {
-            SourceTest::AtMost(threshold) => Some(threshold),
-            SourceTest::InSet(_) => None,
-        }));
-        values.sort_unstable_by(f64::total_cmp);
-        values.dedup();
-        values
-    }));
-    let count_outside = |feature_index: usize, column_index: usize| {
-        let (values, numbers) = (&thresholds[feature_index], &columns[column_index].numbers);
-        let Some((min, max)) = numbers.first().zip(numbers.last()) else { return values.len() };
-        values.partition_point(|value| value < min) + values.len()
-            - values.partition_point(|value| value <= max)
-    };
-    for (index, values) in thresholds.iter().enumerate() {
-        let (outside_count, threshold_count) = (count_outside(index, index), values.len());
-        if outside_count < MIN_OUTSIDE_COUNT || 2 * outside_count <= threshold_count {
+    let fit = ThresholdFit::new(forest, columns);
+    for index in (0..columns.len()).filter(|index| !columns[*index].is_sequence) {
+        let outside_count = fit.count_outside(index, index);
+        if outside_count < MIN_OUTSIDE_COUNT || !fit.is_mostly_outside(index, index) {
             continue;
         }
         let count_after_swap =
-            |other: &usize| count_outside(index, *other) + count_outside(*other, index);
+            |other: &usize| fit.count_outside(index, *other) + fit.count_outside(*other, index);
         if let Some(other) = (0..columns.len()).min_by_key(count_after_swap)
             && 4 * count_after_swap(&other) <= outside_count
         {
             let [name, other_name] = [index, other].map(|index| get_name(benchmark, index));
+            let threshold_count = fit.thresholds[index].len();
             let evidence =
                 OrderEvidence::Thresholds { name, other_name, outside_count, threshold_count };
             return Err(UnstatedFact::ColumnOrder(evidence));
@@ -100,21 +130,30 @@ pub(super) fn check_thresholds(
     Ok(())
 }
 
-/// Refuses `model` if one of `row_sets` favours another order, or if none supports the assumed one.
+/// Refuses `model` if one of `row_sets` favours another order, or if none supports the assumed one
+/// although one could.
 pub(super) fn check_scores(
     model: &SourceModel,
     row_sets: &[LabelledRows],
 ) -> Result<(), UnstatedFact> {
-    let mut is_supported = false;
+    let (mut is_supported, mut expects_support) = (false, false);
     for &(benchmark, values) in row_sets {
         let scorer = OrderScorer::new(model, benchmark, OriginalRows::new(benchmark, values, None));
+        let columns = sample_columns(benchmark, values);
         let saturation = scorer.is_saturated().then_some(OrderEvidence::Saturation);
-        if let Some(evidence) = saturation.or_else(|| scorer.find_better_order()) {
+        if let Some(evidence) = saturation.or_else(|| scorer.find_better_order(&columns)) {
             return Err(UnstatedFact::ColumnOrder(evidence));
         }
-        is_supported |= scorer.measure_support() > MIN_SUPPORT;
+        is_supported |= scorer.measure_support(&scorer.assumed_scores) > MIN_SUPPORT;
+        expects_support |= scorer.measure_column_support() > MIN_COLUMN_SUPPORT;
     }
-    is_supported.then_some(()).ok_or(UnstatedFact::ColumnOrder(OrderEvidence::NoSupport))
+    let has_both_classes = row_sets.iter().any(|(benchmark, _)| {
+        (1..benchmark.get_row_count()).contains(&benchmark.get_positive_count())
+    });
+    match is_supported || has_both_classes && !expects_support {
+        true => Ok(()),
+        false => Err(UnstatedFact::ColumnOrder(OrderEvidence::NoSupport)),
+    }
 }
 
 fn get_name(benchmark: &Benchmark, column_index: usize) -> String {
@@ -160,13 +199,14 @@ struct Candidate {
 
 impl Candidate {
     /// Returns the standard deviations of its gain in ranks, or of that in both accuracies. One
-    /// accuracy alone also rises with a mere shift of the threshold.
+    /// accuracy alone also rises with a mere shift of the threshold, and so can both if the ranks lose.
     fn count_deviations(&self) -> f64 {
         // A rare class can be unchanged by chance, so one of its rows always counts as noise.
         let balanced_gain = self.balanced_gain + Gain { sum: 0.0, variance: 1.0 };
         let label_deviations =
             self.accuracy_gain.count_deviations().min(balanced_gain.count_deviations());
-        (self.rank_gains[0] + self.rank_gains[1]).count_deviations().max(label_deviations)
+        let rank_deviations = (self.rank_gains[0] + self.rank_gains[1]).count_deviations();
+        if rank_deviations < 0.0 { rank_deviations } else { rank_deviations.max(label_deviations) }
     }
 }
 
@@ -219,12 +259,18 @@ impl<'a> OrderScorer<'a> {
             .sum()
     }
 
-    /// Returns the statistic of the assumed order, in standard deviations for unrelated labels.
-    fn measure_support(&self) -> f64 {
-        let score_variance = aview1(&self.assumed_scores).var(0.0);
-        let variance = score_variance * aview1(&self.centred_labels).pow2().sum();
+    /// Returns the statistic of `scores`, in standard deviations for unrelated labels.
+    fn measure_support(&self, scores: &[f64]) -> f64 {
+        let (scores, labels) = (aview1(scores), aview1(&self.centred_labels));
         // Equal scores have a variance of rounding errors.
-        self.compute_statistic() / variance.sqrt().max(1e-6)
+        scores.dot(&labels) / (scores.var(0.0) * labels.pow2().sum()).sqrt().max(1e-6)
+    }
+
+    /// Returns the highest support of one column's values, or their negation, as the margins.
+    fn measure_column_support(&self) -> f64 {
+        let columns = self.values.columns().into_iter();
+        let margins = columns.flat_map(|column| [column.to_vec(), (-&column).to_vec()]);
+        margins.map(|margins| self.measure_support(&to_rank_scores(&margins))).fold(0.0, f64::max)
     }
 
     fn evaluate_order(&self, order: Permutation) -> Candidate {
@@ -242,8 +288,16 @@ impl<'a> OrderScorer<'a> {
         candidate
     }
 
-    fn find_better_order(&self) -> Option<OrderEvidence> {
-        let orders = self.list_orders().into_par_iter();
+    fn find_better_order(&self, columns: &[ColumnSample]) -> Option<OrderEvidence> {
+        // A model that overfits a column gains from nearly any other in its position. So an order
+        // counts only if it keeps a forest's thresholds in range.
+        let fit = match self.model {
+            SourceModel::Forest(forest) => Some(ThresholdFit::new(forest, columns)),
+            SourceModel::Network(_) => None,
+        };
+        let orders = self.list_orders(columns).into_par_iter();
+        let orders =
+            orders.filter(|order| !fit.as_ref().is_some_and(|fit| fit.contradicts_order(order)));
         let candidates: Vec<_> = orders.map(|order| self.evaluate_order(order)).collect();
         let best = candidates
             .iter()
@@ -286,7 +340,7 @@ impl<'a> OrderScorer<'a> {
     }
 
     /// Returns the orders that programs commonly produce, and the swaps of two columns.
-    fn list_orders(&self) -> Vec<Permutation> {
+    fn list_orders(&self, samples: &[ColumnSample]) -> Vec<Permutation> {
         let columns = self.benchmark.get_schema().get_columns();
         let edit_order = |edit: &dyn Fn(&mut Permutation)| {
             let mut order = Vec::from_iter(0..columns.len());
@@ -305,7 +359,9 @@ impl<'a> OrderScorer<'a> {
         let (min_count, max_count) = SWAP_COUNT_RANGE;
         let swap_count =
             (MAX_STEP_COUNT / self.model.count_row_steps()).clamp(min_count, max_count);
-        let indexes = self.sort_by_influence();
+        // A model that was trained on other times gains from any swap that hides the time.
+        let mut indexes = self.sort_by_influence();
+        indexes.retain(|index| !samples[*index].is_sequence);
         let pairs = (0..indexes.len())
             .flat_map(|first| (first + 1..indexes.len()).map(move |second| (first, second)));
         orders.extend(pairs.take(swap_count).map(|(first, second)| {
