@@ -45,3 +45,20 @@ see [exhaustive announcements](exhaustive-announcements.md).
 Two tests of the submission limit had no successor. They are back in the new form: invalid proofs use up the limit without delaying the round, and a bank over its limit is
 told so while only a quorum is up. One case differs. If a single validator of an exact quorum reports the limit, the bank retries until the deadline and reports `no_quorum`,
 where 0.2 reported `submission_limit`. That refusal may be false, and the outcome is `refused` either way.
+
+## A second review, of later changes
+
+Another model read these changes, and ran nothing for them. It is no outside audit either.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator allows `sealed` for a transaction that was on time at no more than f ready hosts. | Within the withdrawn guarantee for one punctual clock. The bound for a record became stricter again. |
+| Deadline tests add a vote without an admission, and the test of a nullified view injects a manifest. | As strict. The set-up restores the wait that each measures, and the assertions are unchanged. |
+| The history checker accepts a vote just before a split is detected. | Slightly weaker. It needs a prompt refusal from another validator and no record, but does not bound when the call ends. |
+| `check_history.py` skips crashed banks, and moves the deadline if fewer than f + 1 clocks are right. | Withdrawn guarantees. It moves by the largest error, where the built-in checker takes that of clock number f + 1. |
+| `check_history.py` excuses a late call without a refusal if any contacted validator was stopped or Byzantine, and allows 4 s if any had a clock fault. | **Weaker.** That was one gateway, and is now any validator, so under most faults it checks only that a late transaction is absent. |
+
+**Exhaustive announcements.** No order of events was found that loses an on-time transaction with f Byzantine validators. Every quorum contains one of the f + 1 correct
+validators at which it was on time. That one is exhaustive only after it has read its on-time requests, also counts those that it refused as overloaded, and counts for the sealer
+only once its announced admissions are held. A restarted validator is not exhaustive for a round that it had sealed. Acks still depend only on the manifest, so a receipt is unaffected.
+The later start of the view timer costs at most S, because all q correct validators seal by then.
