@@ -38,6 +38,8 @@ so each rebuild of the index would have dropped backfilled proofs.
 **Two mistakes in the first scrub of packs**, found by reading the archive job against it. It repaired a configuration only once its pack was intact, while a pack
 is rewritten only with its configurations, so a deleted `packs/` would never have come back. And it no longer checked the public benchmarks of pruned rounds.
 The test on the directories of 0.2 now deletes `packs/` on two of four validators, one of them with its index, and damages such a benchmark.
+A second reader found two more: the same omission for rounds whose backfill was skipped, and that a validator with a longer retention time than its peers
+asked them only for whole proofs, which they no longer had. The repairer now falls back to the shards.
 
 ## The index did not shrink
 

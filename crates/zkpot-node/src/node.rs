@@ -245,8 +245,10 @@ impl Node {
             inbox: inbox.clone(),
             metrics: Arc::clone(&metrics),
         };
+        let archive =
+            Arc::new(start_archive(settings, config, storage.create_repair_writer(), supervisor)?);
         let settings = ApiSettings {
-            archive: start_archive(settings, config, storage.create_repair_writer(), supervisor)?,
+            archive: Arc::clone(&archive),
             states,
             access,
             trusted_proxies: config.trusted_proxies.clone(),
@@ -279,6 +281,7 @@ impl Node {
             scrub_interval: config.get_scrub_interval(),
             store: Arc::clone(&store),
             writer: storage.create_repair_writer(),
+            archive,
             identity_file: self.directory.get_identity_file(),
             benchmarks: Arc::clone(&benchmarks),
             transport: transport.clone(),

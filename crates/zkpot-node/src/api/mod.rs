@@ -87,7 +87,7 @@ pub(crate) struct ApiSettings {
     pub store: Arc<Store>,
     pub states: Arc<PeriodStates>,
     pub benchmarks: Arc<BenchmarkStore>,
-    pub archive: ArchiveReader,
+    pub archive: Arc<ArchiveReader>,
     pub transport: Transport,
     pub metrics: Arc<Metrics>,
 }

@@ -15,7 +15,7 @@ use zkpot_api::{ApiError, ErrorCode, HistoryStatus};
 use zkpot_archive::{Blob, BlobId};
 use zkpot_ledger::{BenchmarkDigest, Round, Transaction, TransactionId};
 
-use super::{Archive, ArchiveSettings};
+use super::Archive;
 use crate::NodeError;
 use crate::api::Quota;
 use crate::supervisor::Supervisor;
@@ -50,7 +50,7 @@ struct Task {
     _slot: OwnedSemaphorePermit,
 }
 
-/// The API's handle of the archive. Its threads end when it is dropped.
+/// The API's and the repairer's handle of the archive. Its threads end when it is dropped.
 pub(crate) struct ArchiveReader {
     archive: Arc<Archive>,
     tasks: mpsc::Sender<Task>,
@@ -67,7 +67,9 @@ impl ArchiveReader {
                 LOWER_PRIORITY
                     .with(|once| once.call_once(|| lower_thread_priority(BACKGROUND_NICENESS)));
                 let value = match task.blob_id {
-                    BlobId::Proofs(round) => thread_archive.restore_transactions(round),
+                    BlobId::Proofs(round) => thread_archive
+                        .decode_transactions(round)
+                        .map(|(all, length)| (Value::Transactions(Arc::new(all)), length)),
                     BlobId::Holdout(digest) => thread_archive.restore_holdout(task.round, digest),
                 };
                 let _ = value.map(|value| task.sender.send(value));
@@ -82,8 +84,7 @@ impl ArchiveReader {
 
     /// Returns whether `round` has a pack, although its backfill was skipped.
     pub fn is_restorable(&self, round: Round) -> bool {
-        let Archive { settings: ArchiveSettings { store, .. }, periods, .. } = &*self.archive;
-        round <= store.get_skipped_round() && store.get_packs().has_pack(periods.find_period(round))
+        round <= self.archive.store.get_skipped_round() && self.has_pack(round)
     }
 
     /// Returns the transactions of `round`, which has a pack.
@@ -109,6 +110,25 @@ impl ArchiveReader {
             Value::Holdout(path) => Ok(path),
             Value::Transactions(_) => unreachable!("the blob id determines the variant"),
         }
+    }
+
+    /// Decodes the transactions of `round` on the calling thread, if its period has a pack.
+    pub fn decode_transactions(&self, round: Round) -> Option<RestoredTransactions> {
+        let restored = self.has_pack(round).then(|| self.archive.decode_transactions(round))?;
+        restored.map(|(transactions, _)| transactions)
+    }
+
+    /// Likewise decodes the holdout `digest`, on which `round` has a proof, and stores it again.
+    pub fn repair_holdout(&self, round: Round, digest: BenchmarkDigest) -> Option<()> {
+        let (_guard, period) =
+            (self.archive.holdout_lock.lock(), self.archive.periods.find_period(round));
+        let blob = self.has_pack(round).then(|| Blob::describe_holdout(digest))?;
+        let bytes = self.archive.reconstruct_blob(period, &blob)?;
+        self.archive.benchmarks.import_bytes(digest, None, &bytes).ok()
+    }
+
+    fn has_pack(&self, round: Round) -> bool {
+        self.archive.store.get_packs().has_pack(self.archive.periods.find_period(round))
     }
 
     async fn restore_value(
@@ -180,7 +200,7 @@ fn use_entry(cache: &mut Vec<(BlobId, SharedValue)>, blob_id: BlobId) -> Option<
 }
 
 impl Archive {
-    fn restore_transactions(&self, round: Round) -> Option<(Value, usize)> {
+    fn decode_transactions(&self, round: Round) -> Option<(RestoredTransactions, usize)> {
         let packed = self.store.read_packed_round(round).ok()??;
         let entries = &packed.record.record.entries;
         let (mut proofs, mut length) = (Vec::new(), borsh::object_length(&packed).ok()?);
@@ -195,7 +215,7 @@ impl Archive {
                 entry.header.get_submission().map_or(Some(Bytes::new()), |_| proofs.next())?;
             Some((entry.header.compute_id(), packed.build_transaction(index, proof)))
         });
-        Some((Value::Transactions(Arc::new(transactions.collect::<Option<_>>()?)), length))
+        Some((transactions.collect::<Option<_>>()?, length))
     }
 
     fn restore_holdout(&self, round: Round, digest: BenchmarkDigest) -> Option<(Value, usize)> {

@@ -162,7 +162,7 @@ impl BenchmarkStore {
     }
 
     /// Stores the benchmark file `bytes` if it has the `expected` digest. It blocks.
-    fn import_bytes(
+    pub fn import_bytes(
         &self,
         expected: BenchmarkDigest,
         schema_digest: Option<Digest>,

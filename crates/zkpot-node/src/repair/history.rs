@@ -11,7 +11,7 @@ use std::time::Duration;
 use zkpot_consensus::{MAX_TRANSACTIONS_PER_REQUEST, Message};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Body, ChangeResult, Committee, Configuration, ConfigurationTransition,
-    Ed25519, FinalRecord, Outcome, Record, RecordHash, Round, TransactionId,
+    Ed25519, FinalRecord, Outcome, Record, RecordHash, Round, Transaction, TransactionId,
 };
 
 use super::Repairer;
@@ -58,7 +58,8 @@ impl Repairer {
         }
         if let Some(error) = first_error {
             report_damage(&error, &self.metrics);
-            self.replace_transactions(round, damaged_ids)?;
+            self.replace_transactions(round, &damaged_ids)
+                .or_else(|| self.decode_transactions(round, &damaged_ids))?;
         }
         Some((record, length as u64))
     }
@@ -182,9 +183,9 @@ impl Repairer {
     }
 
     /// Writes the transactions `ids` again, as far as peers have them.
-    fn replace_transactions(&mut self, round: Round, ids: BTreeSet<TransactionId>) -> Option<()> {
+    fn replace_transactions(&mut self, round: Round, ids: &BTreeSet<TransactionId>) -> Option<()> {
         let mut result = Some(());
-        for ids in Vec::from_iter(ids).chunks(MAX_TRANSACTIONS_PER_REQUEST) {
+        for ids in Vec::from_iter(ids.iter().copied()).chunks(MAX_TRANSACTIONS_PER_REQUEST) {
             let mut ids = ids.to_vec();
             while !ids.is_empty() {
                 let request = Message::TransactionRequest(round, ids.clone());
@@ -200,13 +201,30 @@ impl Repairer {
                     break;
                 };
                 ids.retain(|id| transactions.iter().all(|(other, _)| other != id));
-                let count = transactions.len();
-                self.commit_repair(Repair::Transactions(round, transactions))?;
-                self.metrics.repairs.inc_by(count as u64);
-                tracing::info!(round, count, "repaired transactions");
+                self.commit_transactions(round, transactions)?;
             }
         }
         result
+    }
+
+    /// Writes the transactions `ids` again from shards, for when the peers have pruned `round`.
+    fn decode_transactions(&mut self, round: Round, ids: &BTreeSet<TransactionId>) -> Option<()> {
+        let mut transactions = self.archive.decode_transactions(round)?;
+        transactions.retain(|id, _| ids.contains(id));
+        (Vec::from_iter(transactions).chunks(MAX_TRANSACTIONS_PER_REQUEST))
+            .try_for_each(|chunk| self.commit_transactions(round, chunk.to_vec()))
+    }
+
+    fn commit_transactions(
+        &mut self,
+        round: Round,
+        transactions: Vec<(TransactionId, Transaction)>,
+    ) -> Option<()> {
+        let count = transactions.len();
+        self.commit_repair(Repair::Transactions(round, transactions))?;
+        self.metrics.repairs.inc_by(count as u64);
+        tracing::info!(round, count, "repaired transactions");
+        Some(())
     }
 
     /// Sends `request` to one reachable peer after another, until `accept_reply` returns a value.

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use zkpot_ledger::{BenchmarkDigest, RecordHash, Round};
 
 pub(crate) use self::mailbox::RepairMailbox;
+use crate::archive::ArchiveReader;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -38,6 +39,7 @@ pub(crate) struct RepairSettings {
     pub scrub_interval: Duration,
     pub store: Arc<Store>,
     pub writer: RepairWriter,
+    pub archive: Arc<ArchiveReader>,
     pub identity_file: IdentityFile,
     pub benchmarks: Arc<BenchmarkStore>,
     pub transport: Transport,
@@ -197,17 +199,22 @@ impl Repairer {
         let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());
         let digest = record.header.benchmark.map(|benchmark| benchmark.digest);
         let is_public = record.header.benchmark.is_some_and(|b| b.get_cutoff_round().is_none());
+        // Shards replace a holdout, but never a public benchmark.
         let is_stored = has_proof
-            && if self.store.is_packed(round) {
-                is_public
-            } else {
-                self.store.is_backfilled(round)
+            && match is_public {
+                true => round <= self.store.get_backfilled_round(),
+                false => self.store.is_backfilled(round) && !self.store.is_packed(round),
             };
         let Some(digest) = digest.filter(|d| is_stored && Some(*d) != self.scrubbed_benchmark)
         else {
             return Some(length);
         };
-        let benchmark_length = self.benchmarks.verify_file(digest)?;
+        let benchmark_length = self.benchmarks.verify_file(digest).or_else(|| {
+            // Peers with a shorter retention time have only shards.
+            (!is_public).then(|| self.archive.repair_holdout(round, digest))??;
+            self.metrics.repairs.inc();
+            Some(0)
+        })?;
         self.scrubbed_benchmark = Some(digest);
         Some(length + benchmark_length)
     }

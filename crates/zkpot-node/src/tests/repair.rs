@@ -25,7 +25,7 @@ fn get_log_path(cluster: &TestCluster) -> PathBuf {
 }
 
 /// Flips one bit in each occurrence of `pattern` in the file, without replacing the file.
-fn flip_bit_in(path: &Path, pattern: &[u8]) {
+pub fn flip_bit_in(path: &Path, pattern: &[u8]) {
     let (bytes, file) = (fs::read(path).unwrap(), File::options().write(true).open(path).unwrap());
     let offsets = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(pattern));
     let flip_bit = |offset| file.write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
@@ -38,7 +38,7 @@ fn start_with_decorator(cluster: &mut TestCluster, index: usize, value: Arc<dyn 
 }
 
 /// Waits for a scrub of validator 0 that starts after this call, and for the end of all repairs.
-fn wait_for_scrub(cluster: &TestCluster) {
+pub fn wait_for_scrub(cluster: &TestCluster) {
     let metrics = &cluster.nodes[0].as_ref().unwrap().metrics;
     let count = metrics.scrubs.get();
     wait_until(|| metrics.scrubs.get() >= count + 2 && metrics.damaged_rounds.get() == 0);
