@@ -54,7 +54,7 @@ Another model read these changes, and ran nothing for them. It is no outside aud
 | --- | --- |
 | The simulator allows `sealed` for a transaction that was on time at no more than f ready hosts. | Within the withdrawn guarantee for one punctual clock. The bound for a record became stricter again. |
 | Deadline tests add a vote without an admission, and the test of a nullified view injects a manifest. | As strict. The set-up restores the wait that each measures, and the assertions are unchanged. |
-| The history checker accepts a vote just before a split is detected. | Slightly weaker. It needs a prompt refusal from another validator and no record, but does not bound when the call ends. |
+| The history checker accepts a vote just before a split is detected. | It needs a prompt refusal from another validator and no record. At first it did not bound when the call ends; that must now be within 5 s of the deadline. |
 | `check_history.py` skips crashed banks, and moves the deadline if fewer than f + 1 clocks are right. | Withdrawn guarantees. It moves by the largest error, where the built-in checker takes that of clock number f + 1. |
 | `check_history.py` excuses a late call without a refusal if any contacted validator was stopped or Byzantine, and allows 4 s if any had a clock fault. | **Weaker.** That was one gateway, and is now any validator, so under most faults it checks only that a late transaction is absent. |
 

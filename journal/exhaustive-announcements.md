@@ -25,6 +25,10 @@ Under rules version 2 the bit is never set, because a validator of release 0.2 r
 Six of 20,000 seeds then failed a check that every on-time request gets its vote. Each transaction was on time at no more than f validators, whose votes could
 not have become a certificate without faulty ones. The check now allows `sealed` for exactly those.
 
+With real processes, `lying-wan` scaled to seven validators, two of which lie or stall, was final after 20.3 and 11.8 s in its two rounds before the change, and after at most 1.0 s
+with it. That was one run each for new and for lasting connections, on one busy machine. One of those runs showed a gap in the history checker. It rejected `refused` after disclosed
+witnesses, although f + 1 validators had found the proof invalid, which rule B4 allows. It now follows that rule.
+
 ## Bounds
 
 | Cause of the delay | Release 0.2 | Before | Now |

@@ -87,18 +87,24 @@ impl TransactionFacts<'_> {
     /// validator may collect the votes itself, so the validators' answers must show that too.
     fn is_refusal_proven(&self, call: &SubmissionEvent) -> bool {
         call.certificate_us.is_none()
-            && !call.has_disclosed_votes
+            && (!call.has_disclosed_votes || self.is_found_invalid(call))
             && (self.committee.get_configuration().rules_version >= 3
                 || self.is_refused_by_validators(call))
     }
 
     /// Returns whether every attempt was refused, or f + 1 validators found the transaction invalid.
     fn is_refused_by_validators(&self, call: &SubmissionEvent) -> bool {
+        call.attempts.iter().all(|attempt| attempt.answer.is_refusal())
+            || self.is_found_invalid(call)
+    }
+
+    /// Returns whether f + 1 validators found the transaction invalid, so that no correct one can give the
+    /// verified vote that a certificate needs.
+    fn is_found_invalid(&self, call: &SubmissionEvent) -> bool {
         let rejections = call.attempts.iter().filter(
             |attempt| matches!(attempt.answer, AttemptAnswer::Error(code) if INVALIDITY_CODES.contains(&code)),
         );
-        call.attempts.iter().all(|attempt| attempt.answer.is_refusal())
-            || count_validators(rejections) > self.committee.get_fault_limit()
+        count_validators(rejections) > self.committee.get_fault_limit()
     }
 
     fn verify_proof(&self, proof: &AdmissionProof) -> Result<Header, zkpot_ledger::ChainError> {
@@ -213,7 +219,9 @@ impl TransactionFacts<'_> {
         let timeout_us = attempt.time.start_us + REFUSAL_TIMEOUT_US;
         let is_prompt_refusal =
             |other: &&AttemptEvent| other.answer.is_refusal() && other.time.end_us < timeout_us;
-        let is_outvoted = attempt.vote_us.is_some_and(|time_us| time_us < timeout_us)
+        let deadline_us = self.history.get_deadline_us(self.committee.get_round());
+        let is_outvoted = attempt.time.end_us < deadline_us + REFUSAL_TIMEOUT_US
+            && attempt.vote_us.is_some_and(|time_us| time_us < timeout_us)
             && self.attempts.iter().any(is_prompt_refusal)
             && self.calls.iter().all(|call| {
                 matches!(call.outcome, SubmissionOutcome::Refused | SubmissionOutcome::Absent)

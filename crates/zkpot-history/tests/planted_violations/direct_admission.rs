@@ -78,6 +78,18 @@ fn accepts_a_refusal_despite_votes_only_if_none_was_disclosed() {
 }
 
 #[test]
+fn accepts_a_refusal_despite_disclosed_votes_only_if_a_correct_validator_found_it_invalid() {
+    let invalid = AttemptAnswer::Error(ErrorCode::InvalidProof);
+    for (second_answer, expected) in [(invalid, &[][..]), (NO_QUORUM, &[Promise::ProvenOutcome])] {
+        let mut fixture = Fixture::with_settings(|_| {}).finalize_rounds();
+        let call = fixture.submit(2, 1, 40, invalid);
+        set_answers(call, &[invalid, second_answer, ACCEPTED]);
+        (call.has_disclosed_votes, call.is_authentic) = (true, false);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn detects_an_on_time_submission_that_ends_as_late() {
     for (lead_ms, round_trip_ms, is_on_time) in
         [(400, 0, true), (399, 0, false), (1000, 250, true), (999, 250, false)]
@@ -153,14 +165,16 @@ fn accepts_a_receipt_across_a_split_only_before_its_detection() {
 #[test]
 fn accepts_a_vote_before_the_detection_of_a_split_only_if_others_refuse_promptly() {
     let broken = &[Promise::MinorityIsRefused][..];
-    for (start, refusal_end, expected) in [(42, 43, &[][..]), (42, 48, broken), (45, 46, broken)] {
+    let cases =
+        [(42, 43, 57, &[][..]), (42, 48, 57, broken), (45, 46, 57, broken), (42, 43, 66, broken)];
+    for (start, refusal_end, call_end, expected) in cases {
         let mut fixture = Fixture::new().finalize_rounds();
         fixture.add_fault(FaultEffect::Partitioned, &[0, 1]);
         fixture.history.faults[0].time = create_time(40, 58);
         let call = fixture.submit(2, 1, start, NO_QUORUM);
         call.attempts[0].time = create_time(start, refusal_end);
         set_answers(call, &[ACCEPTED, NO_QUORUM, NO_QUORUM, NO_QUORUM]);
-        call.attempts[0].time = create_time(start, 57);
+        call.attempts[0].time = create_time(start, call_end);
         // Under the fixture's rules version, only the record proves the absence.
         call.outcome = SubmissionOutcome::Absent;
         fixture.assert_broken(expected);
