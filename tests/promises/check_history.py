@@ -292,8 +292,9 @@ class HistoryCheck:
         if validators & self.find_faulty(start_us, end_us, "clock_skew"):
             cutoff_us += SLOW_CLOCK_GRACE_US
         is_refused = all(call["outcome"] in ("refused", "absent") for call in calls)
-        is_excused = validators & self.find_faulty(start_us, end_us, "byzantine", "stopped")
-        is_explicit = not is_recorded and (is_refused or is_excused)
+        responsive = validators - self.find_faulty(start_us, end_us, "byzantine", "stopped")
+        # A reason for a refusal needs the answers of f + 1 validators.
+        is_explicit = not is_recorded and (is_refused or len(responsive) <= self.fault_limit)
         notice_us = min(call["notice_us"] or start_us for call in calls)
         if min(start_us, notice_us + self.history["bank_round_trip_us"] // 2) > cutoff_us:
             self.require_condition("late_is_refused", is_explicit, case)
@@ -302,7 +303,8 @@ class HistoryCheck:
             is_minority = validators <= targets and len(targets) < self.quorum_size
             is_during = time["start_us"] < start_us and end_us < time["end_us"]
             if fault["effect"] == "partitioned" and is_minority and is_during:
-                self.require_condition("minority_is_refused", is_explicit, case)
+                is_answered = is_refused or not responsive
+                self.require_condition("minority_is_refused", not is_recorded and is_answered, case)
 
 
 def check_mutations(text: str) -> None:
