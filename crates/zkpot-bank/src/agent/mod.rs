@@ -6,6 +6,7 @@ mod event;
 mod missed_rounds;
 mod reload;
 mod steps;
+mod unchecked_rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
@@ -15,13 +16,14 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_client::get_time_ms;
 use zkpot_ledger::{ConfigurationHash, Round, TransactionId};
 
 pub use self::event::{Event, Step};
 use self::missed_rounds::MissedRounds;
 use self::reload::{Inputs, Reloader, read_model};
 use self::steps::{StepContext, StepReport};
+use self::unchecked_rounds::{load_unchecked_rounds, store_first_unchecked_round};
 use crate::{Bank, BankError, OutcomeName, Status};
 
 /// How often the key and model files are read, and incomplete steps are repeated.
@@ -62,6 +64,8 @@ pub struct Agent {
     /// The last round whose preparation has started.
     prepared_round: Round,
     unchecked_rounds: BTreeSet<Round>,
+    /// The first of `unchecked_rounds` when it was last stored.
+    stored_first_round: Option<Round>,
     missed_rounds: MissedRounds,
     running_steps: BTreeSet<(Step, Round)>,
     tasks: JoinSet<Completion>,
@@ -73,10 +77,8 @@ impl Agent {
     pub fn new(bank: Bank, model_path: &Path) -> Result<Self, BankError> {
         let (model_file, session) = (Arc::new(read_model(&bank, model_path)?), &bank.session);
         session.get_keyring().disable_prompt();
-        // The last two rounds of an earlier run may not have been checked.
-        let mut stored_rounds = session.get_send_log().list_rounds(TransactionKind::Submission)?;
+        let unchecked_rounds = load_unchecked_rounds(session)?;
         let chain = session.get_client().get_chain();
-        stored_rounds.retain(|round| chain.get_committee(*round).is_ok());
         Ok(Self {
             context: StepContext {
                 start_round: session.get_client().get_open_round(),
@@ -90,7 +92,8 @@ impl Agent {
             input_version: 0,
             open_round: RoundActivity::default(),
             prepared_round: 0,
-            unchecked_rounds: stored_rounds.into_iter().rev().take(2).collect(),
+            unchecked_rounds,
+            stored_first_round: None,
             missed_rounds: MissedRounds::default(),
             running_steps: BTreeSet::new(),
             tasks: JoinSet::new(),
@@ -133,8 +136,19 @@ impl Agent {
             let rounds = rounds.into_iter().filter(|round| *round <= last_round);
             self.unreported_events.splice(0..0, rounds.map(|round| Event::MissedRound { round }));
             self.unreported_events.drain(..).try_for_each(&mut report_event)?;
+            self.store_progress();
         }
         Ok(())
+    }
+
+    /// It follows the report of a result, so a kill can repeat a result but not omit one.
+    fn store_progress(&mut self) {
+        if let Some(&round) = self.unchecked_rounds.first()
+            && self.stored_first_round.replace(round) != Some(round)
+            && let Err(error) = store_first_unchecked_round(&self.context.bank.session, round)
+        {
+            self.report_error(Step::CheckInclusion, round, error.into());
+        }
     }
 
     /// Starts the steps that are due, and returns when to do so again.

@@ -71,6 +71,23 @@ fn survives_a_restart_and_proves_the_registered_model_in_a_holdout_round() {
 }
 
 #[test]
+fn reports_an_unchecked_result_after_a_restart_many_submissions_later() {
+    let cluster = Cluster::start();
+    let options = format!("{} --model model-0", select_bank(0));
+    cluster.wait_for_next_round();
+    let agent = cluster.spawn_command(format!("agent {options}"));
+    let submitted = wait_for_event(&agent, "submission", 1);
+    drop(agent);
+    for _ in 0..2 {
+        cluster.wait_for_next_round();
+        cluster.run_command(format!("submit {options}")).unwrap();
+    }
+
+    let agent = cluster.spawn_command(format!("agent {options}"));
+    assert_eq!(wait_for_event(&agent, "result", 1)["submission_id"], submitted["submission_id"]);
+}
+
+#[test]
 fn keeps_one_connection_to_each_validator_for_all_rounds() {
     let cluster = Cluster::start();
     let proxy = MeteredProxy::start(&cluster, 1e9);
