@@ -394,14 +394,6 @@ impl Replica {
         }
     }
 
-    fn update_peers(&mut self) {
-        let newer = self.state_fetcher.list_validators();
-        let validators = self.reporter.list_peers(&self.ledger, &newer, &self.context);
-        let keys = validators.iter().map(|validator| validator.public_key).collect();
-        self.context.peers.set_keys(&keys, self.context.clock.get_time());
-        self.context.effects.emit_effect(Effect::SetPeers(validators));
-    }
-
     /// Takes every step that has become possible, until none is left.
     fn run_enabled_steps(&mut self, now: Timestamp) {
         loop {

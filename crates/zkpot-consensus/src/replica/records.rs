@@ -1,4 +1,4 @@
-//! The replica's steps that extend the ledger by one record.
+//! The replica's steps that extend the ledger by one record, and follow its validators.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::Replica;
 use crate::context::InvalidMessage;
 use crate::effects::LocalEvent;
 use crate::storage::{MissingIds, list_transactions};
-use crate::{IdSet, Write};
+use crate::{Effect, IdSet, Write};
 
 impl Replica {
     /// Applies the records that extend the ledger, checking each one (rule R2).
@@ -93,5 +93,13 @@ impl Replica {
         self.reporter.require_confirmation(record);
         let next = self.rounds.get_next().scope.get_committee();
         self.reporter.handle_record(committee, next, &mut context.effects);
+    }
+
+    pub(super) fn update_peers(&mut self) {
+        let newer = self.state_fetcher.list_validators();
+        let validators = self.reporter.list_peers(&self.ledger, &newer, &self.context);
+        let keys = validators.iter().map(|validator| validator.public_key).collect();
+        self.context.peers.set_keys(&keys, self.context.clock.get_time());
+        self.context.effects.emit_effect(Effect::SetPeers(validators));
     }
 }

@@ -11,6 +11,7 @@ use peak_alloc::PeakAlloc;
 use zkpot_client::RoundSelector;
 use zkpot_consensus::{ReportingState, Write};
 use zkpot_devnet::map_on_each_core;
+use zkpot_devnet::testing::wait_for_value;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{BenchmarkDigest, Ed25519, LedgerState, RecordHash, Round, Signer, Transaction};
 use zkpot_proof::Prover;
@@ -155,6 +156,11 @@ fn replace_validator(cluster: &mut TestCluster, hashes: &[RecordHash]) -> Durati
     println!(
         "an empty validator votes after {time:?}; all validators' heaps grew by {heap_bytes} bytes"
     );
+    let fetch_oldest = || endpoint.fetch_header(RoundSelector::Number(1), Duration::ZERO);
+    wait_for_value("round 1 is fetched", 10 * TIMEOUT, || {
+        cluster.runtime.block_on(fetch_oldest()).ok()
+    });
+    println!("it holds every record after {:?}", start.elapsed());
     read_headers(cluster, EMPTY_INDEX, hashes);
     assert_recorded(&cluster.finalize_round(round), &[&transaction]);
     time
