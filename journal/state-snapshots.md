@@ -13,6 +13,9 @@ A header of rules version 3 has the hash of the whole state. Configurations and 
 round hashes one table only if a bank registered in it. The state contains its own record's hash, which the header cannot cover, so `check_header` compares that separately.
 A test flips two bits of every byte of a state in which each field has a value.
 
+On a busy machine, the fastest of 101 computations of a record of 600 submissions took 1.30 ms under rules version 2 and 1.35 ms under version 3. With one registration
+it took 1.32 and 1.45 ms. With 12,000 banks the noise was larger than the difference: the medians were 75 and 76 ms.
+
 Committing to the previous round's state would take even that off the path to finality. We did not build it: every reader would need two headers for one state.
 
 ## Whose word counts
@@ -68,6 +71,17 @@ Backfill is unchanged, and starts once the records are complete. So `backfilled_
 Writing a state into the log at the end of each period would cover only rounds that a validator applied itself under this release. One background thread instead replays the
 stored records and writes a file per period. That also covers the directories of 0.1 and 0.2, skipped rounds and damage, and it recomputes every record that was fetched by hash.
 It costs a second computation of each record, at a low priority. For rounds of rules versions 1 and 2, a client takes the hash from f + 1 validators.
+
+## Measurements
+
+[The performance page](../docs/performance.md#an-empty-validator) has the figures and the method. The comparison is the same program with `max_replay_round_count` at its
+maximum, in alternating runs. Its 39 s are less than the 57 s of release 0.2, which were measured on fewer cores and with submissions, whose entries are longer.
+
+The 0.56 s are seven round trips. We expect TCP's slow start, which the test lacks, to add about five with 600 banks and eight with 12,000. On loopback, the records of
+263,000 empty rounds arrived within 36 s.
+
+Two of the first 12 rule removals went undetected. The attacker's heartbeats announced distant rounds, so rule R9 already kept the recovery from ending; and no liar
+was ever the only source of a page. Each now has a directed test. A test of slow checks first failed because the simulator's slow disks delayed only writes.
 
 ## Limits
 
