@@ -72,7 +72,16 @@ One slow generator often set the p99. Under `SCHED_IDLE` seven generators had 1,
 **Chosen: only half of the verifiers start batches while requests wait over 20 ms**, and the background waits too. A bank can cause that with a queue of its own requests, so the effect must be
 bounded: a pause of all verifiers would let it stall verification. `SCHED_IDLE` would put receipts behind demoted proofs and anonymous reads. Two threads for good would halve a load of forests, whose requests do not queue.
 
-This combination of the two variants has no figure of its own yet.
+This combination of two variants has no figure of its own. The unchanged build had the first burst in both groups, so a cold start may account for part of the variants' gain.
+
+With all changes, [one validator on two cores](request-path.md#method) of a busy Intel host ran alternately with release 0.2:
+
+| Build | p50, ms | p99, ms | CPU µs per submission until the last receipt |
+| --- | --- | --- | --- |
+| 0.2 | 2,092, 1,415, 1,981 | 2,972, 1,968, 3,124 | 2,029, 1,605, 2,071 |
+| Now | 477, 646, 370 | 1,576, 1,928, 1,377 | 1,436, 1,575, 1,375 |
+
+The median CPU time is 71% of 0.2's. Verifiers take half as much, and requests as much as before.
 
 ## The misses, against the roofline
 
@@ -83,8 +92,8 @@ which cost 0.9 ms in full batches on these hyperthreads.
 | --- | --- | --- |
 | `spike-12000`, 800 ms | 52% of 2,550 proofs a second need 1.2 vCPUs, so the mean machine has no slack even without waste. | Each further 10% of the proofs adds 0.4 s, and we verify at least 64%. Slower machines and generators add the rest. |
 | `spike`, 250 ms | The same rate, but failures are undetected during its 250 ms. Ranks up to 21 of 31 are then needed, which is 68%: about 160 + 60 ms on the mean machine. | Batches are half full and cost 1.05 ms a proof, idle validators verify all proofs, and a receipt waits twice for the slowest of 21. |
-| Half of 0.2's CPU time | [44%](request-path.md#the-miss-against-the-roofline) | Until the last receipt, idle cores verify the deferred proofs, which the figure counts. |
+| Half of 0.2's CPU time | [44%](request-path.md#the-miss-against-the-roofline) | The requests cost no less than in 0.2. On four cores, idle ones also verify the deferred proofs before the last receipt. |
 | New connections | Two more round trips, and a handshake with every validator | Not profiled again. |
-| A flood at most doubles the p99 | 20,000 connections a second are at least 100,000 packets, for which the tunnel alone would need more than the machine. | Not profiled; the vote's timeout no longer lets a starved verifier hold a vote. |
+| A flood at most doubles the p99 | 20,000 connections a second are at least 100,000 packets, which by our estimate saturate the tunnel. | Not profiled; the vote's timeout no longer lets a starved verifier hold a vote. |
 
 The profile of the request threads is flat. The largest items are signing, at about 3% of a machine, the signature cache and the page cache's first writes, at 1 to 4% each. We left them, because each is below the noise.
