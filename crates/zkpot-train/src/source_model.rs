@@ -84,17 +84,6 @@ impl SourceModel {
         }
     }
 
-    /// Returns roughly the nanoseconds that [`Self::compute_margins`] takes for one row.
-    pub(crate) fn count_row_steps(&self) -> usize {
-        match self {
-            Self::Network(network) => {
-                let layers = network.network.get_layers().iter();
-                layers.map(|layer| layer.weights.nrows() * (8 + layer.weights.ncols() / 8)).sum()
-            }
-            Self::Forest(forest) => forest.count_row_steps(),
-        }
-    }
-
     /// Returns the prediction for each row of `benchmark`, from `original_values` or else from an
     /// estimate of them.
     pub fn predict_labels(

@@ -42,7 +42,7 @@ fn check_rows(path: &Path, options: &ImportOptions, csv: &str) -> Result<(), Uns
     let (benchmark, values) = dataset.into_benchmark(schema, Benchmark::PUBLIC_SALT).unwrap();
     let model = import_model_file(path, benchmark.get_schema(), options).unwrap();
     let [estimated, measured] =
-        [None, Some(&values)].map(|values| model.check_assumptions(&[(&benchmark, values)]));
+        [None, Some(&values)].map(|values| model.check_assumptions(&benchmark, values));
     assert_eq!(estimated.is_ok(), measured.is_ok(), "{path:?}: {estimated:?}, {measured:?}");
     measured
 }
@@ -77,50 +77,29 @@ fn scramble_index(index: usize) -> usize {
 }
 
 #[test]
-fn a_forest_may_have_been_trained_on_other_times() {
-    let stumps = [(0, 2000.5), (0, 3000.5), (0, 4000.5), (0, 5000.5), (1, 9000.5)];
-    let check_times = |get_time: fn(usize) -> usize| {
-        let get_amount = |index| index * 613 % 1000 * 10;
-        check_stumps(&stumps, |index| {
-            (get_time(index), get_amount(index), get_amount(index) > 9000)
+fn thresholds_outside_the_range_count_only_if_two_columns_fit_each_other() {
+    // Column a has the values 0 to 999, and column b has 2,000 to 2,999.
+    let check_offsets = |offsets: [f64; 2]| {
+        let stumps = (0..8).map(|index| (index % 2, offsets[index % 2] + 100.5 * index as f64));
+        check_stumps(&Vec::from_iter(stumps), |index| {
+            (scramble_index(index), 2000 + index * 613 % 1000, index % 7 == 0)
         })
     };
-    assert_eq!(check_times(|index| index), Ok(()));
-    let result = check_times(scramble_index);
-    let is_expected =
-        matches!(result, Err(UnstatedFact::ColumnOrder(OrderEvidence::Thresholds { .. })));
-    assert!(is_expected, "{result:?}");
+    for offsets in [[0.0, 2000.0], [2000.0, 2000.0], [5000.0, 0.0]] {
+        assert_eq!(check_offsets(offsets), Ok(()), "{offsets:?}");
+    }
+    let evidence = OrderEvidence::Thresholds { name: "a".into(), other_name: "b".into() };
+    assert_eq!(check_offsets([2000.0, 0.0]), Err(UnstatedFact::ColumnOrder(evidence)));
 }
 
 #[test]
-fn a_better_order_counts_only_if_it_keeps_the_thresholds_in_range() {
-    // Only column b predicts the labels. With a `scale` of 10, it also fits the thresholds of a.
-    let check_scale = |scale: usize| {
-        let stumps = [(0, 80.5), (0, 500.5), (0, 600.5), (1, 60.5 * scale as f64)];
-        check_stumps(&stumps, |index| {
-            let value = index * 613 % 100;
-            (scramble_index(index), value * scale, value > 60)
-        })
-    };
-    assert_eq!(check_scale(1), Ok(()));
-    let result = check_scale(10);
-    let is_expected =
-        matches!(result, Err(UnstatedFact::ColumnOrder(OrderEvidence::BetterOrder { .. })));
-    assert!(is_expected, "{result:?}");
+fn a_better_order_of_two_columns_can_be_chance() {
+    let get_row = |index| (scramble_index(index), index, index > 500);
+    assert_eq!(check_stumps(&[(0, 500.5)], get_row), Ok(()));
 }
 
 #[test]
-fn a_model_must_beat_chance_only_if_a_column_does() {
-    let check_labels = |get_label: fn(usize) -> bool| {
-        check_stumps(&[(0, 500.5)], |index| (scramble_index(index), index % 2, get_label(index)))
-    };
-    assert_eq!(check_labels(|index| index % 7 == 0), Ok(()));
-    let expected = Err(UnstatedFact::ColumnOrder(OrderEvidence::NoSupport));
-    assert_eq!(check_labels(|index| index % 2 == 1), expected);
-}
-
-#[test]
-fn unnamed_columns_in_another_order_are_refused_until_it_is_stated() {
+fn unnamed_columns_in_a_common_other_order_are_refused_until_it_is_stated() {
     let text = fs::read_to_string(get_fixture_path("rows.csv")).unwrap();
     let names = text.lines().next().unwrap().split(',').filter(|name| *name != "label");
     let assumed = ImportOptions { positive_label: Some("1".into()), ..ImportOptions::default() };
@@ -128,27 +107,35 @@ fn unnamed_columns_in_another_order_are_refused_until_it_is_stated() {
         ImportOptions { input_columns: names.map(Into::into).collect(), ..assumed.clone() };
     let edits: [fn(usize, &mut [&str]); 3] = [
         |_, cells| cells.reverse(),
-        |_, cells| cells[..6].rotate_left(2),
-        |_, cells| cells.swap(0, 1),
+        |_, cells| cells[..6].rotate_right(1),
+        |_, cells| cells[..6].rotate_left(1),
     ];
     for name in NETWORK_NAMES {
         assert_eq!(check_model(name, &ImportOptions::default(), |_, _| ()), Ok(()), "{name}");
-        for (index, edit) in edits.into_iter().enumerate() {
+        for (expected, edit) in ["reversed", "shifted left", "shifted right"].into_iter().zip(edits)
+        {
             let result = check_model(name, &assumed, edit);
-            assert!(
-                matches!(result, Err(UnstatedFact::ColumnOrder(_))),
-                "{name} {index}: {result:?}"
+            let is_expected = matches!(
+                result,
+                Err(UnstatedFact::ColumnOrder(OrderEvidence::BetterOrder { order_name, .. }))
+                    if order_name == expected
             );
-            assert_eq!(check_model(name, &stated, edit), Ok(()), "{name} {index}");
+            assert!(is_expected, "{name} {expected}: {result:?}");
+            assert_eq!(check_model(name, &stated, edit), Ok(()), "{name} {expected}");
         }
     }
 }
 
 #[test]
-fn labels_of_one_class_support_no_order() {
-    let clear_label = |index, cells: &mut [&str]| cells[6] = if index == 0 { "label" } else { "0" };
-    let actual = check_model(NETWORK_NAMES[0], &ImportOptions::default(), clear_label);
-    assert_eq!(actual, Err(UnstatedFact::ColumnOrder(OrderEvidence::NoSupport)));
+fn labels_that_no_order_predicts_refuse_no_model() {
+    for (name, period) in NETWORK_NAMES.into_iter().zip([2, 7, 200, usize::MAX]) {
+        let replace_label = |index: usize, cells: &mut [&str]| {
+            if index > 0 {
+                cells[6] = if index.is_multiple_of(period) { "1" } else { "0" };
+            }
+        };
+        assert_eq!(check_model(name, &ImportOptions::default(), replace_label), Ok(()), "{name}");
+    }
 }
 
 #[test]

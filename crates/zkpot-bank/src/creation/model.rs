@@ -6,9 +6,7 @@ use std::sync::Arc;
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::table::{TableOptions, read_schema_dataset};
-use zkpot_train::{
-    Evaluation, ImportedModel, ModelFile, SourceModel, UnstatedFact, list_other_category_rows,
-};
+use zkpot_train::{Evaluation, ImportedModel, ModelFile, SourceModel, list_other_category_rows};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
@@ -100,19 +98,11 @@ impl ModelInputs {
             NewModel::Trained(source) => (self.choose_precision(source)?, Default::default()),
             NewModel::Imported(model) => {
                 let validation_rows = self.validation.iter().map(|(rows, _)| rows);
-                let row_sets = validation_rows
-                    .chain([&self.benchmark_rows])
-                    .map(|rows| (&rows.benchmark, rows.original_values.as_ref()));
-                let unstated_fact = model.check_assumptions(&Vec::from_iter(row_sets)).err();
-                // If format 1 has rounded the model's signal away, no order of columns fits.
-                let may_be_rounding = matches!(unstated_fact, Some(UnstatedFact::ColumnOrder(_)))
-                    && self.get_schema().get_format_version() == 1;
-                if let Some(fact) = unstated_fact.clone().filter(|_| !may_be_rounding) {
-                    return Err(fact.into());
+                for rows in validation_rows.chain([&self.benchmark_rows]) {
+                    model.check_assumptions(&rows.benchmark, rows.original_values.as_ref())?;
                 }
                 let candidate = self.choose_precision(model.source)?;
                 self.check_import(&candidate)?;
-                unstated_fact.map_or(Ok(()), Err)?;
                 (candidate, model.categories.missing_texts)
             }
         };

@@ -41,6 +41,9 @@ pub struct ModelReport {
     pub missing_categories: BTreeMap<String, String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_column_order_assumed: bool,
+    /// Whether the integer model's predictions are not significantly better than random ones.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_at_chance: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub validation: Option<ValidationReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -69,6 +72,7 @@ impl ModelReport {
             unnamed_categories: evaluation.unnamed_categories.clone(),
             missing_categories: BTreeMap::new(),
             is_column_order_assumed: false,
+            is_at_chance: is_at_chance(&evaluation.integer_score),
             validation: None,
             training_data: None,
             output: None,
@@ -145,9 +149,12 @@ impl fmt::Display for ModelReport {
         if self.is_column_order_assumed {
             writeln!(
                 formatter,
-                "The model has no column names, so it is given the benchmark's columns in order. If it \
-                 was trained on another order, state that with --input-columns."
+                "The model has no column names, so the benchmark's order is assumed. No figure above \
+                 confirms it. If the model was trained on another order, state that with --input-columns."
             )?;
+        }
+        if self.is_at_chance {
+            writeln!(formatter, "On this benchmark, the model predicts no better than chance.")?;
         }
         if self.is_estimated {
             writeln!(
@@ -252,10 +259,44 @@ impl Score {
     }
 }
 
+/// Returns whether the recall exceeds the false positive rate by at most two standard deviations of
+/// that difference for random predictions. Labels of one class show nothing.
+fn is_at_chance(counts: &ConfusionMatrix) -> bool {
+    let [positive_count, negative_count] =
+        [counts.get_positive_count(), counts.get_negative_count()].map(|count| count as f64);
+    let [true_count, false_count] = [counts.true_positives, counts.false_positives].map(f64::from);
+    let flagged_share = (true_count + false_count) / (positive_count + negative_count);
+    let variance =
+        flagged_share * (1.0 - flagged_share) * (positive_count.recip() + negative_count.recip());
+    true_count / positive_count - false_count / negative_count <= 2.0 * variance.sqrt()
+}
+
 fn divide_counts(numerator: u64, denominator: u64) -> Option<f64> {
     (denominator > 0).then(|| numerator as f64 / denominator as f64)
 }
 
 fn format_percentage(ratio: Option<f64>) -> String {
     ratio.map_or_else(|| "undefined".to_owned(), |ratio| format!("{:.3}%", 100.0 * ratio))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn constant_random_and_inverted_predictions_are_at_chance() {
+        // Each case has 100 positive and 1,000 negative rows.
+        for (true_positives, false_positives, expected) in
+            [(0, 0, true), (100, 1000, true), (55, 500, true), (10, 900, true), (10, 5, false)]
+        {
+            let (false_negatives, true_negatives) = (100 - true_positives, 1000 - false_positives);
+            let counts = ConfusionMatrix {
+                true_positives,
+                false_positives,
+                true_negatives,
+                false_negatives,
+            };
+            assert_eq!(is_at_chance(&counts), expected, "{counts:?}");
+        }
+    }
 }

@@ -119,11 +119,6 @@ impl SourceForest {
         self
     }
 
-    /// Returns roughly the nanoseconds that a prediction takes.
-    pub(crate) fn count_row_steps(&self) -> usize {
-        8 * self.inputs.len() + 2 * self.trees.iter().map(Tree::get_depth).sum::<usize>()
-    }
-
     /// Iterates over the splits that take a column's number without any preprocessing.
     pub(crate) fn iter_number_splits(
         &self,

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use zkpot_model::{Benchmark, ConfusionMatrix};
 
 use super::ImportedModel;
-use super::column_order::{OrderEvidence, check_scores, check_thresholds};
+use super::column_order::{OrderEvidence, check_predictions, check_thresholds};
 use crate::forest::{Cell, SourceTest};
 use crate::original_values::OriginalRows;
 use crate::{OriginalValues, SourceForest, SourceModel};
@@ -63,38 +63,33 @@ pub enum UnstatedFact {
     MissingCategory { name: String, changed_row_count: usize },
 }
 
-/// A benchmark or the validation rows, with their unrounded values if those are known.
-pub(super) type LabelledRows<'a> = (&'a Benchmark, Option<&'a OriginalValues>);
-
 impl ImportedModel {
-    /// Refuses the model if `row_sets` do not support what the importer has assumed.
-    pub fn check_assumptions(&self, row_sets: &[LabelledRows]) -> Result<(), UnstatedFact> {
-        for &(benchmark, values) in row_sets {
-            match &self.source {
-                SourceModel::Forest(forest) => self.check_forest(forest, (benchmark, values))?,
-                SourceModel::Network(network) if self.is_class_order_assumed => {
-                    let predictions = network.predict_labels(benchmark, values);
-                    check_class_order(&count_outcomes(benchmark, &predictions))?;
-                }
-                SourceModel::Network(_) => {}
+    /// Refuses the model if the rows of `benchmark` contradict what the importer has assumed.
+    pub fn check_assumptions(
+        &self,
+        benchmark: &Benchmark,
+        values: Option<&OriginalValues>,
+    ) -> Result<(), UnstatedFact> {
+        match &self.source {
+            SourceModel::Forest(forest) => self.check_forest(forest, benchmark, values)?,
+            SourceModel::Network(network) if self.is_class_order_assumed => {
+                let predictions = network.predict_labels(benchmark, values);
+                check_class_order(&count_outcomes(benchmark, &predictions))?;
             }
+            SourceModel::Network(_) => {}
         }
         // This comes last, because any other misreading also lowers the score.
-        if !self.is_column_order_assumed {
-            return Ok(());
+        if self.is_column_order_assumed {
+            check_predictions(&self.source, benchmark, values)?;
         }
-        // Format 1 can round a model's signal away, so its estimates yield to measured rows.
-        let is_precise = |(benchmark, values): &LabelledRows| {
-            values.is_some() || benchmark.get_schema().get_format_version() > 1
-        };
-        let precise_sets = Vec::from_iter(row_sets.iter().copied().filter(is_precise));
-        check_scores(&self.source, if precise_sets.is_empty() { row_sets } else { &precise_sets })
+        Ok(())
     }
 
     fn check_forest(
         &self,
         forest: &SourceForest,
-        (benchmark, values): LabelledRows,
+        benchmark: &Benchmark,
+        values: Option<&OriginalValues>,
     ) -> Result<(), UnstatedFact> {
         let columns = sample_columns(benchmark, values);
         for &index in &self.unstated_column_indexes {
@@ -125,14 +120,9 @@ pub(super) struct ColumnSample {
     /// In ascending order.
     pub numbers: Vec<f64>,
     pub has_missing_cells: bool,
-    /// Whether it follows the order of the rows, as a time does. Its range in training is then unknown.
-    pub is_sequence: bool,
 }
 
-pub(super) fn sample_columns(
-    benchmark: &Benchmark,
-    values: Option<&OriginalValues>,
-) -> Vec<ColumnSample> {
+fn sample_columns(benchmark: &Benchmark, values: Option<&OriginalValues>) -> Vec<ColumnSample> {
     let row_count = benchmark.get_row_count();
     let row_indexes =
         Vec::from_iter((0..row_count).step_by(row_count.div_ceil(MAX_SAMPLE_ROW_COUNT)));
@@ -142,10 +132,8 @@ pub(super) fn sample_columns(
         let to_number = |&value: &f64| Cell::new(value, rows.get_categories(index)).to_number();
         let mut numbers = Vec::from_iter(cells.column(index).iter().filter_map(to_number));
         let has_missing_cells = numbers.extract_if(.., |number| number.is_nan()).count() > 0;
-        let is_sequence = numbers.first() != numbers.last()
-            && (numbers.is_sorted() || numbers.iter().rev().is_sorted());
         numbers.sort_unstable_by(f64::total_cmp);
-        ColumnSample { numbers, has_missing_cells, is_sequence }
+        ColumnSample { numbers, has_missing_cells }
     });
     columns.collect()
 }

@@ -84,9 +84,6 @@ def compare_case(zkpot: Path, seed: int) -> Result:
         run_command([zkpot, *arguments.split(), *["--fill-missing"] * (seed % 2)], check=True)
         arguments = "model import graph --benchmark benchmark --output model --json"
         process = run_command([zkpot, *arguments.split(), *options])
-        # The labels of a graph that predicts one class support no order of the columns.
-        if process.returncode == 1 and "--input-columns" in process.stderr:
-            process = run_command([zkpot, *arguments.split(), "--input-columns=a,b,c,d", *options])
     if process.returncode == 1:
         result.refusal = re.sub(r'"[^"]*"|\d+', "_", process.stderr.splitlines()[0].split(";")[0])
     elif process.returncode != 0:

@@ -37,6 +37,8 @@ class Case:
     predictions: Any
     # The options without which the import must be refused.
     statement: list[str] = field(default_factory=list)
+    # The options that the import needs, but cannot always ask for.
+    options: list[str] = field(default_factory=list)
     # The content of the file for --categories, which the import must ask for.
     categories: dict[str, Any] | None = None
     # A part of the error, if the import must be refused even with the statement.
@@ -69,7 +71,7 @@ def list_order_cases(rows: Any, fit_model: Callable[[Any], Case]) -> Iterator[tu
     for names in itertools.permutations(rows.columns):
         case, order = fit_model(rows[list(names)].to_numpy(float)), ",".join(names)
         if list(names) != list(rows.columns):
-            case.statement = [f"--input-columns={order}"]
+            case.options = [f"--input-columns={order}"]
         yield f"array of {order}", case
 
 
@@ -280,7 +282,7 @@ def check_case(zkpot: Path, case: Case) -> str | None:
             error = run_zkpot(*command).get("error", "no error")
             if statement[0].split("=")[0] not in error:
                 return f"expected a request for {statement[0]}, found: {error}"
-        error = run_zkpot(*command, *statement).get("error", "")
+        error = run_zkpot(*command, *statement, *case.options).get("error", "")
         if case.expected_error:
             return None if case.expected_error in error else f"expected a refusal, found {error!r}"
         if error:

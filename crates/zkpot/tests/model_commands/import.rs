@@ -79,19 +79,13 @@ impl Workspace {
     }
 
     /// Asserts that each integer model differs from onnxruntime on at most 2 rows.
-    fn assert_imports_match(
-        &self,
-        expected_model_count: usize,
-        name_with_threshold: &str,
-        common_options: &str,
-    ) {
+    fn assert_imports_match(&self, expected_model_count: usize, name_with_threshold: &str) {
         let expectations = self.read_expectations();
         assert_eq!(expectations.len(), expected_model_count);
         for (name, expected) in expectations {
             let option = if name == name_with_threshold { " --threshold 0.2" } else { "" };
-            let arguments = format!(
-                "model import {name}.onnx --benchmark public --output {name}{option}{common_options}"
-            );
+            let arguments =
+                format!("model import {name}.onnx --benchmark public --output {name}{option}");
             let report = self.run_command(&arguments).unwrap();
             let changed_row_count = self.count_changed_rows(&name, "public", &expected);
             assert!(changed_row_count <= 2, "{name}: {changed_row_count} rows differ");
@@ -124,12 +118,7 @@ impl Workspace {
 
 #[test]
 fn ties_integer_division_and_independent_sigmoids_follow_onnx() {
-    // These graphs are not trained, so no label supports their order of columns.
-    Workspace::with_fixtures("semantics").assert_imports_match(
-        3,
-        "two_sigmoids",
-        " --input-columns a,b,c,d",
-    );
+    Workspace::with_fixtures("semantics").assert_imports_match(3, "two_sigmoids");
 }
 
 #[test]
@@ -147,7 +136,7 @@ fn truncated_features_and_unspecified_scores_are_refused() {
 
 #[test]
 fn monotone_heads_and_other_spellings_of_relu_are_imported() {
-    Workspace::with_fixtures("heads").assert_imports_match(11, "probability_columns", "");
+    Workspace::with_fixtures("heads").assert_imports_match(11, "probability_columns");
 }
 
 #[test]
