@@ -55,8 +55,26 @@ pub(super) fn start_on_history(
     round_count: Round,
     create_transactions: impl Fn(&TestCluster, &LedgerState) -> Vec<Transaction>,
 ) -> Vec<RecordHash> {
+    let mut state = LedgerState::from_genesis(cluster.consortium.build_genesis());
+    let holder_count = cluster.consortium.settings.validators.len() - 1;
+    let hashes =
+        append_history(cluster, holder_count, &mut state, round_count, create_transactions);
+    let byte_count = count_bytes(&cluster.configs[0].data_directory);
+    println!("{round_count} rounds: {} bytes per round", byte_count / round_count);
+    cluster.start_nodes(0..holder_count);
+    hashes
+}
+
+/// Advances `state`, the clock and the data directories of the first `holder_count` validators, which
+/// are not running, to `last_round`. Returns the hash of each new record.
+pub(super) fn append_history(
+    cluster: &TestCluster,
+    holder_count: usize,
+    state: &mut LedgerState,
+    last_round: Round,
+    mut create_transactions: impl FnMut(&TestCluster, &LedgerState) -> Vec<Transaction>,
+) -> Vec<RecordHash> {
     let genesis = cluster.consortium.build_genesis();
-    let filled_count = genesis.validators.len() - 1;
     let open_writer = |index: usize| {
         let public_key = cluster.validators[index].public_key;
         let identity = DirectoryIdentity { genesis_hash: genesis.get_hash(), public_key };
@@ -65,22 +83,21 @@ pub(super) fn start_on_history(
         directory.get_origin_file().write_origin(Origin::Original, 0).unwrap();
         StoreWriter::open(directory.open_store_files().unwrap(), genesis.clone()).unwrap()
     };
-    let mut writers: Vec<_> = (0..filled_count).map(open_writer).collect();
-    let mut state = LedgerState::from_genesis(genesis.clone());
+    let mut writers: Vec<_> = (0..holder_count).map(open_writer).collect();
     let (mut hashes, mut writes) = (Vec::new(), Vec::new());
-    for round in 1..=round_count {
+    for round in state.get_round() + 1..=last_round {
         let context = state.get_round_context(round, &Ed25519).unwrap();
-        let transactions = create_transactions(cluster, &state);
+        let transactions = create_transactions(cluster, state);
         let (record, next) =
             state.build_record(transactions.iter().map(|t| t.get_header())).unwrap();
         let record = Arc::new(cluster.consortium.finalize_record(context.get_committee(), record));
-        state = next;
+        *state = next;
         hashes.push(state.get_record_hash());
         writes.extend(transactions.into_iter().map(|transaction| {
             Write::Transaction(round, transaction.get_header().compute_id(), transaction)
         }));
         writes.push(Write::Record { record, state: state.clone(), discarded_transactions: vec![] });
-        if writes.len() >= MAX_WRITES_PER_COMMIT || round == round_count {
+        if writes.len() >= MAX_WRITES_PER_COMMIT || round == last_round {
             let reporting_state = ReportingState {
                 reported_round: round,
                 backfilled_round: round,
@@ -93,11 +110,7 @@ pub(super) fn start_on_history(
             writes.clear();
         }
     }
-    drop(writers);
-    let byte_count = count_bytes(&cluster.configs[0].data_directory);
-    println!("{round_count} rounds: {} bytes per round", byte_count / round_count);
-    cluster.pass_deadline(round_count);
-    cluster.start_nodes(0..filled_count);
+    cluster.pass_deadline(last_round);
     hashes
 }
 

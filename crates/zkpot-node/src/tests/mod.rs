@@ -5,6 +5,7 @@
 
 mod access;
 mod aged_configuration;
+mod aged_history;
 mod aged_ledger;
 mod archive;
 mod archive_power_loss;
