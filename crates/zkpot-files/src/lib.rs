@@ -15,7 +15,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-const CHECKSUM_LENGTH: usize = 32;
+/// The length of the SHA-256 hash that ends a binary file.
+pub const CHECKSUM_LENGTH: usize = 32;
 const MAX_TOML_LENGTH: u64 = 64 << 20;
 
 /// Who may read a file.

@@ -60,9 +60,9 @@ async fn stays_under_4_gib_on_benchmarks_of_500_000_rows_and_512_features() {
         }
     };
     for (ScheduledBenchmark { first_round, digest, .. }, file) in files {
-        // A rolling holdout is released once the round before its predecessor is final.
-        if first_round > 2 {
-            wait_for_report(first_round - 2).await;
+        // A rolling holdout is released two rounds ahead, while both open rounds have their own.
+        if first_round > 3 {
+            wait_for_report(first_round - 3).await;
         }
         endpoint
             .store_benchmark(digest, BenchmarkRelease { signature: None }, file.into())

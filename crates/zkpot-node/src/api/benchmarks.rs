@@ -21,6 +21,7 @@ use zkpot_ledger::{
     BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
     SignatureScheme,
 };
+use zkpot_model::Benchmark;
 
 use super::downloads::{FRAME_LENGTH, Part};
 use super::request::{PathParameters, QueryParameters};
@@ -235,18 +236,18 @@ pub(super) async fn put_benchmark(
         let mut file = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
         let blocks = receive_upload(body, &mut file, budget).await?;
         let round = api.get_reported_round()? + 1;
-        let select_schema = move |bytes: &[u8]| match entry {
+        let select_schema = move |benchmark: &Benchmark| match entry {
             Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
             None => {
                 let next = configuration.get_next_schema(round).map(|next| next.schema_digest);
-                check_schema_benchmark(bytes, configuration.get_schema_digest(round), next)
+                check_schema_benchmark(benchmark, configuration.get_schema_digest(round), next)
             }
         };
         let result = api
             .benchmarks
             .import_upload(
                 digest,
-                move |bytes| select_schema(bytes).map(Some),
+                move |benchmark| select_schema(benchmark).map(Some),
                 file.into_std().await,
             )
             .await;

@@ -2,10 +2,11 @@
 
 mod cache;
 mod exchange;
+mod reading;
 mod schemas;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Seek};
+use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::{Event, Verdict};
 use zkpot_files::{
-    Access, ChecksumStream, FileErrorKind, FileFormat, IfExists, create_directory, write_atomically,
+    Access, FileErrorKind, FileFormat, IfExists, create_directory, write_atomically_with,
 };
 use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, TransactionId};
 use zkpot_model::Benchmark;
@@ -22,6 +23,7 @@ use zkpot_proof::Verifier;
 
 use self::cache::VerifierCache;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
+use self::reading::{decode_benchmark, verify_checksum};
 pub(crate) use self::schemas::check_schema_benchmark;
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
@@ -120,7 +122,7 @@ impl BenchmarkStore {
         }
         let digest = BenchmarkDigest(benchmark.get_digest());
         if self.load_verifier(digest).is_none() {
-            self.write_benchmark(&benchmark, &benchmark.encode_file())?;
+            self.write_benchmark(&benchmark, |_| Ok(benchmark.encode_file()))?;
         }
         Ok(self.index_by_schema(digest)?)
     }
@@ -141,22 +143,25 @@ impl BenchmarkStore {
     }
 
     /// Stores the benchmark in `file` if it has the `expected` digest, and the schema that
-    /// `select_schema` returns for its bytes, or else that of its round.
+    /// `select_schema` returns for it, or else that of its round.
     pub async fn import_upload(
         self: &Arc<Self>,
         expected: BenchmarkDigest,
-        select_schema: impl FnOnce(&[u8]) -> Result<Option<Digest>, ImportError> + Send + 'static,
-        mut file: fs::File,
+        select_schema: impl FnOnce(&Benchmark) -> Result<Option<Digest>, ImportError> + Send + 'static,
+        file: fs::File,
     ) -> Result<(), ImportError> {
         let (store, guard) = (Arc::clone(self), Arc::clone(&self.upload_lock).lock_owned().await);
         let import = tokio::task::spawn_blocking(move || {
-            let (_guard, mut bytes) = (guard, Vec::new());
+            let _guard = guard;
             let length = file.metadata().map_err(|_| ImportError::WriteFailed)?.len();
             let evicted = store.cache.lock().evict_entries(length, ACTIVATION_DELAY as usize);
             drop(evicted);
-            let read = file.rewind().and_then(|()| file.read_to_end(&mut bytes));
-            read.map_err(|_| ImportError::WriteFailed)?;
-            store.import_bytes(expected, select_schema(&bytes)?, &bytes)
+            let benchmark = decode_benchmark(&file).map_err(ImportError::Malformed)?;
+            let copy_file = |mut target: &fs::File| {
+                (&file).rewind()?;
+                io::copy(&mut &file, &mut target).map(drop)
+            };
+            store.import_benchmark(expected, select_schema(&benchmark)?, &benchmark, copy_file)
         });
         import.await.unwrap_or(Err(ImportError::WriteFailed))
     }
@@ -168,17 +173,29 @@ impl BenchmarkStore {
         schema_digest: Option<Digest>,
         bytes: &[u8],
     ) -> Result<(), ImportError> {
-        let _guard = self.import_lock.lock();
         let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
+        self.import_benchmark(expected, schema_digest, &benchmark, |mut file| file.write_all(bytes))
+    }
+
+    /// Stores `benchmark`, whose bytes `write_file` writes, if it has the `expected` digest. It blocks.
+    fn import_benchmark(
+        &self,
+        expected: BenchmarkDigest,
+        schema_digest: Option<Digest>,
+        benchmark: &Benchmark,
+        write_file: impl Fn(&fs::File) -> io::Result<()>,
+    ) -> Result<(), ImportError> {
+        let _guard = self.import_lock.lock();
         let actual = BenchmarkDigest(benchmark.get_digest());
         if actual != expected {
             return Err(ImportError::WrongDigest { expected, actual });
         }
-        self.check_schema(&benchmark, schema_digest)?;
+        self.check_schema(benchmark, schema_digest)?;
         if self.contains_benchmark(expected) && self.load_verifier(expected).is_some() {
             return Ok(());
         }
-        self.write_benchmark(&benchmark, bytes).map_err(|error| {
+        let create_content = |file: &fs::File| write_file(file).map(|()| Vec::new());
+        self.write_benchmark(benchmark, create_content).map_err(|error| {
             self.supervisor.report_failure(error);
             ImportError::WriteFailed
         })
@@ -234,10 +251,12 @@ impl BenchmarkStore {
         if self.inventory.borrow().unavailable.contains(&digest) {
             return None;
         }
-        let result = verify_checksum(&self.get_path(digest)).inspect_err(|error| {
-            tracing::error!(%digest, %error, "cannot read a stored benchmark");
-            self.refetch_benchmark(digest);
-        });
+        let result = fs::File::open(self.get_path(digest))
+            .and_then(|file| verify_checksum(&file))
+            .inspect_err(|error| {
+                tracing::error!(%digest, %error, "cannot read a stored benchmark");
+                self.refetch_benchmark(digest);
+            });
         result.ok()
     }
 
@@ -345,13 +364,17 @@ impl BenchmarkStore {
         fs::File::open(directory)?.sync_all()
     }
 
-    /// Stores `bytes`, which are the file of `benchmark`.
-    fn write_benchmark(&self, benchmark: &Benchmark, bytes: &[u8]) -> Result<(), NodeError> {
+    /// Stores the file of `benchmark`: what `create_content` writes, and then what it returns.
+    fn write_benchmark(
+        &self,
+        benchmark: &Benchmark,
+        create_content: impl Fn(&fs::File) -> io::Result<Vec<u8>>,
+    ) -> Result<(), NodeError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
         // The file's name is visible before it is durable.
         self.inventory.send_if_modified(|inventory| inventory.unavailable.insert(digest));
         let staged_path = self.staging_directory.join(digest.to_string());
-        write_atomically(&staged_path, bytes, Benchmark::ACCESS, IfExists::Replace)
+        write_atomically_with(&staged_path, create_content, Benchmark::ACCESS, IfExists::Replace)
             .map_err(StorageError::File)?;
         fs::rename(staged_path, self.get_path(digest))
             .and_then(|()| self.sync_directory())
@@ -363,20 +386,6 @@ impl BenchmarkStore {
         });
         self.inbox.send_event(Event::BenchmarkAvailable(digest));
         Ok(())
-    }
-}
-
-/// Returns the length of the file, which it never holds in memory.
-fn verify_checksum(path: &Path) -> io::Result<u64> {
-    let mut file = fs::File::open(path)?;
-    let length = file.metadata()?.len();
-    let (mut checksum, mut buffer) = (ChecksumStream::new(length), vec![0; 1 << 16]);
-    loop {
-        let read_length = file.read(&mut buffer)?;
-        checksum.add_bytes(&buffer[..read_length])?;
-        if read_length == 0 {
-            return Ok(length);
-        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::BorshDeserialize;
-use zkpot_files::{Access, FileFormat, IfExists, create_directory, write_atomically};
+use zkpot_files::{Access, IfExists, create_directory, write_atomically};
 use zkpot_ledger::{BenchmarkDigest, Digest};
 use zkpot_model::{Benchmark, FeatureSchema};
 
@@ -53,14 +53,13 @@ pub(super) fn read_preamble(path: &Path) -> io::Result<(FeatureSchema, [u8; 32])
     Ok((schema, salt))
 }
 
-/// Returns the schema of the unscheduled benchmark file `bytes`, which must be public and have the
+/// Returns the schema of the unscheduled `benchmark`, which must be public and have the
 /// `current` or the `next` schema.
 pub(crate) fn check_schema_benchmark(
-    bytes: &[u8],
+    benchmark: &Benchmark,
     current: Digest,
     next: Option<Digest>,
 ) -> Result<Digest, ImportError> {
-    let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
     match Digest(benchmark.get_schema().get_digest()) {
         _ if benchmark.is_salted() => Err(ImportError::UnscheduledHoldout),
         actual if actual == current || Some(actual) == next => Ok(actual),

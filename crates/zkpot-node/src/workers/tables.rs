@@ -98,7 +98,7 @@ impl TableBuilder {
     fn build_tables(&self, digest: BenchmarkDigest) {
         if let Some(verifier) = self.benchmarks.load_verifier(digest) {
             self.pool.install(|| verifier.warm_up());
-            self.background_pool.spawn(move || verifier.warm_up_dalek());
+            self.background_pool.spawn(verifier.create_dalek_warm_up());
         }
     }
 
