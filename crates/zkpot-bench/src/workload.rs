@@ -44,6 +44,9 @@ pub struct Workload {
     pub bank_uplink_mbit_s: Option<f64>,
     /// The rate at which each validator can send to the banks.
     pub validator_link_mbit_s: Option<f64>,
+    /// Whether the network has that limit. Otherwise each load generator simulates its share of it.
+    #[serde(default, rename = "real_validator_links")]
+    pub has_real_validator_links: bool,
     #[serde(default)]
     pub single_core_validators: Vec<usize>,
     #[serde(default)]

@@ -9,7 +9,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{
-    ChainError, FinalHeader, Header, InclusionProof, Round, Threshold, Verified, get_quorum_size,
+    ChainError, Configuration, FinalHeader, Header, InclusionProof, Round, Threshold, Verified,
+    get_quorum_size,
 };
 
 use crate::query::receive_until;
@@ -21,6 +22,8 @@ const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
 const MAX_POLL_DURATION: Duration = Duration::from_secs(5);
 /// After the deadline, a poll lasts this fraction of the time since then.
 const POLL_BACKOFF_DIVISOR: u64 = 30;
+/// The mean time between two banks' first polls after a deadline, each of which needs a handshake.
+const FIRST_POLL_INTERVAL: Duration = Duration::from_micros(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Client {
@@ -76,6 +79,7 @@ impl Client {
         round: Round,
         poll: impl Fn(Arc<Endpoint>, Duration) -> F,
     ) -> Result<T, ReadError> {
+        sleep(draw_first_poll_delay(&self.get_configuration(round), round, get_time_ms())).await;
         let (mut polls, mut poll_count) = (FuturesUnordered::new(), 0_u64);
         loop {
             let committee = self.get_chain().get_committee(round)?;
@@ -111,9 +115,35 @@ impl Client {
     }
 }
 
+/// Spreads the waits that start right after the deadline of `round`, while the validators finalize it.
+fn draw_first_poll_delay(configuration: &Configuration, round: Round, now_ms: u64) -> Duration {
+    let window = FIRST_POLL_INTERVAL * configuration.banks.len() as u32;
+    let elapsed_ms = now_ms.checked_sub(configuration.timing.get_deadline_ms(round));
+    let elapsed = elapsed_ms.map_or(Duration::MAX, Duration::from_millis);
+    window.mul_f64(rand::random()).saturating_sub(elapsed)
+}
+
 fn choose_poll_duration(deadline_ms: u64) -> Duration {
     let now_ms = get_time_ms();
     let backoff_ms = now_ms.saturating_sub(deadline_ms) / POLL_BACKOFF_DIVISOR;
     Duration::from_millis(deadline_ms.saturating_sub(now_ms) + backoff_ms)
         .clamp(MIN_POLL_DURATION, MAX_POLL_DURATION)
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn spreads_only_the_polls_that_start_right_after_the_deadline() {
+        let configuration = TestConsortium::new(1, 4, 400).build_genesis();
+        let deadline_ms = configuration.timing.get_deadline_ms(1);
+        let max_delays_ms = [deadline_ms - 1, deadline_ms, deadline_ms + 100].map(|now_ms| {
+            let delays = (0..1_000).map(|_| draw_first_poll_delay(&configuration, 1, now_ms));
+            delays.max().unwrap().as_millis()
+        });
+        assert!(matches!(max_delays_ms, [0, 90..=100, 0]), "{max_delays_ms:?}");
+    }
 }

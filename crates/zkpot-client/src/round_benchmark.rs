@@ -14,7 +14,7 @@ use crate::{Client, Endpoint, ReadError, get_time_ms};
 /// The mean time between the starts of two banks in a round.
 const START_INTERVAL_MS: u64 = 5;
 /// All banks start within this fraction of a round.
-const START_WINDOW_DIVISOR: u64 = 10;
+const START_WINDOW_DIVISOR: u64 = 4;
 
 impl Client {
     /// Waits until a bank should start its work in the open round.

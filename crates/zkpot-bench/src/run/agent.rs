@@ -87,7 +87,8 @@ pub fn spawn_agents(session: &Arc<Session>) -> JoinSet<()> {
 async fn run_agent(session: Arc<Session>, bank: usize, start_us: u64) {
     let workload = &session.scenario.workload;
     sleep(get_duration_until(start_us)).await;
-    for round in 1..=workload.last_round {
+    // The start of the round after the last one coincides with the last results.
+    for round in 1..=workload.last_round + Round::from(workload.should_read_results()) {
         let agent = session.get_agent(bank, round);
         if round > 1 {
             agent.client.wait_for_start_time().await;

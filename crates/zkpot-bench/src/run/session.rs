@@ -78,8 +78,9 @@ impl Session {
         if is_remote {
             history.clock_tolerance_us = REMOTE_CLOCK_TOLERANCE_US;
         }
-        let link_mbit_s =
-            scenario.workload.validator_link_mbit_s.map(|rate| rate / shard.count as f64);
+        let link_mbit_s = (scenario.workload.validator_link_mbit_s)
+            .filter(|_| !scenario.workload.has_real_validator_links)
+            .map(|rate| rate / shard.count as f64);
         Self {
             links: Arc::new(SharedLinks::new(&validators, link_mbit_s)),
             auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),

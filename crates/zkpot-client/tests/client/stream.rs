@@ -194,8 +194,8 @@ async fn a_synchronization_counts_no_earlier_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn banks_start_a_round_at_spread_times_within_its_first_tenth() {
-    for (round_duration_ms, expected_window_ms) in [(600_000, 3_000), (20_000, 2_000)] {
+async fn banks_start_a_round_at_spread_times_within_its_first_quarter() {
+    for (round_duration_ms, expected_window_ms) in [(600_000, 3_000), (8_000, 2_000)] {
         let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 600);
         // Virtual time does not advance the wall clock, which decides the open round.
         let opening_ms = get_time_ms();
