@@ -11,7 +11,7 @@ replacement and growth. The code and its parameters were kept. The protocol arou
 
 ## Options
 
-None of the rejected options below was built or measured. [Whole copies on a subset](../experiments/README.md) were.
+None of the rejected options below was built or measured. [Whole copies on a subset](../experiments/whole-copies) were.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |

@@ -55,6 +55,12 @@ impl Archive {
             ArchiveRequest::Piece(id, offset, length) => {
                 self.shards.read_piece(id, offset, length as usize)
             }
+            // Without a pack, the reply would cost a read of all of the round's proofs.
+            ArchiveRequest::Round(round)
+                if !self.store.get_packs().has_pack(self.periods.find_period(round)) =>
+            {
+                None
+            }
             ArchiveRequest::Round(round) => {
                 borsh::to_vec(&self.store.read_packed_round(round).ok()??).ok()
             }
