@@ -40,3 +40,19 @@ None of the rejected options below was built or measured. [Whole copies on a sub
 
 - A link to a retired validator reported `PeerConnected`, and the replica made an entry for every key in that event. `status` then listed retired validators as unreachable for ever.
 - The job paced a reconstructed blob twice, as a download and then as a read from the disk, which would have halved the rate of repair.
+
+## An attempt to lose a proof
+
+A second model, which had written none of this code, looked for losses and wrote `tests/archive/{liars,operations}.rs`. These findings were fixed:
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| One liar occupied the job or a reader indefinitely. | It invented an encoding with one-byte stripes and answered each just before the timeout. "A wrong manifest only costs time" had no bound. | Stripes must be full. Unconfirmed encodings are a last resort, and have a minimum rate. |
+| A liar hid the last validator with `retention = "full"`. | Readers tried eight encodings, and one liar could claim 16. | The limit is per claiming validator. |
+| One liar's claim of pruning made empty validators skip a backfill for good, which left one whole copy and too few shards. | The skip is irreversible. | They report the skip, and a validator with the whole copy then writes the data shards. Undoing the skip would have needed a second backfill in the state machine. |
+| A full disk during packing stopped the validator. | Every storage error was fatal, and all validators pack at the same time. | The job retries, and leaves 256 MiB to the log. |
+| Reads of shards made holders look absent. | Inventories waited behind the paced pieces. | They have their own thread. |
+| A repaired validator reported no incomplete period before it had an old public benchmark, so wiping all in turn could lose it. | The download was only started. | A shard is written after its public benchmarks, so the margin covers them. |
+
+**Holdouts without any proof stay whole.** No shard has them, because a scheduled one may never have been released, and every validator must compute the same
+manifest. Deleting them would lose rows that a member can still read. They cost 3 MB for each round in which no bank at all submits.

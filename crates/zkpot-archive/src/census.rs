@@ -14,6 +14,8 @@ use crate::{Code, Holding, Inventory, ShardId, ShardIndex, SignedInventory};
 /// A correct validator holds more encodings of a period only while that many committees in a row
 /// have failed to secure it.
 const MAX_HOLDING_COUNT_PER_PERIOD: usize = 16;
+/// How many unconfirmed encodings of a period one validator can make a reader try.
+const MAX_UNCONFIRMED_COUNT_PER_HOLDER: usize = 2;
 
 /// Who holds which shards, as one validator has just learned it.
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct Encoding {
     pub manifest_hash: Digest,
     /// Each validator's shards.
     pub holders: BTreeMap<PublicKey, BTreeSet<ShardIndex>>,
+    /// Whether this validator or more than f others hold it, so that liars have not invented it.
+    pub is_confirmed: bool,
 }
 
 /// How many faults some periods would survive.
@@ -103,8 +107,36 @@ impl Census {
         Code::new(self.configuration.validators.len()).expect("a configuration has been validated")
     }
 
-    /// Returns the encodings of `period`, the one with the most holders first.
+    /// Returns the encodings to decode `period` from, in the order in which to try them.
+    ///
+    /// Unconfirmed ones are left out while a confirmed one would survive f liars. Otherwise each
+    /// validator adds only a few, so that liars can neither hide one nor cause many attempts.
     pub fn list_encodings(&self, period: Period) -> Vec<Encoding> {
+        let (mut encodings, mut counts) = (self.collect_encodings(period), BTreeMap::new());
+        let is_unconfirmed_needed = !self.is_decodable(period);
+        encodings.retain(|Encoding { code, holders, is_confirmed, .. }| {
+            let count_holder =
+                |key: &PublicKey| *counts.entry(*key).and_modify(|count| *count += 1).or_insert(1);
+            *is_confirmed
+                || is_unconfirmed_needed
+                    && holders.values().flatten().collect::<BTreeSet<_>>().len()
+                        >= code.get_data_count()
+                    && holders.keys().map(count_holder).min()
+                        <= Some(MAX_UNCONFIRMED_COUNT_PER_HOLDER)
+        });
+        encodings
+    }
+
+    /// Returns whether a confirmed encoding of `period` can be decoded although f holders lie.
+    pub fn is_decodable(&self, period: Period) -> bool {
+        self.collect_encodings(period).iter().any(|encoding| {
+            encoding.is_confirmed
+                && encoding.compute_margin().spare_count >= self.get_fault_limit() as i64
+        })
+    }
+
+    /// Returns the confirmed encodings before the others, and those with more holders first.
+    fn collect_encodings(&self, period: Period) -> Vec<Encoding> {
         let mut holders = BTreeMap::<_, BTreeMap<_, _>>::new();
         for key in self.inventories.keys() {
             for Holding { code, manifest_hash, indexes, .. } in self.get_holdings(key, period) {
@@ -112,9 +144,13 @@ impl Census {
             }
         }
         let mut encodings: Vec<_> = (holders.into_iter())
-            .map(|((code, manifest_hash), holders)| Encoding { code, manifest_hash, holders })
+            .map(|((code, manifest_hash), holders)| {
+                let is_confirmed =
+                    holders.len() > self.get_fault_limit() || holders.contains_key(&self.own_key);
+                Encoding { code, manifest_hash, holders, is_confirmed }
+            })
             .collect();
-        encodings.sort_by_key(|encoding| Reverse(encoding.holders.len()));
+        encodings.sort_by_key(|encoding| Reverse((encoding.is_confirmed, encoding.holders.len())));
         encodings
     }
 
@@ -188,12 +224,8 @@ impl Census {
     /// Returns the margin of the best encoding. One that f validators could have invented counts
     /// only if there is no other.
     fn compute_period_margin(&self, period: Period) -> Margin {
-        let is_confirmed = |Encoding { holders, .. }: &Encoding| {
-            holders.len() > self.get_fault_limit() || holders.contains_key(&self.own_key)
-        };
-        let encodings = self.list_encodings(period).into_iter();
-        let margins =
-            encodings.map(|encoding| (is_confirmed(&encoding), encoding.compute_margin()));
+        let encodings = self.collect_encodings(period).into_iter();
+        let margins = encodings.map(|encoding| (encoding.is_confirmed, encoding.compute_margin()));
         let best = margins.max_by_key(|(is_confirmed, margin)| (*is_confirmed, margin.spare_count));
         let data_count = self.get_code().get_data_count();
         let without_shards =

@@ -40,7 +40,7 @@ pub struct Inventory {
     /// The newest configuration that it knows. It deletes no shard that this configuration assigns
     /// to it, until a later one's validators hold theirs.
     pub configuration_hash: ConfigurationHash,
-    /// The number of periods whose whole copies it has deleted.
+    /// The number of periods whose whole copies it has deleted, or has decided not to fetch.
     pub pruned_period_count: u64,
     /// Its shards, in ascending order of period.
     pub holdings: Vec<Holding>,

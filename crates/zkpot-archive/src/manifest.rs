@@ -3,6 +3,8 @@
 //! Each blob is cut into stripes, and each stripe is encoded into one piece per shard. A shard is
 //! the concatenation of its pieces.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::{Digest, Domain, Period, compute_hash};
 
@@ -59,7 +61,17 @@ impl Manifest {
         };
         let is_expected =
             (actual_period, actual_code, manifest.compute_hash()) == (period, code, hash);
-        (is_expected && manifest.stripes.iter().all(is_well_formed)).then_some(manifest)
+        // Short stripes would let a liar make a reader wait for each byte.
+        let mut blob_ids = BTreeSet::new();
+        let is_one_blob = |stripes: &[Stripe]| {
+            let is_full =
+                |stripe: &Stripe| stripe.get_data_length() == code.get_max_stripe_length();
+            blob_ids.insert(stripes[0].blob_id) && stripes.iter().rev().skip(1).all(is_full)
+        };
+        let has_full_stripes =
+            manifest.stripes.chunk_by(|a, b| a.blob_id == b.blob_id).all(is_one_blob);
+        (is_expected && has_full_stripes && manifest.stripes.iter().all(is_well_formed))
+            .then_some(manifest)
     }
 
     /// Returns the hash that an inventory names.

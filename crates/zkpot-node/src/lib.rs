@@ -6,7 +6,7 @@
 //! | `transport` | 2 | TLS links to the other validators, and their signatures |
 //! | `storage` | 2, and up to 2 readers | the log, its index and catch-up reads |
 //! | `repair` | 1 | finds damage in the data directory, and repairs it from peers |
-//! | `archive` | 2, and 4 readers | keeps old proofs and holdouts as shards, and restores them |
+//! | `archive` | 3, and 4 readers | keeps old proofs and holdouts as shards, and restores them |
 //! | `workers` | one per core, and one more than that in the background | proofs and background requests |
 //! | `workers::signatures` | one per two cores | the signatures of clients' requests |
 //! | `api` | one per core, 1 in the background, 2 that accept and stamp, and up to 4 readers | streams and the HTTP API |

@@ -133,3 +133,27 @@ fn f_liars_cannot_make_an_unexpired_period_count_as_pruned() {
         assert_eq!(census.count_pruned_periods(expired_count), expected);
     }
 }
+
+#[test]
+fn liars_can_neither_hide_the_last_holder_nor_cause_many_attempts() {
+    let committee = build_committee(0..7);
+    let invent_encodings = |liar: usize| {
+        let shards =
+            (0..16).map(|byte| (name_shard(1, 0), Digest([100 + 16 * liar as u8 + byte; 32])));
+        (liar, Inventory::new(committee.get_hash(), 0, shards))
+    };
+    let list_hashes = |holders: Vec<(usize, Inventory)>| {
+        let census = take_census(&committee, 6, (0..2).map(invent_encodings).chain(holders));
+        census
+            .list_encodings(0)
+            .into_iter()
+            .map(|encoding| encoding.manifest_hash)
+            .collect::<Vec<_>>()
+    };
+    let data_shards = build_inventory(&committee, (0..3).map(|index| name_shard(7, index)));
+    let hashes = list_hashes(vec![(2, data_shards.clone())]);
+    assert!(hashes.len() == 5 && hashes.contains(&MANIFEST_HASH), "{hashes:?}");
+    assert_eq!(list_hashes(vec![(6, data_shards)])[0], MANIFEST_HASH);
+    let holders = (2..7).map(|index| (index, build_inventory(&committee, [name_shard(7, index)])));
+    assert_eq!(list_hashes(holders.collect()), [MANIFEST_HASH]);
+}

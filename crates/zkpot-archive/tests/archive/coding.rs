@@ -118,3 +118,16 @@ fn a_record_authenticates_only_its_own_proofs_and_holdout() {
     record.entries.clear();
     assert_eq!(list_blobs(&record), []);
 }
+
+#[test]
+fn refuses_a_manifest_that_cuts_a_blob_into_short_stripes() {
+    let code = Code::new(4).unwrap();
+    for (rounds, expected) in [([1, 2, 3], true), ([1, 1, 2], false), ([1, 2, 1], false)] {
+        let mut manifest = Manifest::new(0, code);
+        for round in rounds {
+            manifest.encode_blob(BlobId::Proofs(round), &[7]).for_each(drop);
+        }
+        let (bytes, hash) = (borsh::to_vec(&manifest).unwrap(), manifest.compute_hash());
+        assert_eq!(Manifest::decode(&bytes, 0, code, hash).is_some(), expected);
+    }
+}

@@ -61,8 +61,12 @@ impl Api {
     ) -> Result<Transaction, LoadError> {
         let read_store = || match self.store.read_recorded_transaction(round, id) {
             Err(StorageError::PrunedProof { .. }) => Err(LoadError::Pruned),
-            Ok(None) if self.archive.is_restorable(round) => Err(LoadError::Pruned),
-            result => Ok(self.check_read(result)?),
+            Ok(None) if round <= self.store.get_skipped_round() && self.archive.has_pack(round) => {
+                Err(LoadError::Pruned)
+            }
+            result => self.check_read(result).map_err(|failure| {
+                if self.archive.has_pack(round) { LoadError::Pruned } else { failure.into() }
+            }),
         };
         let transaction = restored.map_or_else(read_store, |all| Ok(all.get(&id).cloned()))?;
         transaction.ok_or_else(|| {

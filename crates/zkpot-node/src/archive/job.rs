@@ -22,7 +22,7 @@ use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::{NodeError, Retention, StorageError, ValidatorConfig};
 
 /// How often the job looks for work. After any progress, censuses start at this interval.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of censuses doubles up to this, or to the scrub interval if that is shorter.
 const MAX_CENSUS_INTERVAL: Duration = Duration::from_secs(60);
 /// A pass starts no further period after this time, so that its census stays recent.
@@ -168,7 +168,9 @@ impl Job {
         }
         let has_removed = self.remove_obsolete_shards(&census)?;
         let has_pruned = self.prune_expired_periods(&census, progress, &packs)?;
-        Ok(self.write_missing_files(&census, progress, &packs)? || has_removed || has_pruned)
+        Ok(self.write_missing_files(&census, progress, pruned_count, &packs)?
+            || has_removed
+            || has_pruned)
     }
 
     /// Keeps links to the retired validators that may hold shards of one of the first
@@ -262,12 +264,13 @@ impl Job {
         &mut self,
         census: &Census,
         progress: &Progress,
+        pruned_count: u64,
         packs: &BTreeSet<Period>,
     ) -> Result<bool, StepError> {
         let (start_time, mut has_written) = (Instant::now(), false);
         let first_period = self.next_period.min(progress.backfilled_count);
         for period in (first_period..progress.backfilled_count).chain(0..first_period) {
-            let shards = census.list_missing_shards(period, self.keeps_everything);
+            let shards = self.list_shards_to_write(census, period, pruned_count);
             if packs.contains(&period) && shards.is_empty() {
                 continue;
             }
@@ -289,6 +292,12 @@ impl Job {
                 Err(StepError::Unavailable) if !self.mailbox.is_stopped() => {
                     tracing::warn!(period, "too few validators can supply the data of a period");
                 }
+                // The log may still fit, and pruning frees space.
+                Err(StepError::Storage(error)) => {
+                    tracing::error!(period, %error, "cannot write a pack or a shard");
+                    // A new pack may be visible without being durable.
+                    self.damaged_packs.extend(Some(period).filter(|_| !packs.contains(&period)));
+                }
                 Err(error) => return Err(error),
             }
             if start_time.elapsed() >= MAX_PASS_DURATION {
@@ -296,6 +305,24 @@ impl Job {
             }
         }
         Ok(has_written)
+    }
+
+    /// Returns the missing assigned shards, or else the data shards of a period that others have
+    /// skipped and cannot decode, while this validator has it whole.
+    fn list_shards_to_write(
+        &self,
+        census: &Census,
+        period: Period,
+        pruned_count: u64,
+    ) -> Vec<ShardId> {
+        let assigned = census.list_missing_shards(period, self.keeps_everything);
+        let round = *self.periods.get_rounds(period).start();
+        let is_whole = self.store.is_backfilled(round) && !self.store.is_packed(round);
+        if assigned.is_empty() && period < pruned_count && is_whole && !census.is_decodable(period)
+        {
+            return census.list_missing_shards(period, true);
+        }
+        assigned
     }
 
     /// Returns whether a scrub is in progress. It begins at a random shard, so that restarts do not

@@ -26,6 +26,13 @@ pub enum ArchiveRequest {
     Round(Round),
 }
 
+/// The requests that one thread answers. No census waits behind the data of other requests.
+#[derive(Clone, Copy)]
+pub(super) enum Lane {
+    Inventories,
+    Data,
+}
+
 /// A request or a reply, with the id that the requester has chosen.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ArchiveMessage {
@@ -47,7 +54,8 @@ pub(super) type ReplySender = mpsc::Sender<(u64, Option<Bytes>)>;
 #[derive(Default)]
 struct State {
     is_stopped: bool,
-    requests: FairQueue<PublicKey, ReceivedRequest>,
+    /// Indexed by [`Lane`].
+    requests: [FairQueue<PublicKey, ReceivedRequest>; 2],
     awaited_replies: HashMap<(PublicKey, u64), ReplySender>,
 }
 
@@ -79,10 +87,11 @@ impl ArchiveMailbox {
         let mut state = self.state.lock();
         match message {
             ArchiveMessage::Request(id, request) => {
-                state
-                    .requests
+                let is_inventory = matches!(request, ArchiveRequest::Inventory(_));
+                let lane = if is_inventory { Lane::Inventories } else { Lane::Data };
+                state.requests[lane as usize]
                     .push_item(peer, ReceivedRequest { peer, id, request, _permit: permit });
-                self.request_received.notify_one();
+                self.request_received.notify_all();
             }
             ArchiveMessage::Reply(id, value) => {
                 if let Some(sender) = state.awaited_replies.remove(&(peer, id)) {
@@ -106,11 +115,12 @@ impl ArchiveMailbox {
     }
 
     /// Waits for a request, and takes the peers in turn. Returns `None` if the validator stops.
-    pub(super) fn take_request(&self) -> Option<ReceivedRequest> {
+    pub(super) fn take_request(&self, lane: Lane) -> Option<ReceivedRequest> {
         let mut state = self.state.lock();
-        let is_waiting = |state: &mut State| !state.is_stopped && state.requests.len() == 0;
+        let is_waiting =
+            |state: &mut State| !state.is_stopped && state.requests[lane as usize].len() == 0;
         self.request_received.wait_while(&mut state, is_waiting);
-        state.requests.pop_in_turn().filter(|_| !state.is_stopped)
+        state.requests[lane as usize].pop_in_turn().filter(|_| !state.is_stopped)
     }
 
     /// Makes `sender` get the reply `id` of `peer`, or an empty one if the validator stops.

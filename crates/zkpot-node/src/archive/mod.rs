@@ -22,6 +22,7 @@ use zkpot_api::HistoryStatus;
 use zkpot_ledger::{ConfigurationHash, Periods, Round, Signer};
 
 pub use self::mailbox::ArchiveRequest;
+use self::mailbox::Lane;
 pub(crate) use self::mailbox::{ArchiveMailbox, ArchiveMessage};
 pub(crate) use self::reader::{ArchiveReader, RestoredTransactions};
 use self::reconstruction::ReconstructionCache;
@@ -88,8 +89,10 @@ pub(crate) fn start_archive(
         status: Mutex::default(),
         settings,
     });
-    let upload_pacer = Pacer::for_link(config.get_uplink_mbit_s());
-    server::start_server(Arc::clone(&archive), upload_pacer, supervisor)?;
+    for lane in [Lane::Inventories, Lane::Data] {
+        let pacer = Pacer::for_link(config.get_uplink_mbit_s());
+        server::start_server(Arc::clone(&archive), lane, pacer, supervisor)?;
+    }
     job::start_job(Arc::clone(&archive), config, writer, supervisor)?;
     ArchiveReader::start(archive, supervisor)
 }
@@ -98,6 +101,10 @@ impl Archive {
     /// Returns the last round of the first `period_count` periods.
     fn get_last_round(&self, period_count: u64) -> Round {
         period_count * self.periods.get_round_count()
+    }
+
+    fn has_pack(&self, round: Round) -> bool {
+        self.store.get_packs().has_pack(self.periods.find_period(round))
     }
 
     fn get_pruned_period_count(&self) -> u64 {

@@ -1,7 +1,9 @@
 //! Writes a period's pack and shards, from the own data where it is intact and from the peers'
 //! otherwise. The first encoding, a repair and the encoding for a new committee are this one task.
 
+use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use zkpot_archive::{Blob, BlobId, Manifest, ShardId, list_blobs};
@@ -10,9 +12,15 @@ use zkpot_ledger::{
     Round, SignatureScheme, SignedDigest,
 };
 
-use super::job::{Job, StepError};
+use super::job::{Job, POLL_INTERVAL, StepError};
 use super::{Archive, ArchiveRequest};
+use crate::StorageError;
 use crate::storage::PackedRound;
+
+/// The free space that packs and shards leave to the log.
+const MIN_FREE_LENGTH: u64 = 256 << 20;
+/// The download continues after this time, while the job tries other periods.
+const BENCHMARK_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Job {
     pub(super) fn write_pack(&self, period: Period) -> Result<(), StepError> {
@@ -31,6 +39,7 @@ impl Job {
                     self.fetch_round(round, hash).ok_or(StepError::Unavailable)?
                 }
             };
+            self.check_free_space()?;
             writer.add_round(&packed)?;
             self.pace_work(self.estimate_read_length(&packed))?;
         }
@@ -47,7 +56,7 @@ impl Job {
         for round in self.periods.get_rounds(period) {
             let packed = self.store.read_packed_round(round).ok().flatten();
             let record = packed.ok_or(StepError::Unavailable)?.record.record;
-            self.require_public_benchmark(&record);
+            self.fetch_public_benchmark(&record).ok_or(StepError::Unavailable)?;
             for blob in list_blobs(&record) {
                 if manifest.contains_blob(blob.get_id()) {
                     continue;
@@ -59,6 +68,7 @@ impl Job {
                 let bytes = own.or_else(|| self.reconstruct_blob(period, &blob));
                 let bytes = bytes.ok_or(StepError::Unavailable)?;
                 for pieces in manifest.encode_blob(blob.get_id(), &bytes) {
+                    self.check_free_space()?;
                     for (id, writer) in &mut writers {
                         writer.append_bytes(&pieces[usize::from(id.index)])?;
                     }
@@ -74,6 +84,14 @@ impl Job {
 }
 
 impl Archive {
+    fn check_free_space(&self) -> Result<(), StorageError> {
+        let disk = rustix::fs::statvfs(self.benchmarks.get_staging_directory());
+        if disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_LENGTH) {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
+        Ok(())
+    }
+
     /// Collecting the signatures of a round that is in the log reads its proofs too.
     fn estimate_read_length(&self, packed: &PackedRound) -> u64 {
         const TYPICAL_TRANSACTION_LENGTH: u64 = 12 << 10;
@@ -83,15 +101,18 @@ impl Archive {
         borsh::object_length(packed).unwrap_or(0) as u64 + if is_in_log { log_length } else { 0 }
     }
 
-    /// Public benchmarks stay whole, and no backfill fetches those of pruned rounds.
-    fn require_public_benchmark(&self, record: &Record) {
+    /// No backfill fetches the public benchmark of a pruned round. A shard waits for it, so that the
+    /// margin covers it too.
+    fn fetch_public_benchmark(&self, record: &Record) -> Option<()> {
+        let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());
         let public = record.header.benchmark.filter(|entry| entry.get_cutoff_round().is_none());
-        if let Some(entry) =
-            public.filter(|entry| !self.benchmarks.contains_benchmark(entry.digest))
-            && record.entries.iter().any(|entry| entry.header.get_submission().is_some())
-        {
+        let Some(entry) = public.filter(|_| has_proof) else { return Some(()) };
+        let deadline = Instant::now() + BENCHMARK_TIMEOUT;
+        while !self.benchmarks.contains_benchmark(entry.digest) {
             self.benchmarks.require_benchmark(entry.digest);
+            self.mailbox.sleep_for(POLL_INTERVAL).filter(|()| Instant::now() < deadline)?;
         }
+        Some(())
     }
 
     /// Returns the unverified whole copy of a blob of `record`.

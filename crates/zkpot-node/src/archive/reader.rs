@@ -82,9 +82,9 @@ impl ArchiveReader {
         self.archive.status.lock().clone()
     }
 
-    /// Returns whether `round` has a pack, although its backfill was skipped.
-    pub fn is_restorable(&self, round: Round) -> bool {
-        round <= self.archive.store.get_skipped_round() && self.has_pack(round)
+    /// Returns whether the period of `round` has a pack, so that shards may restore it.
+    pub fn has_pack(&self, round: Round) -> bool {
+        self.archive.has_pack(round)
     }
 
     /// Returns the transactions of `round`, which has a pack.
@@ -125,10 +125,6 @@ impl ArchiveReader {
         let blob = self.has_pack(round).then(|| Blob::describe_holdout(digest))?;
         let bytes = self.archive.reconstruct_blob(period, &blob)?;
         self.archive.benchmarks.import_bytes(digest, None, &bytes).ok()
-    }
-
-    fn has_pack(&self, round: Round) -> bool {
-        self.archive.store.get_packs().has_pack(self.archive.periods.find_period(round))
     }
 
     async fn restore_value(

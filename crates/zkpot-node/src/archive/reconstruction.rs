@@ -15,8 +15,10 @@ use zkpot_ledger::{Configuration, Digest, Period, PublicKey};
 use super::{Archive, ArchiveRequest};
 
 const CACHED_MANIFEST_COUNT: usize = 4;
-/// The encodings that correct validators hold come before those that f validators have invented.
-const MAX_ATTEMPTED_ENCODING_COUNT: usize = 8;
+/// An unconfirmed encoding is abandoned once it has taken this much longer than it would at a
+/// quarter of the download rate.
+const UNCONFIRMED_GRACE_PERIOD: Duration = Duration::from_secs(5);
+const UNCONFIRMED_RATE_SHARE: f64 = 0.25;
 /// A failed reconstruction takes a new census, unless the last one is this recent.
 const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -58,15 +60,23 @@ impl Archive {
     }
 
     fn decode_blob(&self, census: &Census, period: Period, blob: &Blob) -> Option<Bytes> {
-        let encodings = census.list_encodings(period).into_iter();
-        encodings.take(MAX_ATTEMPTED_ENCODING_COUNT).find_map(|encoding| {
+        let encodings = census.list_encodings(period);
+        encodings.into_iter().find_map(|encoding| {
+            let start_time = Instant::now();
             let sources = self.list_sources(census, period, &encoding);
             let manifest = self.load_manifest(period, &encoding, &sources)?;
             let stripes = manifest.iterate_stripes();
             let stripes: Vec<_> = stripes.filter(|s| s.0.get_blob_id() == blob.get_id()).collect();
             let length: usize = stripes.iter().map(|(stripe, ..)| stripe.get_data_length()).sum();
             let mut bytes = (length as u64 <= blob.get_max_length()).then(Vec::new)?;
+            let min_rate = self.download_pacer.bytes_per_second * UNCONFIRMED_RATE_SHARE;
             for (stripe, offset, length) in stripes {
+                let allowed_time = Duration::from_secs_f64(bytes.len() as f64 / min_rate);
+                if !encoding.is_confirmed
+                    && start_time.elapsed() > allowed_time + UNCONFIRMED_GRACE_PERIOD
+                {
+                    return None;
+                }
                 bytes.extend(self.decode_stripe(&encoding, &sources, stripe, offset, length)?);
             }
             Some(Bytes::from(bytes)).filter(|bytes| blob.is_authentic(bytes))

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use zkpot_archive::{Inventory, SignedInventory};
 use zkpot_ledger::{Digest, PublicKey};
 
+use super::mailbox::Lane;
 use super::{Archive, ArchiveMessage, ArchiveRequest, Pacer};
 use crate::NodeError;
 use crate::supervisor::Supervisor;
@@ -14,12 +15,13 @@ use crate::transport::PeerMessage;
 
 pub(super) fn start_server(
     archive: Arc<Archive>,
+    lane: Lane,
     pacer: Pacer,
     supervisor: &Supervisor,
 ) -> Result<(), NodeError> {
     supervisor.spawn_thread("archive-server", move || {
         lower_thread_priority(BACKGROUND_NICENESS);
-        while let Some(received) = archive.mailbox.take_request() {
+        while let Some(received) = archive.mailbox.take_request(lane) {
             let mut value = archive.answer_request(&received.peer, received.request);
             if let Some(decorator) = &archive.decorator {
                 let Some(decorated) = decorator.decorate_reply(received.request, value) else {
@@ -42,7 +44,8 @@ impl Archive {
         // deletion under an earlier configuration.
         let configuration_hash = *self.configuration_hash.lock();
         let shards = self.shards.list_intact();
-        Inventory::new(configuration_hash, self.get_pruned_period_count(), shards)
+        let last_round = self.store.get_pruned_round().max(self.store.get_skipped_round());
+        Inventory::new(configuration_hash, self.periods.count_complete(last_round), shards)
             .sign(&*self.signer, nonce)
     }
 
@@ -56,11 +59,7 @@ impl Archive {
                 self.shards.read_piece(id, offset, length as usize)
             }
             // Without a pack, the reply would cost a read of all of the round's proofs.
-            ArchiveRequest::Round(round)
-                if !self.store.get_packs().has_pack(self.periods.find_period(round)) =>
-            {
-                None
-            }
+            ArchiveRequest::Round(round) if !self.has_pack(round) => None,
             ArchiveRequest::Round(round) => {
                 borsh::to_vec(&self.store.read_packed_round(round).ok()??).ok()
             }

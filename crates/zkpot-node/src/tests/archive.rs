@@ -1,5 +1,7 @@
 //! Old proofs and holdouts as shards: pruning, reads, repair and changes of the committee.
 
+mod liars;
+mod operations;
 mod retention;
 
 use std::collections::BTreeSet;

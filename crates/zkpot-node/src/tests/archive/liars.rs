@@ -1,0 +1,152 @@
+//! One of four validators signs false inventories.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zkpot_archive::{BlobId, Code, Inventory, Manifest, ShardId};
+use zkpot_consensus::Message;
+use zkpot_ledger::{ConfigurationHash, Digest, PublicKey, SecretKey};
+
+use super::{ArchiveCluster, EXPIRY_ROUND, Lie};
+use crate::tests::wait_until;
+use crate::{ArchiveDecorator, ArchiveRequest, Environment, MessageDecorator, Node, Retention};
+
+const LIAR_INDEX: usize = 3;
+/// It is below the delay after which a request is also sent to another peer.
+const PIECE_DELAY: Duration = Duration::from_millis(200);
+
+/// Claims invented shards and two pruned periods. It serves `manifest`, and pieces of zeros.
+struct FalseInventory {
+    key: SecretKey,
+    shards: Vec<(ShardId, Digest)>,
+    manifest: Option<Bytes>,
+    inventory_count: AtomicUsize,
+}
+
+impl ArchiveDecorator for FalseInventory {
+    fn decorate_reply(&self, request: ArchiveRequest, _: Option<Bytes>) -> Option<Option<Bytes>> {
+        Some(match request {
+            ArchiveRequest::Inventory(nonce) => {
+                self.inventory_count.fetch_add(1, Ordering::SeqCst);
+                let inventory = Inventory::new(ConfigurationHash([0; 32]), 2, self.shards.clone());
+                Some(borsh::to_vec(&inventory.sign(&self.key, nonce)).unwrap().into())
+            }
+            ArchiveRequest::Manifest(_) => self.manifest.clone(),
+            ArchiveRequest::Piece(_, _, length) => {
+                thread::sleep(PIECE_DELAY);
+                Some(vec![0; length as usize].into())
+            }
+            ArchiveRequest::Round(_) => None,
+        })
+    }
+}
+
+/// Drops the replies to backfill while it is set, as if the history were long.
+struct BackfillFilter(AtomicBool);
+
+impl MessageDecorator for BackfillFilter {
+    fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
+        match message {
+            Message::Transactions(..) if self.0.load(Ordering::SeqCst) => Vec::new(),
+            _ => vec![message.clone()],
+        }
+    }
+}
+
+impl ArchiveCluster {
+    fn create_liar(&self, shards: Vec<(ShardId, Digest)>) -> FalseInventory {
+        let key = SecretKey::from_seed(*self.consortium.validator_keys[LIAR_INDEX].expose_seed());
+        FalseInventory { key, shards, manifest: None, inventory_count: 0.into() }
+    }
+
+    fn restart_with(&mut self, index: usize, edit: impl FnOnce(&mut Environment)) {
+        self.stop_node(index);
+        let mut environment = self.prepare_start();
+        edit(&mut environment);
+        self.nodes[index] = Some(Node::start(&self.configs[index], environment).unwrap());
+    }
+}
+
+/// Returns the only shard of the code of one validator.
+fn describe_invented_shard(period: u64) -> ShardId {
+    ShardId { period, code: Code::new(1).unwrap(), index: 0 }
+}
+
+#[test]
+fn an_invented_encoding_with_slow_pieces_does_not_occupy_a_reader() {
+    let mut fixture = ArchiveCluster::start_pruned(4);
+    let (id, blob_id) = (describe_invented_shard(1), BlobId::Holdout(fixture.get_holdout_digest()));
+    // Its 1,000 full stripes would take 200 s.
+    let mut manifest = Manifest::new(id.period, id.code);
+    let blob = vec![0; 1_000 * id.code.get_max_stripe_length()];
+    manifest.encode_blob(blob_id, &blob).for_each(drop);
+    let liar = FalseInventory {
+        manifest: Some(borsh::to_vec(&manifest).unwrap().into()),
+        ..fixture.create_liar(vec![(id, manifest.compute_hash())])
+    };
+    fixture.restart_with(LIAR_INDEX, |environment| {
+        environment.archive_decorator = Some(Arc::new(liar))
+    });
+    [1, 2].into_iter().for_each(|index| fixture.restart_as_liar(index, Lie::NoInventory));
+    fixture.wait_for_spare_count(0, -1);
+    let target = format!("/v1/benchmarks/{}", fixture.get_holdout_digest());
+    assert_eq!(fixture.fetch_text(&target).0, 500);
+
+    fixture.restart_with(1, |_| {});
+    fixture.wait_for_spare_count(0, 0);
+    fixture.assert_reads_unchanged(0);
+}
+
+#[test]
+fn invented_encodings_do_not_hide_the_shards_of_a_validator_that_keeps_everything() {
+    let mut fixture = ArchiveCluster::new(4);
+    fixture.configs[0].retention = Retention::Full;
+    fixture.start_nodes(0..4);
+    fixture.create_history();
+    fixture.expire_history(0..4);
+    let invent_shards =
+        |period| (0..16).map(move |i| (describe_invented_shard(period), Digest([i; 32])));
+    let liar = Arc::new(fixture.create_liar((0..2).flat_map(invent_shards).collect()));
+    [1, 2].into_iter().for_each(|index| fixture.restart_as_liar(index, Lie::NoInventory));
+    fixture
+        .restart_with(LIAR_INDEX, |environment| environment.archive_decorator = Some(liar.clone()));
+    // Each validator has one census open at a time, and only validator 0 is left to ask.
+    [1, 2].into_iter().for_each(|index| fixture.stop_node(index));
+    let count = liar.inventory_count.load(Ordering::SeqCst);
+    wait_until(|| liar.inventory_count.load(Ordering::SeqCst) >= count + 4);
+    fixture.assert_reads_unchanged(0);
+}
+
+#[test]
+fn a_false_claim_of_pruning_does_not_leave_a_single_copy() {
+    let mut fixture = ArchiveCluster::new(4);
+    // Nothing is pruned.
+    fixture.restart_as_liar(LIAR_INDEX, Lie::NoInventory);
+    fixture.start_nodes(0..4);
+    fixture.create_history();
+    fixture.finalize_round(EXPIRY_ROUND);
+    let (liar, filter) =
+        (Arc::new(fixture.create_liar(Vec::new())), Arc::new(BackfillFilter(true.into())));
+    fixture.restart_with(0, |environment| environment.message_decorator = Some(filter.clone()));
+    fixture.restart_with(LIAR_INDEX, |environment| {
+        environment.archive_decorator = Some(liar.clone());
+        environment.message_decorator = Some(filter.clone());
+    });
+    fixture.start_nodes(0..4);
+    // A validator that was down for the whole retention time lacks the same data.
+    [1, 2].into_iter().for_each(|index| fixture.wipe_node(index));
+    fixture.start_nodes(0..4);
+    [1, 2].into_iter().for_each(|index| fixture.wait_for_history(index, |_| true));
+    let count = liar.inventory_count.load(Ordering::SeqCst);
+    wait_until(|| liar.inventory_count.load(Ordering::SeqCst) >= count + 12);
+    filter.0.store(false, Ordering::SeqCst);
+
+    for index in [1, 2] {
+        fixture.wait_for_history(index, |history| history.incomplete_period_count == 0);
+    }
+    fixture.wipe_node(0);
+    fixture.assert_reads_unchanged(1);
+}
