@@ -47,7 +47,7 @@ pub struct TestCluster {
     /// Tests edit the settings before the first start.
     pub consortium: TestConsortium,
     pub benchmark: Arc<Benchmark>,
-    /// The genesis validators, and one more that a change can add.
+    /// The genesis validators, and the spare ones that a change can add.
     pub validators: Vec<Validator>,
     pub configs: Vec<ValidatorConfig>,
     pub nodes: Vec<Option<Node>>,
@@ -62,12 +62,20 @@ pub struct TestCluster {
 impl TestCluster {
     /// Writes the files of a consortium without starting it.
     pub fn new(validator_count: usize, access: ApiAccess) -> Self {
+        Self::with_spare_validators(validator_count, 1, access)
+    }
+
+    pub fn with_spare_validators(
+        validator_count: usize,
+        spare_count: usize,
+        access: ApiAccess,
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let get_path = |name: String| directory.path().join(name);
         let benchmark = Arc::new(generate_benchmark(64, 4, ValueDistribution::Uniform, SEED));
         benchmark.write_file(&get_path("benchmark".into()), IfExists::Fail).unwrap();
         let (mut validators, mut configs, mut ports) = (Vec::new(), Vec::new(), Vec::new());
-        for index in 0..=validator_count {
+        for index in 0..validator_count + spare_count {
             let [peer_address, api_address] = [(); 2].map(|()| {
                 ports.push(PortLease::acquire_any().unwrap());
                 SocketAddr::from(([127, 0, 0, 1], ports.last().unwrap().get_port()))

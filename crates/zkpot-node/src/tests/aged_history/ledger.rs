@@ -47,6 +47,7 @@ pub const FULL_PROOFS: ProofShape =
 #[derive(Clone, Copy, Debug)]
 pub struct LedgerShape {
     pub validator_count: usize,
+    pub spare_validator_count: usize,
     pub bank_count: usize,
     pub period_round_count: u32,
     pub proof_shape: ProofShape,
@@ -73,7 +74,11 @@ struct RoundGenerator {
 impl AgedLedger {
     /// Returns a ledger without a round. No validator runs.
     pub fn new(shape: LedgerShape) -> Self {
-        let mut cluster = TestCluster::new(shape.validator_count, ApiAccess::Members);
+        let mut cluster = TestCluster::with_spare_validators(
+            shape.validator_count,
+            shape.spare_validator_count,
+            ApiAccess::Members,
+        );
         cluster.set_bank_count(shape.bank_count);
         let (curator_key, rows) = (derive_key(1, "curator", 0), shape.generate_holdout(0));
         let settings = &mut cluster.consortium.settings;

@@ -121,10 +121,22 @@ pub fn wait_until_pruned(ledger: &AgedLedger, indexes: Range<usize>) {
             std::thread::sleep(Duration::from_millis(50));
             let history = ledger.runtime.block_on(endpoint.fetch_status()).ok()?.history?;
             ledger.runtime.block_on(endpoint.fetch_state_hash(last_round)).ok()?;
-            let is_pruned = history.pruned_round == last_round
+            let is_pruned = history.pruned_round >= last_round
                 && history.incomplete_period_count == 0
                 && measure_disk_usage(&directory.join("log")) < MAX_PRUNED_LOG_LENGTH;
             is_pruned.then_some(())
+        });
+    }
+}
+
+/// Waits until each validator has deleted its shards for any other validator count.
+pub fn wait_until_reencoded(cluster: &TestCluster) {
+    let suffix = format!("-of-{}", cluster.configs.len());
+    let is_obsolete = |name: &str| name.contains(".shard-") && !name.ends_with(&suffix);
+    for config in &cluster.configs {
+        wait_for_value("the old shards are deleted", BACKGROUND_TIMEOUT, || {
+            let mut entries = fs::read_dir(config.data_directory.join("packs")).unwrap().flatten();
+            (!entries.any(|entry| is_obsolete(&entry.file_name().to_string_lossy()))).then_some(())
         });
     }
 }

@@ -8,14 +8,16 @@ mod liar;
 mod link;
 mod measures;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use zkpot_audit::StartPoint;
-use zkpot_ledger::{LedgerState, MAX_PERIOD_ROUND_COUNT, Round, get_fault_limit};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Edit, LedgerState, MAX_PERIOD_ROUND_COUNT, Round, get_fault_limit,
+};
 
 use self::ledger::{AgedLedger, FIRST_PROOF_ROUND, FULL_PROOFS, LedgerShape, SMALL_PROOFS};
 use self::liar::Liar;
@@ -29,6 +31,7 @@ const ROUNDS_PER_MONTH: Round = 30 * ROUNDS_PER_DAY;
 const REPETITION_COUNT: usize = 3;
 const SMALL_LEDGER: LedgerShape = LedgerShape {
     validator_count: 4,
+    spare_validator_count: 0,
     bank_count: 600,
     period_round_count: ROUNDS_PER_DAY as u32,
     proof_shape: SMALL_PROOFS,
@@ -109,20 +112,10 @@ fn month_60_costs_no_more_than_month_1() {
     compare_ages([1, 60].map(start_ledger), ROUNDS_PER_MONTH, 1);
 }
 
-/// Wipes validator `index`, and waits until it votes and has repaired its shards.
-fn replace_validator(ledger: &mut AgedLedger, index: usize) {
-    let (cost, link) = measure_first_vote(ledger, index);
-    println!("an empty validator votes after {cost}");
-    // A validator never skips the proofs of the last final round, which its peers have pruned here.
-    ledger.finalize_round(ledger.state.get_round() + 1);
-    wait_until_pruned(ledger, index..index + 1);
-    println!("it has repaired its shards after {} bytes", link.get_received_length());
-}
-
 /// Audits and exports all rounds while f validators lie and half as many have lost their disks.
-fn audit_with_faults(ledger: &mut AgedLedger, proof_count: u64) {
-    let (validator_count, last_round) =
-        (ledger.consortium.validator_keys.len(), ledger.state.get_round());
+/// Then it ends those faults.
+fn audit_with_faults(ledger: &mut AgedLedger, validator_count: usize, proof_count: u64) {
+    let last_round = ledger.state.get_round();
     let (rounds, fault_limit) = (1..=last_round, get_fault_limit(validator_count));
     let sum_metrics = |ledger: &AgedLedger| {
         let metrics = ledger.nodes.iter().flatten().map(|node| &node.metrics);
@@ -153,15 +146,61 @@ fn audit_with_faults(ledger: &mut AgedLedger, proof_count: u64) {
         ledger.start_nodes([index]);
     }
     let wiped_indexes = fault_limit..fault_limit + fault_limit.div_ceil(2);
-    wiped_indexes.for_each(|index| wipe_validator(ledger, index));
+    restart_validators(ledger, wiped_indexes.end..validator_count);
+    wiped_indexes.clone().for_each(|index| wipe_validator(ledger, index));
     assert_eq!(run_audit(ledger, "liars and lost disks"), expected);
     assert_eq!(measure_export(ledger, rounds).0, expected);
+    let correct_nodes = ledger.nodes[wiped_indexes.end..].iter().flatten();
+    assert!(correct_nodes.map(|node| node.metrics.invalid_history_replies.get()).sum::<u64>() > 0);
+
+    ledger.start_nodes(wiped_indexes.clone());
+    wait_until_pruned(ledger, wiped_indexes);
+    restart_validators(ledger, 0..validator_count);
+}
+
+/// This ends any lying, and empties the caches of restored rounds.
+fn restart_validators(ledger: &mut AgedLedger, indexes: Range<usize>) {
+    indexes.clone().for_each(|index| ledger.stop_node(index));
+    ledger.start_nodes(indexes);
+}
+
+/// Audits with faults, again after each validator has been wiped and repaired in turn, and again
+/// after the spare validators have joined.
+fn audit_through_replacement_and_growth(ledger: &mut AgedLedger, proof_count: u64) {
+    let (old_count, new_count) = (ledger.consortium.validator_keys.len(), ledger.validators.len());
+    let (cost, link) = measure_first_vote(ledger, 0);
+    println!("an empty validator votes after {cost}");
+    // A validator never skips the proofs of the last final round, which its peers have pruned here.
+    let round = ledger.finalize_round(ledger.state.get_round() + 1).record.header.round + 1;
+    wait_until_pruned(ledger, 0..1);
+    println!("it has repaired its shards after {} bytes", link.get_received_length());
+    audit_with_faults(ledger, old_count, proof_count);
+
+    let start_time = Instant::now();
+    for index in 0..old_count {
+        wipe_validator(ledger, index);
+        ledger.start_nodes([index]);
+        wait_until_pruned(ledger, index..index + 1);
+    }
+    println!("wiped and repaired {old_count} validators in {:.1?}", start_time.elapsed());
+    audit_with_faults(ledger, old_count, proof_count);
+
+    let edits = ledger.validators[old_count..].iter().cloned().map(Edit::AddValidator);
+    ledger.submit_to(0, &ledger.sign_change(round, edits.collect())).unwrap();
+    let start_time = Instant::now();
+    ledger.finalize_round(round + ACTIVATION_DELAY + 1);
+    ledger.start_nodes(old_count..new_count);
+    wait_until_pruned(ledger, 0..new_count);
+    wait_until_reencoded(ledger);
+    println!("{new_count} validators have replaced the shards in {:.1?}", start_time.elapsed());
+    audit_with_faults(ledger, new_count, proof_count);
 }
 
 #[test]
 fn pruned_rounds_pass_an_audit_with_lying_and_wiped_validators() {
     let shape = LedgerShape {
         validator_count: 7,
+        spare_validator_count: 3,
         bank_count: 8,
         period_round_count: 4,
         proof_count: 8,
@@ -174,8 +213,7 @@ fn pruned_rounds_pass_an_audit_with_lying_and_wiped_validators() {
         [None, Some(3)].map(|bank_id| measure_statement(&ledger, 1..=12, bank_id));
     assert_eq!((own.row_count, own.total_rewards), (8, all.total_rewards));
     assert!(own_cost.received_bytes < whole_cost.received_bytes);
-    replace_validator(&mut ledger, 6);
-    audit_with_faults(&mut ledger, 8);
+    audit_through_replacement_and_growth(&mut ledger, 8);
 }
 
 #[test]
@@ -183,6 +221,7 @@ fn pruned_rounds_pass_an_audit_with_lying_and_wiped_validators() {
 fn a_pruned_round_of_600_proofs_takes_under_1_2_megabytes_on_each_of_31_validators() {
     let shape = LedgerShape {
         validator_count: 31,
+        spare_validator_count: 9,
         period_round_count: 4,
         proof_shape: FULL_PROOFS,
         ..SMALL_LEDGER
@@ -198,8 +237,7 @@ fn a_pruned_round_of_600_proofs_takes_under_1_2_megabytes_on_each_of_31_validato
     println!("a round takes {round_length} bytes");
     assert!(round_length <= 1_200_000);
 
-    replace_validator(&mut ledger, 30);
-    audit_with_faults(&mut ledger, 600);
+    audit_through_replacement_and_growth(&mut ledger, 600);
 }
 
 /// Starts validators on `round_count` rounds of 12,000 banks. A statement reads no proof, so the
