@@ -153,7 +153,9 @@ class HistoryCheck:
                 actual = (benchmark["first_round"], benchmark["digest"], cutoff)
                 self.require_condition("rolling_holdout", actual == started[-1], number)
             elif cutoff_rounds:
-                self.require_condition("rolling_holdout", cutoff is None, number)
+                scheduled = self.history["genesis"]["schedule"]
+                expected = [item for item in scheduled if item["first_round"] <= number][-1]
+                self.require_condition("rolling_holdout", benchmark == expected, number)
             for entry in self.entries[number]:
                 ((kind, body),) = entry["header"]["body"].items()
                 if kind == "submission":
