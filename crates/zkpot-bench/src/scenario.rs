@@ -1,6 +1,8 @@
 //! The keys, benchmarks and models that a workload's seed determines.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +12,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha256};
 use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{ModelLimit, Round, SecretKey, Signer, ValidatorIndex};
 use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_proof::ProofContext;
+use zkpot_train::ModelFile;
 
+use crate::model_kind::ModelKind;
 use crate::population::Population;
 use crate::workload::{Holdout, Workload};
 
@@ -67,6 +72,8 @@ pub struct Scenario {
     pub gateways: Vec<ValidatorIndex>,
     /// Each bank's index in `workload.models`.
     pub model_indexes: Vec<usize>,
+    /// Where the models of generated rows are kept between runs.
+    pub model_directory: Option<PathBuf>,
     population: Population,
 }
 
@@ -120,6 +127,7 @@ impl Scenario {
             holdouts,
             gateways,
             model_indexes,
+            model_directory: None,
             population,
         })
     }
@@ -165,10 +173,54 @@ impl Scenario {
     pub fn train_model(&self, bank: usize, variant: u64) -> anyhow::Result<PrivateModel> {
         let model_index = self.model_indexes[bank % self.model_indexes.len()];
         let kind = &self.workload.models[model_index].kind;
-        let file = self.population.train_model(bank as u32, kind, variant)?;
-        let mut model = file.into_private_model();
+        let mut model = self.obtain_model_file(bank as u32, kind, variant)?.into_private_model();
         let mut rng = create_rng(self.workload.seed, &format!("blinding/{variant}"), bank as u64);
         model.blinding_seed = rng.random();
         Ok(model)
+    }
+
+    fn obtain_model_file(
+        &self,
+        bank: u32,
+        kind: &ModelKind,
+        variant: u64,
+    ) -> anyhow::Result<ModelFile> {
+        let Workload { seed, feature_count, data, .. } = &self.workload;
+        let train_model = || self.population.train_model(bank, kind, variant);
+        let (Some(directory), None) = (&self.model_directory, data) else { return train_model() };
+        let inputs = format!("{seed}/{feature_count}/{kind:?}/{bank}/{variant}");
+        let path = directory.join(hex::encode(Sha256::digest(inputs)));
+        ModelFile::read_file(&path).or_else(|_| {
+            let file = train_model()?;
+            fs::create_dir_all(directory)?;
+            file.write_file(&path, IfExists::Replace)?;
+            Ok(file)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::tests::parse_workload;
+
+    #[test]
+    fn a_cached_model_equals_the_trained_one_even_with_a_damaged_file() {
+        let cache = tempfile::tempdir().unwrap();
+        let compare_models = || {
+            for (seed, bank, variant) in [(1, 0, 0), (2, 0, 0), (1, 1, 0), (1, 0, 1)] {
+                let mut workload = parse_workload("").unwrap();
+                workload.seed = seed;
+                let mut scenario = Scenario::new(workload).unwrap();
+                let expected = scenario.train_model(bank, variant).unwrap();
+                scenario.model_directory = Some(cache.path().into());
+                assert!(scenario.train_model(bank, variant).unwrap() == expected);
+            }
+        };
+        compare_models();
+        let paths = Vec::from_iter(cache.path().read_dir().unwrap().flatten());
+        assert_eq!(paths.len(), 4);
+        fs::write(paths[0].path(), "damaged").unwrap();
+        compare_models();
     }
 }

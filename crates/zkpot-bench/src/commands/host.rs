@@ -58,7 +58,7 @@ struct UsageReport {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<bool> {
-        let scenario = self.workload.load_scenario()?;
+        let scenario = self.workload.load_scenario(None)?;
         let (genesis, validators) = self.cluster.assign_addresses(&scenario)?;
         let (host_index, host_count) = (self.host_index, self.cluster.hosts.len());
         ensure!(host_index < host_count, "--host-index is {host_index}, expected 0..{host_count}");

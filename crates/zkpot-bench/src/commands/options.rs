@@ -1,7 +1,7 @@
 //! The options that several commands share.
 
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -24,17 +24,19 @@ pub struct WorkloadOptions {
 }
 
 impl WorkloadOptions {
-    pub fn load_scenario(&self) -> anyhow::Result<Arc<Scenario>> {
+    pub fn load_scenario(&self, cache_directory: Option<&Path>) -> anyhow::Result<Arc<Scenario>> {
         let overrides = self.overrides.iter().flat_map(Clone::clone).collect();
         let mut workload = Workload::read_file(&self.workload, overrides)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
-        Scenario::new(workload).map(Arc::new)
+        let mut scenario = Scenario::new(workload)?;
+        scenario.model_directory = cache_directory.map(|directory| directory.join("models"));
+        Ok(Arc::new(scenario))
     }
 }
 
 #[derive(Args)]
 pub struct CacheOptions {
-    /// Where proofs are kept between runs [default: zkpot-bench in $XDG_CACHE_HOME or ~/.cache].
+    /// Where models and proofs are kept [default: zkpot-bench in $XDG_CACHE_HOME or ~/.cache].
     #[arg(long, value_name = "DIR")]
     cache_directory: Option<PathBuf>,
 }

@@ -39,8 +39,8 @@ impl Arguments {
             shard_index < shard_count,
             "--shard-index is {shard_index}, expected 0..{shard_count}"
         );
-        let (scenario, cache_directory) =
-            (self.workload.load_scenario()?, self.cache.get_directory()?);
+        let cache_directory = self.cache.get_directory()?;
+        let scenario = self.workload.load_scenario(Some(&cache_directory))?;
         let schedule = build_shard_schedule(&scenario, shard_index, shard_count);
         let specs = schedule.iter().filter_map(|request| request.proof).collect();
         let proof_count = obtain_proofs(&scenario, specs, &cache_directory)?.len();

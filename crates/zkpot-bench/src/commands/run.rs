@@ -69,12 +69,12 @@ impl Arguments {
         let (index, count) = (self.generator_index, self.generator_count);
         ensure!(index < count, "--generator-index is {index}, expected 0..{count}");
         let shard = Shard { index, count };
-        let scenario = self.workload.load_scenario()?;
+        let cache_directory = self.cache.get_directory()?;
+        let scenario = self.workload.load_scenario(Some(&cache_directory))?;
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         check_descriptor_limit(&scenario.workload, shard)?;
-        let cache_directory = self.cache.get_directory()?;
         let schedule = build_shard_schedule(&scenario, index, count);
         let requests = prepare_requests(&scenario, schedule, &cache_directory)?;
         BurstAllocator::enable();
