@@ -82,7 +82,7 @@ fn thresholds_outside_the_range_count_only_if_two_columns_fit_each_other() {
     let check_offsets = |offsets: [f64; 2]| {
         let stumps = (0..8).map(|index| (index % 2, offsets[index % 2] + 100.5 * index as f64));
         check_stumps(&Vec::from_iter(stumps), |index| {
-            (scramble_index(index), 2000 + index * 613 % 1000, index % 7 == 0)
+            (scramble_index(index), 2000 + index, index % 7 == 0)
         })
     };
     for offsets in [[0.0, 2000.0], [2000.0, 2000.0], [5000.0, 0.0]] {
@@ -90,6 +90,17 @@ fn thresholds_outside_the_range_count_only_if_two_columns_fit_each_other() {
     }
     let evidence = OrderEvidence::Thresholds { name: "a".into(), other_name: "b".into() };
     assert_eq!(check_offsets([2000.0, 0.0]), Err(UnstatedFact::ColumnOrder(evidence)));
+}
+
+#[test]
+fn elapsed_and_remaining_days_may_exchange_their_ranges() {
+    // Training had the first 1,000 of 3,000 days, and the benchmark has the last 1,000.
+    let get_stump = |index: usize| (index % 2, [0.0, 2000.0][index % 2] + 100.5 * index as f64);
+    let stumps = Vec::from_iter((0..8).map(get_stump));
+    for get_day in [|index| index, scramble_index] {
+        let get_row = |index| (2000 + get_day(index), 999 - get_day(index), index % 7 == 0);
+        assert_eq!(check_stumps(&stumps, get_row), Ok(()));
+    }
 }
 
 #[test]

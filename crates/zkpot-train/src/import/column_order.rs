@@ -18,7 +18,7 @@ const MIN_CLASS_ROW_COUNT: usize = 10;
 /// The rows of each class on which an order is scored.
 const MAX_CLASS_ROW_COUNT: usize = 2048;
 /// The correlation with the labels that another order must reach.
-const MIN_CORRELATION: f64 = 0.7;
+const MIN_CORRELATION: f64 = 0.6;
 /// Its minimum gain over the assumed order.
 const MIN_CORRELATION_GAIN: f64 = 0.5;
 
@@ -56,7 +56,9 @@ pub(super) fn check_thresholds(
         for (other_index, other_thresholds, other_outside_count) in &misfits {
             let count_after_swap = count_outside(thresholds, &columns[*other_index])
                 + count_outside(other_thresholds, &columns[*index]);
-            if 4 * count_after_swap <= *outside_count.min(other_outside_count) {
+            if 4 * count_after_swap <= *outside_count.min(other_outside_count)
+                && !are_anticorrelated(benchmark, *index, *other_index)
+            {
                 let [name, other_name] = [index, other_index]
                     .map(|index| benchmark.get_schema().get_columns()[*index].name.clone());
                 let evidence = OrderEvidence::Thresholds { name, other_name };
@@ -65,6 +67,17 @@ pub(super) fn check_thresholds(
         }
     }
     Ok(())
+}
+
+/// Returns whether Kendall's tau of two columns is below -0.5 on a sample of row pairs. Such columns,
+/// as with elapsed and remaining days, exchange their ranges between training and the benchmark.
+fn are_anticorrelated(benchmark: &Benchmark, index: usize, other_index: usize) -> bool {
+    let rows = benchmark.get_features().chunks_exact(benchmark.get_schema().get_feature_count());
+    let signs = rows.clone().zip(rows.rev()).map(|(row, other_row)| {
+        let compare_cells = |index: usize| row[index].cmp(&other_row[index]) as i64;
+        compare_cells(index) * compare_cells(other_index)
+    });
+    2 * signs.sum::<i64>() < -(benchmark.get_row_count() as i64)
 }
 
 /// Returns the distinct thresholds for the column at `column_index`, in ascending order.
