@@ -53,6 +53,11 @@ NUMBER_STEPS = {
     "indicator": [SimpleImputer(add_indicator=True)],
     "scaled indicator": [SimpleImputer(strategy="constant", add_indicator=True), StandardScaler()],
     "log1p": [SimpleImputer(), FunctionTransformer(np.log1p)],
+    "log1p of an indicator": [
+        SimpleImputer(add_indicator=True),
+        FunctionTransformer(np.log1p),
+        StandardScaler(),
+    ],
     "imputed log1p": [FunctionTransformer(np.log1p), SimpleImputer(), StandardScaler()],
 }
 CATEGORY_STEPS = {

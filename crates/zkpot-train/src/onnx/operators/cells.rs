@@ -260,6 +260,11 @@ pub(super) fn take_logarithm(node: &mut Node) -> Result<Tensor, NodeError> {
         let Some(form) = element.as_affine_form() else {
             return Element::map_numbers([element], |[value]| value.ln());
         };
+        // A flag has only the values 0 and 1, so its logarithm is affine.
+        let flag = form.apply_affine_map(1.0, -form.bias);
+        if form.bias > 0.0 && variables.list_flags(&flag).is_some() {
+            return Ok(flag.apply_affine_map(form.bias.recip().ln_1p(), form.bias.ln()).into());
+        }
         let (column_index, weight) = variables.find_value(form).ok_or(unsupported::NONLINEAR)?;
         let name = variables.get_column(column_index).name.clone();
         if !(weight > 0.0 && form.bias == weight) {
