@@ -35,7 +35,11 @@ One matcher now decides when two texts are one category, for every table format 
 ## Columns without names
 
 A [trial](independent-trial-0.3.md) imported models that were trained on reversed columns, and 468 to 894 of 3,000 rows changed. Requiring `--input-columns` would
-refuse every PyTorch file. So the labels must support the assumed order, and no tried order may beat it.
+refuse every PyTorch file. So the import tests the assumed order on the benchmark's rows.
+
+### First rule: a search over orders
+
+The labels had to support the assumed order, and no tried order could beat it.
 
 Nine kinds of models (three boosting libraries, five stumps, a random forest, two logistic regressions, two networks) were trained on seven tables: the card data whole, with day 1
 against day 2, and with 5,000 benchmark rows; scikit-learn's breast cancer and digits; and two generated ones. Wrong orders count if they change over five predictions.
@@ -57,6 +61,35 @@ might separate these cases, but class weights and resampling distort both; that 
 - A good ranking does not show a right order. With an area in the position of a ratio, a logistic regression still ranked well, and flagged no row. Hence the test for saturation.
 - Ranks ignore the threshold, and the log-rank statistic hardly sees the middle of balanced data. So a gain in both accuracy and balanced accuracy also counts.
 - The test for an inverted class had covered only the three libraries' own formats. It now covers ONNX too.
+
+### Present rule: only decisive evidence
+
+The search still refused 21 of 160 new models in the right order, and took 78 s of processor time for a CatBoost model. It was replaced by [two narrow tests](../docs/models.md#columns-without-names).
+
+A model that wrote neither rule then ran the command on seven kinds of models: default LightGBM 4.7.0, XGBoost 3.5.1 and CatBoost 1.2.10 (150 trees in the other orders), and scikit-learn 1.10's logistic regression, network,
+random forest and single tree as ONNX. Four tables came from the card data. The generated ones had 3 to 150 columns, 30 to 20,000 benchmark rows, any signal from none to strong, categories,
+missing values, lags and trends. A first set of 23 tables led to two changes:
+
+- Nine forests in the right order were refused, all on tables with two complementary columns, such as elapsed and remaining days. Those exchange their ranges between training and a later benchmark. Anticorrelated columns are now exempt.
+- The required correlation of 0.7 failed the rule's own test, whose network reaches 0.68. It is now 0.6.
+
+The second set had new seeds and three more tables, and led to no change. Another 18 tables of growing counts, built to favour a shifted order, ran only in the right order.
+
+| Order in training | Refused, first set | Refused, second set | Of those, card data |
+| --- | --- | --- | --- |
+| The benchmark's | 9 of 161 | **0 of 236** | 0 of 28 |
+| Shuffled, with names or `--input-columns` | 0 of 322 | 0 of 364 | 0 of 56 |
+| Reversed | 98 of 157 | 94 of 179 | 23 of 28 |
+| Sorted by name | 72 of 150 | 73 of 147 | 10 of 28 |
+| Shifted by one | 96 of 158 | 69 of 180 | 23 of 28 |
+| Shuffled | 54 of 154 | 49 of 175 | 9 of 28 |
+| The most predictive column swapped with a random one | 22 of 146 | 20 of 163 | **0 of 20** |
+
+So 539 of 844 wrong orders import. Each report says that nothing confirms the order, and 311 say that the model predicts at chance. Of the 305 refusals, 24 name another cause,
+such as inverted classes. The slowest import, of 1,000 CatBoost trees on 50,000 rows, took 2.9 s of processor time.
+
+In 595 of the 600 imports with a right or stated order, the true and false positives equal the library's. The other five differ by one row: three because the trial gave LightGBM
+float32 and the benchmark float64, and two at a random forest's tie.
 
 ## One unmatched hash
 
@@ -80,7 +113,7 @@ Stated categories no longer go through the list of spellings: each maps to the h
 | A classifier that accepts no row imports with a warning | Fault. Refused. |
 | An export may differ from its classifier as much as rounding may | Fault. The limit beyond rounding is 1% of the flagged rows instead of 10%. |
 | Pipelines support only default trees | Kept; the comparison with the classifier enforces it. |
-| A wrong order of unnamed columns cannot be detected | Fault. [Refused](#columns-without-names) unless the labels support the order. One that predicts as well still passes. |
+| A wrong order of unnamed columns cannot be detected | Only partly fixed, because rows cannot decide an order. [Refused](#columns-without-names) on decisive evidence; otherwise the report says that the order is assumed. |
 | Preprocessing outside the classifier is not seen | Kept as a requirement, for the same reason. |
 | Rounding may change a tenth of the flagged rows; inputs are clamped; a fetched benchmark gives an estimate | Kept. Each is measured and printed. |
 | A raw score is compared at its best threshold | Kept. It has no known scale, and another ranking still fails. |
