@@ -2,14 +2,15 @@
 """Archives every kind of file that one release writes, for the tests of all later releases.
 
 Four validators run a public benchmark, a scheduled holdout and rolling holdouts, and are stopped in
-an open round that has admitted transactions. `expected.json` has that release's output for each
-command that needs no validator.
+an open round that has admitted transactions. Each stores its history in another way.
+`expected.json` has that release's output for each command that needs no validator.
 """
 
 import argparse
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -20,8 +21,19 @@ from typing import Any
 from local_consortium import AUDITOR, LocalConsortium, wait_until
 
 ROW_COUNT = 200
-ROUND_SECONDS = 8
+ROUND_SECONDS = 15
 OPEN_ROUND = 8
+PERIOD_ROUND_COUNT = 2
+LAST_PACKED_ROUND = 6
+PRUNING = f"log_retention_seconds = {ROUND_SECONDS}"
+# Validator 2 loses its disk and adopts a state. Validator 3 keeps its whole log, and its unverified
+# votes enter the admission certificates.
+VALIDATOR_SETTINGS = [
+    PRUNING,
+    f'{PRUNING}\nretention = "full"',
+    "parameters.max_replay_round_count = 2",
+    'parameters.verdict_timeout = "0ms"',
+]
 PASSPHRASE = "--passphrase-file passphrase"
 # Bank 0 has a network, bank 1 an encrypted key and forest, and bank 2 runs an agent.
 BANKS = ["--config bank-0.toml", f"--config bank-1.toml {PASSPHRASE}"]
@@ -98,13 +110,16 @@ class Fixture:
         self.consortium.create_genesis(
             self.program,
             ROUND_SECONDS,
+            f"period_round_count = {PERIOD_ROUND_COUNT}\nsettlement_interval_seconds = 3\n"
             '[reward_rule]\nmetric = "f1"\nreward_pool = 1000\n'
             f'[[curators]]\nname = "curator"\npublic_key = "{key}"\n'
             '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1\n'
             '[[benchmarks]]\nevaluation = "holdout"\nfile = "holdout.zkb"\nfirst_round = 4\n'
             f'cutoff_round = 1\ncurator = "{key}"',
         )
-        for index in range(self.consortium.validator_count):
+        for index, settings in enumerate(VALIDATOR_SETTINGS):
+            name = f"validator-{index}.toml"
+            self.consortium.write_file(name, (self.directory / name).read_text() + settings)
             self.consortium.start_validator(self.program, index)
         self.run_command(f"encrypt bank-1.key {PASSPHRASE}")
         for index in range(self.consortium.validator_count):
@@ -114,6 +129,7 @@ class Fixture:
         digest = self.reports["next.zkb"]["schema_digest"]
         self.consortium.write_file(
             "change.toml",
+            "[[edits]]\nset_settlement_interval_seconds = 2\n"
             "[[edits]]\nset_max_verification_cost = 300\n[[edits]]\nschedule_schema = "
             f'{{ first_round = 100, schema_digest = "{digest}" }}',
         )
@@ -125,8 +141,48 @@ class Fixture:
         self.run_command(f"change submit change.3 {operator}")
 
     def add_holdout_file(self, seed: int) -> None:
-        write_transactions(self.directory / f"rows-{seed}.csv", seed)
-        shutil.copy2(self.directory / f"rows-{seed}.csv", self.directory / "incoming")
+        write_transactions(self.directory / "rows.csv", seed)
+        (self.directory / "rows.csv").rename(self.directory / f"incoming/rows-{seed}.csv")
+
+    def wait_for_announcements(self, count: int) -> None:
+        path = self.directory / "curator.out"
+        wait_until(f"{count} announcements", lambda: path.read_text().count('"announced"') == count)
+
+    def wait_for_metric(self, index: int, name: str, expected: int) -> None:
+        line = f"zkpot_{name} {expected}"
+        wait_until(
+            f"validator {index} reports {line}",
+            lambda: line in (self.consortium.fetch_text(index, "/metrics") or "").splitlines(),
+        )
+
+    def restart_empty_validator(self, index: int) -> None:
+        self.consortium.stop_process(f"validator-{index}", signal.SIGKILL)
+        shutil.rmtree(self.directory / f"validator-{index}")
+        self.consortium.start_validator(self.program, index)
+        self.wait_for_metric(index, "adopted_states_total", 1)
+
+    def interrupt_export(self) -> None:
+        """The limit on a file's size ends the export after its first rounds."""
+        subprocess.run(
+            [self.program, *f"ledger export {AUDITOR} --output interrupted-export".split()],
+            cwd=self.directory,
+            capture_output=True,
+            restore_signals=False,  # SIGXFSZ stays ignored, so the write fails instead.
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (10_000, 10_000)),
+        )
+        if not (self.directory / "interrupted-export/export.incomplete").exists():
+            raise RuntimeError("the export was not interrupted")
+
+    def interrupt_audit(self) -> None:
+        """Kills an audit that waits for a named pipe, once its progress is in `audits.zka`."""
+        path = shutil.copytree(self.directory / "export", self.directory / "blocking-export")
+        (path / f"round-{OPEN_ROUND - 1}.zkr").unlink()
+        os.mkfifo(path / f"round-{OPEN_ROUND - 1}.zkr")
+        self.consortium.start_process("audit", self.program, f"audit {AUDITOR} --export {path}")
+        log_path = self.directory / "auditor/audits.zka"
+        wait_until("the audit has progress", lambda: b"blocking-export" in log_path.read_bytes())
+        self.consortium.stop_process("audit", signal.SIGKILL)
+        shutil.rmtree(path)
 
     def submit_models(self, round_number: int) -> None:
         self.consortium.sleep_until_open(round_number, 0.5)
@@ -156,12 +212,17 @@ class Fixture:
         self.submit_models(4)
         consortium.sleep_until_open(5, 0.5)
         self.run_command(f"model register next-model {BANKS[0]}")
+        self.add_holdout_file(104)
+        self.wait_for_announcements(3)
+        self.run_command("curator withdraw rows-104.csv --config curator.toml")
         self.submit_models(6)
+        self.restart_empty_validator(2)
         consortium.sleep_until_open(7, 0.5)
         # This holdout's rows are uploaded in the last round, and the next one's stay secret.
         self.add_holdout_file(102)
         self.run_command(f"benchmark fetch {BANKS[0]} --output fetched.zkb")
         self.run_command(f"ledger checkpoint {AUDITOR} --output checkpoint.zkc")
+        self.run_command(f"audit {AUDITOR} --last-round 5")
         self.run_command(f"ledger export {AUDITOR} --first-round 6 --output range-export")
         consortium.sleep_until_open(OPEN_ROUND, 0.5)
         self.add_holdout_file(103)
@@ -169,8 +230,10 @@ class Fixture:
         self.run_command(f"ledger export {AUDITOR} --output export")
         self.submit_models(OPEN_ROUND)
         self.run_command(f"model register forest {BANKS[0]}")
-        events_path = self.directory / "curator.out"
-        wait_until("4 announcements", lambda: events_path.read_text().count('"announced"') == 4)
+        self.interrupt_export()
+        self.wait_for_announcements(5)
+        for index in (0, 1):
+            self.wait_for_metric(index, "pruned_round", LAST_PACKED_ROUND)
         consortium.stop_process("validator-3", signal.SIGTERM)
         for name in list(consortium.processes):
             consortium.stop_process(name, signal.SIGKILL)
@@ -182,6 +245,7 @@ class Fixture:
         self.create_files()
         self.start_validators()
         expected = {"receipt": self.run_rounds()}
+        self.interrupt_audit()
         audit = self.run_command(f"audit {AUDITOR} --export export")
         self.run_command(
             f"genesis restore {AUDITOR} --export export --start-time 2030-01-01T00:00:00Z "
@@ -191,8 +255,14 @@ class Fixture:
             report = self.run_command(command)
             expected[command] = {k: v for k, v in report.items() if not k.endswith("seconds")}
         self.consortium.write_file("expected.json", json.dumps(expected, indent=2))
-        exclusions = [f"--exclude=./{name}" for name in ["payouts.csv", "rows.csv"]]
-        subprocess.run(["tar", "-czf", path, *exclusions, "-C", self.directory, "."], check=True)
+        for pattern in ["payouts.csv", "*.log", "*.out"]:
+            for output_path in self.directory.glob(pattern):
+                output_path.unlink()
+        # gzip compresses the copies of a file only if they are adjacent.
+        paths = sorted(self.directory.rglob("*"), key=lambda path: (path.is_file(), path.name))
+        names = [path.relative_to(self.directory) for path in paths]
+        options = ["--sparse", "--no-recursion", "-czf"]
+        subprocess.run(["tar", *options, path, "-C", self.directory, *names], check=True)
 
 
 def main() -> None:

@@ -146,23 +146,26 @@ class LocalConsortium:
         name = f"validator-{index}"
         self.start_process(name, program, f"validator --config {name}.toml")
 
-    def wait_until_ready(self, index: int) -> None:
+    def fetch_text(self, index: int, path: str) -> str | None:
+        """Returns the body of a validator's response, or `None` unless its status is 200."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname = False
         context.verify_mode = ssl.CERT_NONE
+        connection = HTTPSConnection(self.host, FIRST_API_PORT + index, context=context, timeout=5)
+        try:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read().decode() if response.status == 200 else None
+        except (OSError, HTTPException):
+            return None
+        finally:
+            connection.close()
 
+    def wait_until_ready(self, index: int) -> None:
         def is_ready() -> bool:
             if self.processes[f"validator-{index}"].poll() is not None:
                 raise RuntimeError(f"validator {index} exited; see validator-{index}.log")
-            port = FIRST_API_PORT + index
-            connection = HTTPSConnection(self.host, port, context=context, timeout=5)
-            try:
-                connection.request("GET", "/ready")
-                return connection.getresponse().status == 200
-            except (OSError, HTTPException):
-                return False
-            finally:
-                connection.close()
+            return self.fetch_text(index, "/ready") is not None
 
         wait_until(f"validator {index} is ready", is_ready)
 

@@ -46,7 +46,7 @@ struct OriginRecord {
 
 impl FileFormat for OriginRecord {
     const NAME: &'static str = "data directory origin";
-    const MAGIC: [u8; 8] = *b"ZKPOTORG";
+    const MAGIC: [u8; 8] = *b"ZKPOTOGN";
     const MAX_LENGTH: u64 = 1024;
 }
 

@@ -3,11 +3,12 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 
 use zkpot_devnet::PortLease;
 use zkpot_ledger::Round;
 
-use crate::cluster::{Cluster, Process, select_bank, wait_until};
+use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
 use crate::holdout::CURATOR;
 use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster, write_files};
 use crate::stored_formats::extract_archive;
@@ -98,19 +99,44 @@ fn a_broken_file_is_refused_until_it_is_approved_and_a_withdrawn_one_scores_no_r
     }
 }
 
+fn format_check_command(path: &Path) -> String {
+    let options = "--config curator.toml --schema-from public.zkb --schema-from next.zkb";
+    format!("curator check {} {options}", path.display())
+}
+
+fn assert_accepted_rows_are_known(workspace: &Workspace) {
+    let entries = Vec::from_iter(fs::read_dir(workspace.get_path("incoming/accepted")).unwrap());
+    assert_eq!(entries.len(), 4);
+    for path in entries.into_iter().map(|entry| entry.unwrap().path()) {
+        let message = workspace.get_failure(format_check_command(&path));
+        assert!(message.contains("200 of its 200 rows were in earlier"), "{message}");
+    }
+}
+
+fn assert_withdrawal(workspace: &Workspace, name: &str, digest_prefix: &str) {
+    let command = format!("curator withdraw {name} --config curator.toml");
+    let withdrawn = workspace.run_command(command).unwrap();
+    assert!(withdrawn["digest"].as_str().unwrap().starts_with(digest_prefix), "{withdrawn}");
+}
+
 /// Release 0.2 has released the files 100 and 101, uploaded 102, and only announced 103.
 #[test]
 fn a_curator_s_database_of_format_2_keeps_its_rows_and_its_unreleased_holdouts() {
     let workspace = extract_archive("format-2.tar.gz");
-    let options = "--config curator.toml --schema-from public.zkb --schema-from next.zkb";
-    let entries = Vec::from_iter(fs::read_dir(workspace.get_path("incoming/accepted")).unwrap());
-    assert_eq!(entries.len(), 4);
-    for path in entries.into_iter().map(|entry| entry.unwrap().path()) {
-        let message = workspace.get_failure(format!("curator check {} {options}", path.display()));
-        assert!(message.contains("200 of its 200 rows were in earlier"), "{message}");
-    }
-    let withdraw = |name| format!("curator withdraw {name} --config curator.toml");
-    assert!(workspace.get_failure(withdraw("rows-102.csv")).contains("cannot be withdrawn"));
-    let withdrawn = workspace.run_command(withdraw("rows-103.csv")).unwrap();
-    assert!(withdrawn["digest"].as_str().unwrap().starts_with("87755814"), "{withdrawn}");
+    assert_accepted_rows_are_known(&workspace);
+    let message = workspace.get_failure("curator withdraw rows-102.csv --config curator.toml");
+    assert!(message.contains("cannot be withdrawn"), "{message}");
+    assert_withdrawal(&workspace, "rows-103.csv", "87755814");
+}
+
+/// Release 0.3 has also withdrawn file 104, and recorded that it sent no release of 102.
+#[test]
+fn a_curator_s_database_of_format_3_keeps_its_rows_and_its_unreleased_holdouts() {
+    let workspace = extract_archive("format-3.tar.gz");
+    assert_accepted_rows_are_known(&workspace);
+    let mut withdrawn = fs::read_dir(workspace.get_path("incoming/withdrawn")).unwrap();
+    let command = format_check_command(&withdrawn.next().unwrap().unwrap().path());
+    assert_eq!(workspace.run_command(command).unwrap()["row_count"], 200);
+    assert_withdrawal(&workspace, "rows-102.csv", "7d90ac30");
+    assert_withdrawal(&workspace, "rows-103.csv", "956ed21e");
 }

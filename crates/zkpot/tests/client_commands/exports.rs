@@ -39,9 +39,14 @@ fn a_range_export_of_release_0_1_opens_and_lists_the_registrations_without_a_sig
 /// The first error ends an audit while it is still loading and checking other rounds.
 #[test]
 fn each_missing_or_truncated_file_of_an_export_gives_an_error_that_names_it() {
+    check_damaged_export("format-2.tar.gz", "export");
+    check_damaged_export("format-3.tar.gz", "range-export");
+}
+
+fn check_damaged_export(archive_name: &str, directory: &str) {
     const REPETITION_COUNT: usize = 8;
-    let workspace = extract_archive("format-2.tar.gz");
-    let entries = fs::read_dir(workspace.get_path("export")).unwrap();
+    let workspace = extract_archive(archive_name);
+    let entries = fs::read_dir(workspace.get_path(directory)).unwrap();
     for path in Vec::from_iter(entries.map(|entry| entry.unwrap().path())) {
         let content = fs::read(&path).unwrap();
         for index in 0..REPETITION_COUNT {
@@ -50,7 +55,7 @@ fn each_missing_or_truncated_file_of_an_export_gives_an_error_that_names_it() {
                 fs::remove_file(&path).unwrap();
             }
             let output = Command::new(PROGRAM)
-                .args(format!("--json audit {OPTIONS}").split(' '))
+                .args(format!("--json audit --config auditor.toml --export {directory}").split(' '))
                 .current_dir(workspace.get_path(""))
                 .output()
                 .unwrap();

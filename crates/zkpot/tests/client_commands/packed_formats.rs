@@ -1,100 +1,33 @@
 //! The data directories of earlier releases are packed, and their rounds then pass the same audit.
-//!
-//! The validators run in this process, on a clock that starts where the archive's ledger stopped.
+//! Those that a release has packed stay readable.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, BufReader, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
-use std::{fs, thread};
+use std::time::SystemTime;
 
 use serde_json::Value;
-use tokio::runtime::Runtime;
-use zkpot_client::{Endpoint, RoundSelector, Session, SubmitOptions, SubmitOutcome};
+use zkpot_client::{Session, SubmitOptions, SubmitOutcome};
 use zkpot_devnet::testing::wait_for_value;
 use zkpot_files::FileFormat;
-use zkpot_ledger::{
-    Body, Change, Configuration, Edit, Round, SecretKey, SignedChange, Timing, Transaction,
-};
-use zkpot_node::{Environment, Node, ValidatorConfig, WallClock};
+use zkpot_ledger::{Body, Change, Edit, SecretKey, SignedChange, Transaction};
+use zkpot_node::ValidatorConfig;
 
-use crate::cluster::Workspace;
-use crate::stored_formats::{FORMAT_1, FORMAT_2, Fixture, extract_archive};
-
-/// Both archives end before this round, in which the operators activate rules version 3.
-const UPGRADE_ROUND: Round = 12;
-const TIMEOUT: Duration = Duration::from_secs(600);
-
-/// Stands still in [`UPGRADE_ROUND`], so that no load makes the change late, until it jumps.
-struct RoundClock {
-    timing: Timing,
-    /// The round from which it runs, and since when.
-    jump: OnceLock<(Round, Instant)>,
-}
-
-impl WallClock for RoundClock {
-    fn get_time(&self) -> SystemTime {
-        let jump = self.jump.get().map(|(round, time)| (*round, time.elapsed()));
-        let (round, elapsed) = jump.unwrap_or((UPGRADE_ROUND, Duration::ZERO));
-        let time_ms = self.timing.get_deadline_ms(round) - self.timing.round_duration_ms / 2;
-        UNIX_EPOCH + Duration::from_millis(time_ms) + elapsed
-    }
-}
-
-/// Starts a CONNECT proxy that leads from the addresses in `genesis` to those of `endpoints`.
-fn start_proxy(genesis: &Configuration, endpoints: &[&Endpoint]) -> SocketAddr {
-    let pairs = genesis.validators.iter().zip(endpoints).map(|(old, new)| {
-        [old, new.get_validator()].map(|validator| validator.api_url.replace("https://", "")).into()
-    });
-    let addresses = Arc::new(BTreeMap::<String, String>::from_iter(pairs));
-    let serve_tunnel = move |client: TcpStream| {
-        let lines = BufReader::new(&client).lines().map_while(Result::ok);
-        let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
-        let address = head.split(' ').nth(1).and_then(|address| addresses.get(address));
-        let validator = TcpStream::connect(address.ok_or(io::ErrorKind::InvalidData)?)?;
-        (&client).write_all(b"HTTP/1.1 200 OK\r\n\r\n")?;
-        let forward = |mut source: &TcpStream, mut target: &TcpStream| {
-            io::copy(&mut source, &mut target).and(target.shutdown(Shutdown::Both))
-        };
-        thread::scope(|scope| {
-            scope.spawn(|| forward(&client, &validator));
-            forward(&validator, &client)
-        })
-    };
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    thread::spawn(move || {
-        for client in listener.incoming() {
-            let serve_tunnel = serve_tunnel.clone();
-            thread::spawn(move || serve_tunnel(client?));
-        }
-    });
-    address
-}
-
-/// Writes the configuration of a client that has no state, and returns its path.
-fn create_client(workspace: &Workspace, name: &str, key_path: &str, proxy: SocketAddr) -> String {
-    let path = format!("{name}.toml");
-    let settings =
-        format!("key = '{key_path}'\nstate_directory = '{name}'\nproxy = 'http://{proxy}'");
-    workspace.write_text(&path, format!("genesis = 'genesis.zkc'\n{settings}"));
-    path
-}
+use crate::resumed_ledger::{RESUMED_ROUND, ResumedLedger, TIMEOUT};
+use crate::stored_formats::{FORMAT_1, FORMAT_2, FORMAT_3, Fixture, assert_contains, read_reports};
 
 async fn activate_rules_3(session: &Session, operator_keys: &[SecretKey]) {
     session.synchronize().await.unwrap();
     let (client, sender) = (session.get_client(), &operator_keys[0]);
-    let parent = client.get_configuration(UPGRADE_ROUND);
+    let parent = client.get_configuration(RESUMED_ROUND);
     let edits = vec![Edit::SetRulesVersion(3)].into();
     let change = Change { parent_hash: parent.get_hash(), edits };
     let mut approvals = Vec::from_iter(operator_keys.iter().map(|key| change.create_approval(key)));
     approvals.sort();
     let body = Body::Change(Box::new(SignedChange { change, approvals }));
     let transaction =
-        Transaction::sign(sender, parent.chain_id, UPGRADE_ROUND, body, Default::default());
+        Transaction::sign(sender, parent.chain_id, RESUMED_ROUND, body, Default::default());
     let report = client.submit(sender, &transaction, &SubmitOptions::default()).await.unwrap();
     assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{:?}", report.outcome);
 }
@@ -130,54 +63,34 @@ fn check_packing(
     operator_key_paths: &[&str],
     expected_counts: (u64, usize),
 ) {
-    let (workspace, runtime) = (extract_archive(fixture.archive_name), Runtime::new().unwrap());
-    let genesis = Configuration::read_file(&workspace.get_path("genesis.zkc")).unwrap();
-    let validators = fixture.configure_validators(&workspace, &genesis);
-    let endpoints = Vec::from_iter(validators.iter().map(|(endpoint, ..)| endpoint));
-    let proxy = start_proxy(&genesis, &endpoints);
-    let configs = Vec::from_iter(validators.iter().map(|(_, path, _)| {
-        let text = fs::read_to_string(workspace.get_path(path)).unwrap();
-        workspace.write_text(
-            path,
-            format!("log_retention_seconds = 0\nscrub_interval_seconds = 5\n{text}"),
-        );
-        ValidatorConfig::read_file(&workspace.get_path(path)).unwrap()
-    }));
-    let clock = Arc::new(RoundClock { timing: genesis.timing, jump: OnceLock::new() });
-    let start_nodes = || {
-        let environment = Environment { clock: clock.clone(), ..Environment::default() };
-        Vec::from_iter(configs.iter().map(|c| Node::start(c, environment.clone()).unwrap()))
-    };
-    let wait_for_round = |round| {
-        for endpoint in &endpoints {
-            let fetch = || endpoint.fetch_header(RoundSelector::Number(round), Duration::ZERO);
-            wait_for_value("the round is final", TIMEOUT, || runtime.block_on(fetch()).ok());
-        }
-    };
+    let ledger = ResumedLedger::new(fixture, |text| {
+        format!("log_retention_seconds = 0\nscrub_interval_seconds = 5\n{text}")
+    });
+    let ResumedLedger { workspace, runtime, genesis, endpoints, configs, .. } = &ledger;
     let run_audit = |name| {
-        let path = create_client(&workspace, name, auditor_key_path, proxy);
-        let command = format!("audit --config {path} --last-round {}", UPGRADE_ROUND - 1);
+        let path = ledger.create_client(name, auditor_key_path);
+        let command = format!("audit --config {path} --last-round {}", RESUMED_ROUND - 1);
         let report = workspace.run_command(command).unwrap();
         let fields = ["result", "record_hash", "proof_count", "transaction_count", "total_rewards"];
         Value::from_iter(fields.map(|field| (field, report[field].clone())))
     };
 
-    let nodes = start_nodes();
-    wait_for_round(UPGRADE_ROUND - 1);
+    let nodes = ledger.start_nodes();
+    ledger.wait_for_round(RESUMED_ROUND - 1);
     let expected_audit = run_audit("first-auditor");
     assert_eq!(expected_audit["result"], "passed");
     assert_eq!(expected_audit["proof_count"], expected_counts.0);
     let (benchmark_count, is_freed) = inspect_directory(&configs[0].data_directory);
     assert!(!is_freed);
 
-    let path = create_client(&workspace, "upgrader", operator_key_paths[0], proxy);
+    let path = ledger.create_client("upgrader", operator_key_paths[0]);
     let read_key = |path: &&str| SecretKey::read_file(&workspace.get_path(path)).unwrap();
     let operator_keys = Vec::from_iter(operator_key_paths.iter().map(read_key));
     let session = Session::open(&workspace.get_path(&path)).unwrap();
     runtime.block_on(activate_rules_3(&session, &operator_keys));
     let last_round = *genesis.get_periods().get_rounds(0).end();
-    clock.jump.set((last_round + 3, Instant::now())).unwrap();
-    for config in &configs {
+    ledger.start_clock(last_round + 3);
+    for config in configs {
         let expected = (benchmark_count - expected_counts.1, true);
         let is_pruned = || (inspect_directory(&config.data_directory) == expected).then_some(());
         wait_for_value("the log and the holdouts are freed", TIMEOUT, is_pruned);
@@ -186,9 +99,9 @@ fn check_packing(
     // The index is rebuilt from what remains of the log.
     nodes.into_iter().for_each(|node| node.stop().unwrap());
     fs::remove_file(configs[0].data_directory.join("index.redb")).unwrap();
-    let deleted_files = delete_pruned_files(&configs);
-    let _nodes = start_nodes();
-    wait_for_round(last_round + 2);
+    let deleted_files = delete_pruned_files(configs);
+    let _nodes = ledger.start_nodes();
+    ledger.wait_for_round(last_round + 2);
     let is_repaired = || deleted_files.iter().all(|path| path.exists()).then_some(());
     wait_for_value("the deleted files are repaired", TIMEOUT, is_repaired);
     if let Some(config) = configs.get(1) {
@@ -203,7 +116,7 @@ fn check_packing(
         );
     }
     assert_eq!(run_audit("second-auditor"), expected_audit);
-    fixture.check_saved_transactions(&workspace, endpoints.into_iter());
+    fixture.check_saved_transactions(workspace, endpoints.iter());
 }
 
 #[test]
@@ -216,4 +129,79 @@ fn directories_of_format_2_are_packed_and_pass_an_audit() {
     let operator_key_paths = ["operator-0.key", "operator-1.key", "operator-2.key"];
     // Later rounds may still use the scheduled holdout and the last rolling one.
     check_packing(&FORMAT_2, "auditor.key", &operator_key_paths, (15, 1));
+}
+
+/// The archive's validators have packed rounds 1 to 6, and reported round 7. They prune no further.
+fn resume_format_3() -> ResumedLedger {
+    let ledger =
+        ResumedLedger::new(&FORMAT_3, |text| text.replace("log_retention", "# log_retention"));
+    // An extracted data directory is a copy (rule R8).
+    for index in 0..2 {
+        let command = format!("validator confirm --config validator-{index}.toml --last-round 7");
+        ledger.workspace.run_command(command).unwrap();
+    }
+    ledger
+}
+
+fn read_modification_times(directory: PathBuf) -> BTreeMap<PathBuf, SystemTime> {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.map(|entry| (entry.path(), entry.metadata().unwrap().modified().unwrap())).collect()
+}
+
+/// A file that a release cannot read would be replaced, and every read would still succeed.
+#[test]
+fn directories_of_format_3_serve_every_round_and_none_of_their_packs_or_states_is_replaced() {
+    let ledger = resume_format_3();
+    let ResumedLedger { workspace, runtime, endpoints, configs, .. } = &ledger;
+    let directories = configs
+        .iter()
+        .flat_map(|config| ["packs", "states"].map(|name| config.data_directory.join(name)));
+    let mut expected_times = BTreeMap::from_iter(directories.flat_map(read_modification_times));
+    let exported_times = read_modification_times(workspace.get_path("interrupted-export"));
+    let first_round_path = workspace.get_path("interrupted-export/round-1.zkr");
+    expected_times.insert(first_round_path.clone(), exported_times[&first_round_path]);
+
+    let _nodes = ledger.start_nodes();
+    ledger.wait_for_round(RESUMED_ROUND - 1);
+    FORMAT_3.check_saved_transactions(workspace, endpoints.iter());
+    for (index, endpoint) in endpoints.iter().enumerate() {
+        for round in [2, 4, 6] {
+            assert_eq!(runtime.block_on(endpoint.fetch_state(round)).unwrap().get_round(), round);
+        }
+        let metrics = runtime.block_on(endpoint.fetch_metrics()).unwrap();
+        let is_zero = |name| metrics.contains(&format!("\nzkpot_{name}_total 0\n"));
+        for name in ["storage_read_errors", "repairs", "invalid_history_replies", "adopted_states"]
+        {
+            assert!(is_zero(name), "{name} of validator {index}");
+        }
+        assert!(index > 0 || !is_zero("reconstructions"), "validator 0 has only its shards");
+    }
+
+    let auditor = format!("--config {}", ledger.create_client("auditor", "auditor.key"));
+    let command = format!("ledger export {auditor} --last-round 7 --output interrupted-export");
+    workspace.run_command(command).unwrap();
+    let expected = &read_reports(workspace)[&format!("audit {auditor} --export export")];
+    for source in ["--last-round 7", "--export interrupted-export"] {
+        let actual = workspace.run_command(format!("audit {auditor} {source}")).unwrap();
+        assert_contains(&actual, expected, source);
+    }
+    for (path, expected) in expected_times {
+        assert_eq!(fs::metadata(&path).unwrap().modified().unwrap(), expected, "{path:?}");
+    }
+}
+
+/// Validators of different releases must compute the same shards.
+#[test]
+fn the_deleted_packs_shards_and_states_of_format_3_are_written_again_with_the_same_bytes() {
+    let ledger = resume_format_3();
+    let directories = ["packs", "states"].map(|name| ledger.configs[3].data_directory.join(name));
+    let files = directories.into_iter().flat_map(read_modification_times);
+    let expected_files = Vec::from_iter(files.map(|(path, _)| (fs::read(&path).unwrap(), path)));
+    assert_eq!(expected_files.len(), 9, "three files for each period");
+    expected_files.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    let _nodes = ledger.start_nodes();
+    for (expected, path) in expected_files {
+        let actual = wait_for_value("the file is written", TIMEOUT, || fs::read(&path).ok());
+        assert!(actual == expected, "{path:?}");
+    }
 }

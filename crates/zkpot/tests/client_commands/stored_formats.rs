@@ -43,6 +43,11 @@ pub const FORMAT_2: Fixture = Fixture {
     saved_count: 21,
 };
 
+/// The same consortium of release 0.3. Validator 0 has pruned its log, 1 has too but keeps every
+/// proof, 2 has started from a state, and 3 has its whole log.
+pub const FORMAT_3: Fixture =
+    Fixture { archive_name: "format-3.tar.gz", saved_count: 21, ..FORMAT_2 };
+
 pub fn extract_archive(name: &str) -> Workspace {
     let workspace = Workspace::new();
     let status = Command::new("tar")
@@ -55,12 +60,15 @@ pub fn extract_archive(name: &str) -> Workspace {
     workspace
 }
 
+/// Returns the old release's output of each command that needs no validator.
+pub fn read_reports(workspace: &Workspace) -> Map<String, Value> {
+    serde_json::from_slice(&fs::read(workspace.get_path("expected.json")).unwrap()).unwrap()
+}
+
 impl Fixture {
-    /// `expected.json` has the old release's output of each command that needs no validator.
     fn check_offline_commands(&self) {
         let workspace = extract_archive(self.archive_name);
-        let text = fs::read(workspace.get_path("expected.json")).unwrap();
-        let mut reports: Map<String, Value> = serde_json::from_slice(&text).unwrap();
+        let mut reports = read_reports(&workspace);
         let expected_receipt = reports.remove("receipt").unwrap();
         for (command, expected) in reports {
             assert_contains(&workspace.run_command(&command).unwrap(), &expected, &command);
@@ -198,6 +206,11 @@ fn offline_commands_read_the_files_of_format_2() {
 }
 
 #[test]
+fn offline_commands_read_the_files_of_format_3() {
+    FORMAT_3.check_offline_commands();
+}
+
+#[test]
 fn a_validator_continues_on_a_database_of_format_1() {
     FORMAT_1.check_validators();
 }
@@ -208,8 +221,12 @@ fn validators_continue_on_databases_of_format_2() {
 }
 
 #[test]
-fn an_encrypted_state_directory_of_format_2_has_the_registered_model() {
-    let workspace = extract_archive(FORMAT_2.archive_name);
+fn encrypted_state_directories_of_formats_2_and_3_have_the_registered_model() {
+    [FORMAT_2, FORMAT_3].iter().for_each(check_encrypted_model);
+}
+
+fn check_encrypted_model(fixture: &Fixture) {
+    let workspace = extract_archive(fixture.archive_name);
     let keyring = Keyring::new(Some(workspace.get_path("passphrase")), false);
     let expected: ModelFile = keyring.read_file(&workspace.get_path("model-1")).unwrap();
     let path = workspace.get_path("bank-1/models");
