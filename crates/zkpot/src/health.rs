@@ -265,7 +265,7 @@ impl fmt::Display for Report {
         })?;
         self.write_statements(formatter, |row| {
             let peers = Some(&row.unreachable_peers).filter(|peers| !peers.is_empty())?;
-            Some(format!("Unreachable peers: {}", peers.join(", ")))
+            Some(format!("Unreachable or recovering peers: {}", peers.join(", ")))
         })?;
         self.write_statements(formatter, |row| {
             let peers = Some(&row.duplicated_peers).filter(|peers| !peers.is_empty())?;

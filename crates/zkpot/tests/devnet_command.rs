@@ -106,6 +106,36 @@ fn resumes_days_after_a_stop_in_its_first_round() {
 }
 
 #[test]
+fn a_copy_names_the_command_that_lets_it_resume() {
+    let directory = tempfile::tempdir().unwrap();
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = population.generate_benchmark(0, 64, Benchmark::PUBLIC_SALT).unwrap();
+    benchmark.write_file(&directory.path().join("public"), IfExists::Fail).unwrap();
+    let options = "--benchmark public --validators 2 --banks 1";
+    stop_devnet(start_devnet(directory.path(), options).0);
+    let spawn_script = |script| {
+        let mut command = Command::new("sh");
+        command.args(["-ec", script, env!("CARGO_BIN_EXE_zkpot")]).current_dir(directory.path());
+        command.stdout(Stdio::piped()).spawn().unwrap()
+    };
+
+    let mut process =
+        spawn_script(r#"mv net old; cp -a old net; exec "$0" devnet --directory net 2>&1"#);
+    let mut line = String::new();
+    BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    stop_devnet(process);
+    assert!(line.starts_with("waiting: ") && line.contains("zkpot validator confirm"), "{line}");
+
+    let script = r#"for path in net/validator-*/validator.toml; do
+        "$0" validator confirm --config $path --last-round 0
+    done"#;
+    assert!(spawn_script(script).wait().unwrap().success());
+    let (process, line) = start_devnet(directory.path(), options);
+    stop_devnet(process);
+    assert!(line.starts_with("ready: 2 validators"), "{line}");
+}
+
+#[test]
 fn resumes_after_a_signal_during_the_creation() {
     let directory = tempfile::tempdir().unwrap();
     let population = SyntheticPopulation::new(1, 4).unwrap();

@@ -151,10 +151,13 @@ pub(super) async fn get_health() -> &'static str {
     responses((status = 200, body = str), (status = 503, body = ApiError))
 )]
 pub(super) async fn get_readiness(State(api): ApiState) -> Response {
-    let (code, message) = match api.build_gateway_status(&api.view.get_status()).availability {
+    let status = api.view.get_status();
+    let stall_reason = explain_stall(&status, api.inbox.get_clock().get_timestamp().wall_ms);
+    let (code, message) = match api.build_gateway_status(&status).availability {
         Availability::Ready => return "ready\n".into_response(),
         Availability::Recovering => {
-            (ErrorCode::Recovering, "the validator is recovering or building its tables")
+            let reason = stall_reason.as_deref().filter(|_| status.is_recovering);
+            (ErrorCode::Recovering, reason.unwrap_or("the validator is building its tables"))
         }
         Availability::NoQuorum => (ErrorCode::NoQuorum, "the validator cannot reach a quorum"),
         Availability::NotMember => (ErrorCode::NoQuorum, "the validator is not in the committee"),

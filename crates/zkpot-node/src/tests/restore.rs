@@ -94,6 +94,7 @@ fn a_restored_quorum_continues_once_its_operators_confirm_a_round_that_it_holds(
     assert_blocked(&mut cluster, 0..4);
     let reason = cluster.fetch_json("/v1/status").1["stall_reason"].to_string();
     assert!(reason.contains("after round 1"), "{reason}");
+    assert_eq!(cluster.fetch_json("/ready").1["message"].to_string(), reason);
 
     confirm_round(&mut cluster, 0..2, 2);
     (0..4).for_each(|index| cluster.start_node(index));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
-use zkpot_client::get_time_ms;
+use zkpot_client::{Endpoint, get_time_ms};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -27,6 +27,7 @@ const DEFAULT_BANK_COUNT: u32 = 600;
 const DEFAULT_ROUND_SECONDS: u64 = 60;
 /// A resumed devnet first finalizes the rounds that passed while it was stopped.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(900);
+const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const PROCESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
@@ -180,7 +181,11 @@ impl Arguments {
 /// restarted, so that a user can try out a failure.
 async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Result<ExitCode> {
     devnet.start_validators()?;
-    devnet.wait_until_ready(0..devnet.get_genesis().validators.len(), READINESS_TIMEOUT).await?;
+    let genesis = Arc::clone(devnet.get_genesis());
+    tokio::select! {
+        result = devnet.wait_until_ready(0..genesis.validators.len(), READINESS_TIMEOUT) => result?,
+        () = report_stall_reasons(Endpoint::new(genesis.validators[0].clone(), None)) => {}
+    }
     let report = Report::new(devnet);
     output.print_report(&report)?;
     if output.is_json() {
@@ -191,6 +196,20 @@ async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Re
         tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
         while let Err(error) = devnet.supervisor.check_processes() {
             eprintln!("warning: {error}");
+        }
+    }
+}
+
+/// Prints what a validator waits for whenever that changes, and never returns. The validators of a
+/// copied devnet wait until the user confirms them.
+async fn report_stall_reasons(endpoint: Endpoint) {
+    let mut last_reason = String::new();
+    loop {
+        tokio::time::sleep(STALL_REPORT_INTERVAL).await;
+        let reason = endpoint.fetch_status().await.ok().and_then(|status| status.stall_reason);
+        if let Some(reason) = reason.filter(|reason| *reason != last_reason) {
+            eprintln!("waiting: {reason}");
+            last_reason = reason;
         }
     }
 }
