@@ -59,3 +59,12 @@ def test_a_pinned_name_and_each_digit_group_take_one_line(page, scenario):
         return range.getClientRects().length;
       }))""")
     assert line_counts == [1] * 7
+
+
+def test_a_cost_that_fits_takes_one_line_on_a_phone(page, scenario):
+    metric = {"cost": {"false_alarm_price": 3, "miss_price": 40}}
+    entry = scenario.record["entries"][0] | {"metric": metric, "ranking_score": 2225, "reward": 0}
+    patch_responses(page, "rounds/*", lambda _: {"metric": metric, "entries": [entry]})
+    page.set_viewport_size(VIEWPORTS[1])
+    select_round(page, scenario.record["round"])
+    assert page.locator("#entries td", has_text="2,225").bounding_box()["height"] < 25
