@@ -23,6 +23,31 @@ Paths are under `crates/` unless they start with a top directory. "Reproducer" i
 | [The time of a submission](submission-time.md) revealed a forest's size, and the agent's state grew for ever | `forests_of_one_shape_show_one_duration_unless_the_machine_is_too_slow`, `agent_proves_a_forest_before_its_round_opens`, `removes_the_copies_of_models_that_no_round_can_admit` | – |
 | Submissions beyond the limit on file descriptors failed without a cause | `submissions_beyond_the_limit_on_file_descriptors_wait_for_earlier_ones`, `fails_a_run_whose_generator_lacks_file_descriptors` | – |
 
+## A second trial with new inputs
+
+A model that wrote none of the fixes tried each kind again with the built program, and found each named test in the tree.
+
+| Kind | Input | Result |
+| --- | --- | --- |
+| Boosters | Nine XGBoost 3.5.1 models with categories in four scripts, two of them with a custom objective, and one such LightGBM model | True and false positives equal the library's. |
+| Tables | 50 Parquet files from PyArrow, Polars, DuckDB and fastparquet, in six compressions, with empty row groups and ignored nested columns | All give the CSV file's digest. |
+| | 64 respelled or damaged CSV files, against one schema | None was misread. Ten were refused with the cause, and 17 had other content on purpose. |
+| Pipelines | Seven chains of preprocessing before five classifiers | 25 imported, with at most 9 of 3,000 predictions changed. Three have PCA before trees, which the manual excludes. See below for seven. |
+| Tokens | Ten URIs for a key with `CKA_ALWAYS_AUTHENTICATE`, with escaped labels, ids and PINs | The seven valid ones open it. |
+| Addresses | 21 forms in a genesis. New `no_proxy` entries were not run. | Two that work are accepted, and the others refused with the cause. |
+| HAProxy | Four validators, each on one port, with PROXY versions 1 and 2, extensions and health checks | A receipt and a final round. |
+| Agents | A new bank among rolling holdouts; six models in a row | No missed round; two copies of models remained. |
+| Explorer | Chromium at 360 × 480 with the cost metric, an unpaid leader, and two of four validators paused | Each is explained. See below for the layout. |
+| `devnet`, wheel | Used and invalid ports, a cost metric; Python 3.13 | Clear errors; the wheel installs. |
+| Forests' timing | 33 and 64 trees of one size class, three submissions each, at a load average of 220 | 0.90 to 0.95 s, and 0.83 to 0.98 s. |
+| File descriptors | One registration with a limit of 12, 16 and 20. The load of 1,300 submissions was not repeated. | The first two name the cause, and the third succeeds. |
+
+| Defect | Decision |
+| --- | --- |
+| `log1p` after `SimpleImputer(add_indicator=True)` was refused before a network (2 pipelines). | Fixed: the logarithm of a flag is affine. |
+| On a phone, a cost of 2,225 wrapped after its comma, because the column was as wide as its title. | Fixed. |
+| One `OneHotEncoder` with `min_frequency` read categories and a Boolean that the benchmark has as a number (5 pipelines). | Still refused. Before trees, the message names the node `Split` instead of that column. The manual now says that encoders take categorical columns. |
+
 ## Checks that CI did not run
 
 The independent checker, its workloads and the verifier's weakenings were in `experiments/`, where nothing ran them. All three had gone stale within one release:
