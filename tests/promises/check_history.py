@@ -23,6 +23,14 @@ MAX_CLOCK_SKEW_US = 2 * SECOND_US
 SLOW_CLOCK_GRACE_US = 4 * SECOND_US
 
 
+def is_call_refused(call: Any, correct_validators: set[int]) -> bool:
+    """A bank that crashes, as at a forged vote, has no outcome. Its answers until then count."""
+    if not call["has_crashed"]:
+        return call["outcome"] in ("refused", "absent")
+    accepting = {item["validator"] for item in call["attempts"] if item["answer"] == "accepted"}
+    return not accepting & correct_validators
+
+
 class HistoryCheck:
     """Counts the cases that each check examined, and collects the violations."""
 
@@ -61,9 +69,19 @@ class HistoryCheck:
             validator
             for fault in self.history["faults"]
             if fault["time"]["start_us"] <= end_us and start_us <= fault["time"]["end_us"]
-            if not effects or fault["effect"] in effects
+            if fault["effect"] in effects
             for validator in fault["validators"]
         }
+
+    def count_failed(self, start_us: int, end_us: int) -> int:
+        """A clock whose error is within `max_clock_skew` has not failed."""
+        failed = set()
+        for fault in self.history["faults"]:
+            offset_us = 1000 * abs(fault.get("clock_offset_ms") or math.inf)
+            is_active = fault["time"]["start_us"] <= end_us and start_us <= fault["time"]["end_us"]
+            if is_active and offset_us > MAX_CLOCK_SKEW_US:
+                failed.update(fault["validators"])
+        return len(failed)
 
     def verify_certificate(self, certificate: Any, number: int, domain: int, claim: bytes) -> bool:
         context = encoding.encode_hex(self.headers[number], "configuration_hash")
@@ -281,7 +299,7 @@ class HistoryCheck:
                 continue
             case = self.describe_call(call)
             self.require_condition("on_time_is_not_late", call["refusal"] != "late", case)
-            if len(self.find_faulty(call["start_us"], deadline_us + SECOND_US)) <= self.fault_limit:
+            if self.count_failed(call["start_us"], deadline_us + SECOND_US) <= self.fault_limit:
                 self.require_condition("on_time_is_recorded", is_recorded, case)
         attempts = [attempt for call in calls for attempt in call["attempts"]]
         if not attempts:
@@ -293,8 +311,9 @@ class HistoryCheck:
         cutoff_us = deadline_us + self.history["clock_tolerance_us"]
         if validators & self.find_faulty(start_us, end_us, "clock_skew"):
             cutoff_us += SLOW_CLOCK_GRACE_US
-        is_refused = all(call["outcome"] in ("refused", "absent") for call in calls)
-        responsive = validators - self.find_faulty(start_us, end_us, "byzantine", "stopped")
+        correct = validators - self.find_faulty(start_us, end_us, "byzantine")
+        responsive = correct - self.find_faulty(start_us, end_us, "stopped")
+        is_refused = all(is_call_refused(call, correct) for call in calls)
         # A reason for a refusal needs the answers of f + 1 validators.
         is_explicit = not is_recorded and (is_refused or len(responsive) <= self.fault_limit)
         notice_us = min(call["notice_us"] or start_us for call in calls)

@@ -10,6 +10,7 @@ bench=$script_directory/../../target/release/zkpot-bench
 # Arguments: a workload file, and a directory for the run.
 check_workload() {
   local command=("$bench" run "$1" --directory "$2/run" --history "$2/history.json") status=0
+  grep --quiet '^#.*count as missing' "$1" || command+=(--require-receipts)
   "$bench" prepare "$1" || return
   case $(basename "$1" .toml) in
     backlog) command=("$script_directory/run_pinned.sh" 0,1 "${command[@]}") ;;

@@ -12,9 +12,8 @@ use crate::{
     TimeRange,
 };
 
-/// Even a validator with a slow clock refuses a transaction that is first sent this long after the
-/// deadline: twice the validators' allowance for clock skew.
-const SLOW_CLOCK_GRACE_US: u64 = 4_000_000;
+/// The error assumed for a skewed clock without a `clock_offset_ms`: twice `max_clock_skew` behind.
+const DEFAULT_CLOCK_OFFSET_MS: i64 = -4_000;
 /// A running validator that leaves an attempt unanswered for this long has not refused explicitly.
 const REFUSAL_TIMEOUT_US: u64 = 5_000_000;
 /// The time that an injected partition may need to take effect.
@@ -48,6 +47,15 @@ fn count_validators<'a>(attempts: impl Iterator<Item = &'a AttemptEvent>) -> usi
 
 fn can_move_deadline(effect: FaultEffect) -> bool {
     matches!(effect, FaultEffect::Byzantine | FaultEffect::ClockSkew)
+}
+
+/// Returns how far the clock of the validator of `attempt` was behind.
+fn get_clock_lag_us(history: &History, attempt: &AttemptEvent) -> u64 {
+    let offsets_ms = (history.faults.iter())
+        .filter(|fault| fault.effect == FaultEffect::ClockSkew && fault.time.overlaps(attempt.time))
+        .filter(|fault| fault.validators.contains(&attempt.validator))
+        .map(|fault| fault.clock_offset_ms.unwrap_or(DEFAULT_CLOCK_OFFSET_MS));
+    offsets_ms.fold(0, i64::min).unsigned_abs() * 1000
 }
 
 /// Returns whether more than f validators could move a deadline during `time`.
@@ -153,7 +161,8 @@ impl TransactionFacts<'_> {
             self.report_violation(violations, Promise::LateIsRefused, "is late but recorded");
         }
         for attempt in &self.attempts {
-            if first_send_us >= cutoff_us + SLOW_CLOCK_GRACE_US || !has_faulty_clock(attempt) {
+            // By rule A1, each validator decides by its own clock.
+            if first_send_us >= cutoff_us + get_clock_lag_us(self.history, attempt) {
                 self.check_explicit_refusal(attempt, Promise::LateIsRefused, violations);
             }
         }

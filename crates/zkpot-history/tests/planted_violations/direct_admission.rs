@@ -195,3 +195,20 @@ fn detects_a_vote_for_a_late_submission_that_is_refused_afterwards() {
     fixture.submit(2, 1, 61, NO_QUORUM).attempts[0].vote_us = Some(62 * SECOND_US);
     fixture.assert_broken(&[Promise::LateIsRefused]);
 }
+
+#[test]
+fn excuses_a_vote_for_a_late_submission_only_while_it_is_on_time_by_a_slow_clock() {
+    let violations = &[Promise::LateIsRefused][..];
+    for (send_seconds, offset_ms, expected) in [
+        (65, -6_000, &[][..]),
+        (67, -6_000, violations),
+        (62, -1_000, violations),
+        (61, 6_000, violations),
+    ] {
+        let mut fixture = Fixture::new().finalize_rounds();
+        fixture.add_fault(FaultEffect::ClockSkew, &[0]).clock_offset_ms = Some(offset_ms);
+        let attempt = &mut fixture.submit(2, 1, send_seconds, NO_QUORUM).attempts[0];
+        attempt.vote_us = Some(attempt.time.start_us);
+        fixture.assert_broken(expected);
+    }
+}
