@@ -131,10 +131,12 @@ fn directories_of_format_2_are_packed_and_pass_an_audit() {
     check_packing(&FORMAT_2, "auditor.key", &operator_key_paths, (15, 1));
 }
 
-/// The archive's validators have packed rounds 1 to 6, and reported round 7. They prune no further.
+/// The archive's validators have packed rounds 1 to 6, and reported round 7. With the default settings,
+/// they prune no further round and adopt no further state.
 fn resume_format_3() -> ResumedLedger {
-    let ledger =
-        ResumedLedger::new(&FORMAT_3, |text| text.replace("log_retention", "# log_retention"));
+    let ledger = ResumedLedger::new(&FORMAT_3, |text| {
+        text.replace("log_retention", "# log_retention").replace("parameters.", "# parameters.")
+    });
     // An extracted data directory is a copy (rule R8).
     for index in 0..2 {
         let command = format!("validator confirm --config validator-{index}.toml --last-round 7");
