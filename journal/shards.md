@@ -53,6 +53,10 @@ A second model, which had written none of this code, looked for losses and wrote
 | A full disk during packing stopped the validator. | Every storage error was fatal, and all validators pack at the same time. | The job retries, and leaves 256 MiB to the log. |
 | Reads of shards made holders look absent. | Inventories waited behind the paced pieces. | They have their own thread. |
 | A repaired validator reported no incomplete period before it had an old public benchmark, so wiping all in turn could lose it. | The download was only started. | A shard is written after its public benchmarks, so the margin covers them. |
+| **A confirmed proof was lost without any liar.** Backups were copied over the data directories, and the rounds after them were decided again. | The packs and shards of the abandoned rounds remained, counted as written on every validator, and permitted the deletion of the new rounds. Pruning checked only their checksums. | Each pass first compares the unpruned packs with the log. Deleting all files beyond the last record at a start would be simpler, but would destroy good shards after damage to the log. |
+| The first fix above never restored a large blob from a slow holder with `retention = "full"`. | The minimum rate came from the reader's own link. | The allowance doubles after each failure. |
+| A liar that claimed another's index removed that holder from the margin, so the `change` commands took its removal for free. | The first claim counted. | A member has precedence for its own index. |
+| Stolen retired keys could confirm an invented encoding, and inflate the margin in `status`. | They counted like members. | Only members confirm. |
 
 **Holdouts without any proof stay whole.** No shard has them, because a scheduled one may never have been released, and every validator must compute the same
 manifest. Deleting them would lose rows that a member can still read. They cost 3 MB for each round in which no bank at all submits.

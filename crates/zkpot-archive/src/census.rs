@@ -36,7 +36,7 @@ pub struct Encoding {
     pub manifest_hash: Digest,
     /// Each validator's shards.
     pub holders: BTreeMap<PublicKey, BTreeSet<ShardIndex>>,
-    /// Whether this validator or more than f others hold it, so that liars have not invented it.
+    /// Whether this validator or more than f members hold it, so that liars have not invented it.
     pub is_confirmed: bool,
 }
 
@@ -53,13 +53,24 @@ pub struct Margin {
 
 impl Encoding {
     /// Counts each validator for one shard and each shard for one validator, so that a fault costs
-    /// at most one.
-    fn compute_margin(&self) -> Margin {
+    /// at most one. A member of `configuration` has precedence for the shard with its own index.
+    fn compute_margin(&self, configuration: &Configuration) -> Margin {
+        let find_assigned_index = |key: &PublicKey| {
+            configuration
+                .find_validator_index(key)
+                .filter(|index| self.holders[key].contains(index))
+        };
         let mut candidates = Vec::from_iter(&self.holders);
-        candidates.sort_by_key(|(_, indexes)| indexes.len());
+        candidates.sort_by_cached_key(|(key, indexes)| {
+            (find_assigned_index(key).is_none(), indexes.len())
+        });
         let mut counted_indexes = BTreeSet::new();
-        candidates
-            .retain(|(_, indexes)| indexes.iter().any(|index| counted_indexes.insert(*index)));
+        candidates.retain(|(key, indexes)| {
+            find_assigned_index(key)
+                .iter()
+                .chain(*indexes)
+                .any(|index| counted_indexes.insert(*index))
+        });
         let data_count = self.code.get_data_count();
         Margin {
             spare_count: candidates.len() as i64 - data_count as i64,
@@ -131,7 +142,8 @@ impl Census {
     pub fn is_decodable(&self, period: Period) -> bool {
         self.collect_encodings(period).iter().any(|encoding| {
             encoding.is_confirmed
-                && encoding.compute_margin().spare_count >= self.get_fault_limit() as i64
+                && encoding.compute_margin(&self.configuration).spare_count
+                    >= self.get_fault_limit() as i64
         })
     }
 
@@ -145,8 +157,11 @@ impl Census {
         }
         let mut encodings: Vec<_> = (holders.into_iter())
             .map(|((code, manifest_hash), holders)| {
+                let members = self.configuration.validators.iter();
+                let member_count =
+                    members.filter(|member| holders.contains_key(&member.public_key)).count();
                 let is_confirmed =
-                    holders.len() > self.get_fault_limit() || holders.contains_key(&self.own_key);
+                    member_count > self.get_fault_limit() || holders.contains_key(&self.own_key);
                 Encoding { code, manifest_hash, holders, is_confirmed }
             })
             .collect();
@@ -225,7 +240,8 @@ impl Census {
     /// only if there is no other.
     fn compute_period_margin(&self, period: Period) -> Margin {
         let encodings = self.collect_encodings(period).into_iter();
-        let margins = encodings.map(|encoding| (encoding.is_confirmed, encoding.compute_margin()));
+        let margins = encodings
+            .map(|encoding| (encoding.is_confirmed, encoding.compute_margin(&self.configuration)));
         let best = margins.max_by_key(|(is_confirmed, margin)| (*is_confirmed, margin.spare_count));
         let data_count = self.get_code().get_data_count();
         let without_shards =

@@ -157,3 +157,29 @@ fn liars_can_neither_hide_the_last_holder_nor_cause_many_attempts() {
     let holders = (2..7).map(|index| (index, build_inventory(&committee, [name_shard(7, index)])));
     assert_eq!(list_hashes(holders.collect()), [MANIFEST_HASH]);
 }
+
+/// The `change` commands let operators remove any validator that is not among the holders.
+#[test]
+fn a_liar_that_claims_another_index_does_not_displace_its_holder() {
+    let committee = build_committee(0..31);
+    // Validators 0 to 9 claim the shards of validators 10 to 19.
+    let claim_shard = |index| name_shard(31, if index < 10 { index + 10 } else { index });
+    let inventories =
+        (0..31).map(|index| (index, build_inventory(&committee, [claim_shard(index)])));
+    let holders = take_census(&committee, 30, inventories).compute_margin(1).unwrap().holders;
+    let is_displaced = |index: &usize| !holders.contains(&committee.validators[*index].public_key);
+    assert_eq!(Vec::from_iter((10..31).filter(is_displaced)), [0; 0]);
+}
+
+#[test]
+fn retired_keys_do_not_confirm_an_invented_encoding() {
+    // Of 31 validators, 22 remain, so f is 7. The nine removed keys have been stolen.
+    let committee = build_committee(0..22);
+    let liars = (0..7).chain(22..31).zip(0..);
+    let liars = liars.map(|(liar, i)| (liar, build_inventory(&committee, [name_shard(16, i)])));
+    let holders =
+        (10..22).map(|index| (index, build_inventory(&committee, [name_shard(31, index)])));
+    let census = take_census(&committee, 21, liars.chain(holders));
+    assert_eq!(census.compute_margin(1).unwrap().spare_count, 1);
+    assert_eq!(census.list_encodings(0)[0].code.get_shard_count(), 31);
+}

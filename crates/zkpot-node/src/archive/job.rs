@@ -16,7 +16,7 @@ use zkpot_ledger::{
 use super::retired::ValidatorHistory;
 use super::{Archive, Pacer};
 use crate::repair::is_deadline_near;
-use crate::storage::{PruningHost, Repair, RepairWriter, report_damage};
+use crate::storage::{PACK_NAME, PruningHost, Repair, RepairWriter, report_damage};
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::{NodeError, Retention, StorageError, ValidatorConfig};
@@ -152,6 +152,7 @@ impl Job {
 
     /// Returns whether it has changed any file.
     fn run_pass(&mut self, progress: &Progress) -> Result<bool, StepError> {
+        self.remove_abandoned_files(progress)?;
         *self.configuration_hash.lock() = progress.configuration.get_hash();
         let census = self.take_census(Arc::clone(&progress.configuration));
         let pruned_count =
@@ -173,6 +174,23 @@ impl Job {
             || has_pruned)
     }
 
+    /// Removes the files of another history, which would count as written and so permit a deletion.
+    /// The pack is last, because it is the evidence against the shards.
+    fn remove_abandoned_files(&self, progress: &Progress) -> Result<(), StepError> {
+        let unpruned_periods = self.get_pruned_period_count()..progress.complete_count;
+        let packs = self.store.get_packs();
+        for period in unpruned_periods.filter(|period| packs.has_pack(*period)) {
+            if self.store.has_abandoned_pack(period) {
+                tracing::warn!(period, "removing a pack and shards that contradict the ledger");
+                let mut shards =
+                    self.shards.list_all().into_iter().filter(|id| id.period == period);
+                shards.try_for_each(|id| self.shards.remove_file(id))?;
+                packs.remove_file(period, PACK_NAME)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Keeps links to the retired validators that may hold shards of one of the first
     /// `period_count` periods, until the members have secured it.
     fn link_retired_validators(&mut self, census: &Census, period_count: u64) -> Vec<Validator> {
@@ -187,7 +205,7 @@ impl Job {
 
     fn list_intact_packs(&self) -> BTreeSet<Period> {
         let files = self.store.get_packs().list_files().unwrap_or_default().into_iter();
-        let periods = files.filter(|(_, name)| name == "pack").map(|(period, _)| period);
+        let periods = files.filter(|(_, name)| name == PACK_NAME).map(|(period, _)| period);
         periods.filter(|period| !self.damaged_packs.contains(period)).collect()
     }
 

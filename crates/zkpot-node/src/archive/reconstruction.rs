@@ -16,8 +16,9 @@ use super::{Archive, ArchiveRequest};
 
 const CACHED_MANIFEST_COUNT: usize = 4;
 /// An unconfirmed encoding is abandoned once it has taken this much longer than it would at a
-/// quarter of the download rate.
-const UNCONFIRMED_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// quarter of the download rate. That allowance doubles with each timeout of the period, so that a
+/// slow holder succeeds eventually.
+const UNCONFIRMED_GRACE_SECONDS: f64 = 5.0;
 const UNCONFIRMED_RATE_SHARE: f64 = 0.25;
 /// A failed reconstruction takes a new census, unless the last one is this recent.
 const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,6 +28,8 @@ pub(super) struct ReconstructionCache {
     /// The last census, and when it ended.
     census: Mutex<Option<(Arc<Census>, Instant)>>,
     manifests: Mutex<VecDeque<(Digest, Arc<Manifest>)>>,
+    /// How often no encoding of each period was decoded, and one was abandoned.
+    timeout_counts: Mutex<BTreeMap<Period, i32>>,
     /// The configuration of the last round that was fetched.
     pub configuration: Mutex<Option<Arc<Configuration>>>,
 }
@@ -60,8 +63,9 @@ impl Archive {
     }
 
     fn decode_blob(&self, census: &Census, period: Period, blob: &Blob) -> Option<Bytes> {
-        let encodings = census.list_encodings(period);
-        encodings.into_iter().find_map(|encoding| {
+        let timeout_count = self.cache.timeout_counts.lock().get(&period).copied().unwrap_or(0);
+        let mut has_timed_out = false;
+        let bytes = census.list_encodings(period).into_iter().find_map(|encoding| {
             let start_time = Instant::now();
             let sources = self.list_sources(census, period, &encoding);
             let manifest = self.load_manifest(period, &encoding, &sources)?;
@@ -71,16 +75,20 @@ impl Archive {
             let mut bytes = (length as u64 <= blob.get_max_length()).then(Vec::new)?;
             let min_rate = self.download_pacer.bytes_per_second * UNCONFIRMED_RATE_SHARE;
             for (stripe, offset, length) in stripes {
-                let allowed_time = Duration::from_secs_f64(bytes.len() as f64 / min_rate);
-                if !encoding.is_confirmed
-                    && start_time.elapsed() > allowed_time + UNCONFIRMED_GRACE_PERIOD
-                {
+                let allowed_seconds = (UNCONFIRMED_GRACE_SECONDS + bytes.len() as f64 / min_rate)
+                    * 2_f64.powi(timeout_count);
+                if !encoding.is_confirmed && start_time.elapsed().as_secs_f64() > allowed_seconds {
+                    has_timed_out = true;
                     return None;
                 }
                 bytes.extend(self.decode_stripe(&encoding, &sources, stripe, offset, length)?);
             }
             Some(Bytes::from(bytes)).filter(|bytes| blob.is_authentic(bytes))
-        })
+        });
+        if bytes.is_none() && has_timed_out {
+            self.cache.timeout_counts.lock().insert(period, timeout_count + 1);
+        }
+        bytes
     }
 
     /// Adds the members that claim no shard, because one with a damaged piece still has the others.

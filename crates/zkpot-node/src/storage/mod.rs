@@ -37,7 +37,7 @@ pub use self::error::StorageError;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
 use self::log::{Key, Location, read_frames, read_value};
 pub(crate) use self::origin::{Origin, OriginFile};
-pub(crate) use self::packs::{PackedRound, Packs, ShardWriter};
+pub(crate) use self::packs::{PACK_NAME, PackedRound, Packs, ShardWriter};
 pub(crate) use self::pruning::PruningHost;
 use self::pruning::PruningState;
 pub(crate) use self::service::{RepairWriter, StorageService, report_damage};
@@ -74,8 +74,8 @@ impl Store {
     pub fn load_state(&self) -> Result<DurableState, StorageError> {
         let Snapshot { ledger, mut reporting_state, open_transactions, coverage, .. } =
             self.head.lock().snapshot.clone();
-        // After damage to a record, the ledger ends before it.
-        let max_reported_round = reporting_state.reported_round;
+        // After damage to a record, the ledger ends before it. Only reported rounds are pruned.
+        let max_reported_round = reporting_state.reported_round.max(self.get_pruned_round());
         if max_reported_round > ledger.get_round() {
             let round = ledger.get_round() + 1;
             tracing::error!(

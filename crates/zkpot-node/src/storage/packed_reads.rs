@@ -1,7 +1,7 @@
 //! Decides whether a value of a final round is read from the log or from `packs/`.
 
 use borsh::BorshDeserialize;
-use zkpot_ledger::Round;
+use zkpot_ledger::{Period, Round};
 
 use super::index::Kind;
 use super::log::Key;
@@ -29,6 +29,18 @@ impl Store {
     /// Returns whether the log is not expected to have `round`, so that it is read from its pack.
     pub fn is_packed(&self, round: Round) -> bool {
         (1..=self.get_pruned_round()).contains(&round)
+    }
+
+    /// Returns whether the pack of `period` has other records than the log, as it can after a backup
+    /// was copied over the directory.
+    pub fn has_abandoned_pack(&self, period: Period) -> bool {
+        let compare_headers = |round| {
+            Some(
+                self.read_header(round).ok()??.header != self.packs.read_header(round).ok()?.header,
+            )
+        };
+        // A header has the hash of the previous one.
+        self.packs.get_periods().get_rounds(period).rev().find_map(compare_headers) == Some(true)
     }
 
     /// Pruning may delete a value while `read_log` runs, so that result then does not count.

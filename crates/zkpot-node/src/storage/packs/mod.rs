@@ -17,8 +17,8 @@ use zkpot_ledger::{Period, Periods};
 
 pub(crate) use self::directory::DiskDirectory;
 use self::rounds::PackCache;
-pub(crate) use self::rounds::PackedRound;
 pub(super) use self::rounds::find_proved_holdout;
+pub(crate) use self::rounds::{PACK_NAME, PackedRound};
 use self::staged::{StagedFile, TEMPORARY_PREFIX};
 use self::values::{ValueFileWriter, read_file_value};
 use super::StorageError;
@@ -45,7 +45,7 @@ impl Packs {
         Ok(Self { directory, periods, cache, damaged_periods })
     }
 
-    /// Returns the period and the name of every file of a period. A pack is named `pack`.
+    /// Returns the period and the name of every file of a period. A pack is named [`PACK_NAME`].
     pub fn list_files(&self) -> Result<BTreeSet<(Period, String)>, StorageError> {
         let parse_name = |file_name: String| {
             let (period, name) = file_name.split_once('.')?;
@@ -57,7 +57,7 @@ impl Packs {
         }
     }
 
-    /// Removes a shard file, if it exists.
+    /// Removes a pack or a shard file, if it exists.
     pub fn remove_file(&self, period: Period, name: &str) -> Result<(), StorageError> {
         match self.directory.remove_file(&format_file_name(period, name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -18,7 +18,7 @@ use super::{Packs, format_file_name};
 use crate::storage::StorageError;
 use crate::storage::log::encode_value;
 
-const PACK_NAME: &str = "pack";
+pub(crate) const PACK_NAME: &str = "pack";
 
 /// The values of a round. The discriminants are part of the storage format.
 #[derive(Clone, Copy)]

@@ -242,3 +242,17 @@ fn recovers_a_lost_pruning_file_from_the_index_or_by_pruning_again() {
         assert_recoverable(&scenario, &disk, &environment);
     }
 }
+
+/// Rounds that were decided again would be read from the packs of the abandoned ones.
+#[test]
+fn pruned_rounds_count_as_reported_after_a_backup_was_copied_over_the_directory() {
+    let (scenario, backup) = (create_scenario(), SimulatedDisk::default());
+    drop(scenario.commit_batches(scenario.open_writer(&backup).unwrap(), ..4));
+    let disk = build_pruned_disk(&scenario, 2).0;
+    for file in [LOG, INDEX, WATERMARK] {
+        disk.edit_file(file, |bytes| *bytes = backup.get_content(file));
+    }
+    let state = scenario.open_writer(&disk).unwrap().get_store().load_state().unwrap();
+    assert!(state.ledger.get_round() < 6);
+    assert_eq!(state.max_reported_round, 6);
+}

@@ -242,3 +242,56 @@ fn a_validator_keeps_voting_after_a_pack_has_found_the_disk_full() {
     cluster.finalize_round(LAST_OLD_ROUND);
     cluster.stop_node(0);
 }
+
+/// `cp` leaves the packs and shards of the abandoned rounds in the data directory.
+#[test]
+fn packs_of_abandoned_rounds_do_not_replace_the_rounds_after_a_restore() {
+    let mut fixture = ArchiveCluster::new(4);
+    let get_paths = |index| ["data", "backup"].map(|n| fixture.get_path(&format!("{n}-{index}")));
+    let paths = [0, 1, 2, 3].map(get_paths);
+    fixture.start_nodes(0..4);
+    fixture.finalize_round(1);
+    (0..4).for_each(|index| fixture.stop_node(index));
+    paths.iter().for_each(|[directory, backup]| copy_directory(directory, backup));
+    fixture.start_nodes(0..4);
+    fixture.finalize_round(2);
+    (0..4).for_each(|index| fixture.wait_for_history(index, |h| h.incomplete_period_count == 0));
+    (0..4).for_each(|index| fixture.stop_node(index));
+
+    fixture.pass_deadline(1);
+    for ([directory, backup], config) in paths.iter().zip(&fixture.configs) {
+        copy_directory(&backup.join("."), directory);
+        crate::confirm_ledger(config, &fixture.prepare_start(), 1).unwrap();
+    }
+    fixture.start_nodes(0..4);
+    let transaction = fixture.prove_score(0, 2);
+    fixture.submit_to(0, &transaction).unwrap();
+    fixture.finalize_round(2);
+    let id = transaction.get_header().compute_id();
+    let read_target = |target: String| (target.clone(), fixture.fetch_body(0, &target).unwrap());
+    let targets = [format!("/v1/records/2/transactions/{id}"), "/v1/records/2/manifest".into()];
+    fixture.reads = targets.map(read_target).into();
+    fixture.expire_history(0..4);
+    (0..4).for_each(|index| fixture.assert_reads_unchanged(index));
+}
+
+/// Each of 30 validators that it restores at once gets such a share of its link.
+#[test]
+fn a_validator_that_keeps_everything_restores_another_over_a_slow_link() {
+    let mut fixture = ArchiveCluster::new(4);
+    // The file has 14 pieces, which take 12 s at a quarter of 10 Mbit/s.
+    let rows = generate_benchmark(400_000, 4, ValueDistribution::Uniform, 2);
+    fixture.holdout = Arc::new(rows.select_rows(&Vec::from_iter(0..400_000), [9; 32]).unwrap());
+    fixture.consortium.settings.schedule[1].digest = fixture.get_holdout_digest();
+    fixture.configs[3].retention = Retention::Full;
+    fixture.start_nodes(0..4);
+    fixture.create_history();
+    fixture.expire_history(0..4);
+    fixture.stop_node(3);
+    fixture.configs[3].uplink_mbit_s = Some(10.try_into().unwrap());
+    [1, 2].into_iter().for_each(|index| fixture.restart_as_liar(index, Lie::NoInventory));
+    fixture.start_nodes(0..4);
+    wait_until(|| !fixture.get_holdout_path(0).exists());
+    fs::remove_file(fixture.get_path("data-0/packs/000001.shard-0-of-4")).unwrap();
+    wait_until(|| fixture.list_shards(0).contains("0-of-4"));
+}
