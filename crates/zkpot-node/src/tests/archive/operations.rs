@@ -295,3 +295,64 @@ fn a_validator_that_keeps_everything_restores_another_over_a_slow_link() {
     fs::remove_file(fixture.get_path("data-0/packs/000001.shard-0-of-4")).unwrap();
     wait_until(|| fixture.list_shards(0).contains("0-of-4"));
 }
+
+/// The older log and index meet a later `packs/pruning`, and the shards of two committees.
+#[test]
+fn backups_that_are_copied_over_pruned_directories_lose_nothing() {
+    let mut fixture = ArchiveCluster::new(4);
+    let get_paths = |index| ["data", "backup"].map(|n| fixture.get_path(&format!("{n}-{index}")));
+    let paths = [0, 1].map(get_paths);
+    let create_backup = |fixture: &mut ArchiveCluster, index: usize| {
+        fixture.stop_node(index);
+        copy_directory(&paths[index][0], &paths[index][1]);
+        fixture.start_nodes([index]);
+    };
+    fixture.start_nodes(0..4);
+    create_backup(&mut fixture, 0);
+    fixture.create_history();
+    fixture.expire_history(0..4);
+    create_backup(&mut fixture, 1);
+    let edits = vec![Edit::AddValidator(fixture.validators[4].clone())];
+    fixture.record_change(&fixture.consortium.build_genesis(), EXPIRY_ROUND + 1, edits);
+    fixture.start_nodes([4]);
+    (0..5).for_each(|index| fixture.wait_for_only_shard(index, &format!("{index}-of-5")));
+
+    for (index, [directory, backup]) in paths.iter().enumerate() {
+        fixture.stop_node(index);
+        copy_directory(&backup.join("."), directory);
+        fixture.start_nodes([index]);
+        fixture.wait_for_only_shard(index, &format!("{index}-of-5"));
+    }
+    fixture.finalize_round(EXPIRY_ROUND + 4);
+    for index in 0..2 {
+        fixture.wait_for_history(index, |history| history.pruned_round == LAST_OLD_ROUND + 4);
+        fixture.stop_node(index);
+        fixture.start_nodes([index]);
+    }
+    (2..5).for_each(|index| fixture.wipe_node(index));
+    (0..2).for_each(|index| fixture.assert_reads_unchanged(index));
+}
+
+/// Exactly the 11 shards that decoding needs are left, and none is a data shard.
+#[test]
+#[ignore = "starts 31 validators in one process"]
+fn the_minimum_of_26_holders_survives_10_liars_and_5_lost_disks() {
+    let mut fixture = ArchiveCluster::new(31);
+    // The clock skips rounds, after which rule R9 needs an answer from every validator.
+    (26..31).for_each(|index| fixture.restart_as_liar(index, Lie::NoInventory));
+    fixture.start_nodes(0..31);
+    fixture.create_history();
+    fixture.expire_history(0..26);
+    wait_until(|| (0..26).all(|index| !fixture.get_holdout_path(index).exists()));
+    let lies = [Lie::WrongBytes, Lie::Silence, Lie::NoInventory];
+    (0..10).for_each(|index| fixture.restart_as_liar(index, lies[index % 3]));
+    fixture.start_nodes(0..26);
+    let empty_indexes = (10..15).chain(26..31);
+    empty_indexes.clone().for_each(|index| fixture.wipe_node(index));
+    fixture.assert_reads_unchanged(15);
+
+    fixture.start_nodes(empty_indexes.clone());
+    empty_indexes.for_each(|index| fixture.wait_until_pruned(index));
+    (15..25).for_each(|index| fixture.wipe_node(index));
+    fixture.assert_reads_unchanged(10);
+}
