@@ -6,8 +6,8 @@ use utoipa::ToSchema;
 
 use crate::claims::{UnverifiedVote, Vote};
 use crate::{
-    CertificateError, Committee, ConfigurationHash, Header, MAX_VALIDATOR_COUNT, Round, Signature,
-    SignatureScheme, Signed, SignedDigest, Threshold, ValidatorIndex, Verified,
+    CertificateError, Committee, ConfigurationHash, Digest, Header, MAX_VALIDATOR_COUNT, Round,
+    Signature, SignatureScheme, SignedDigest, Threshold, ValidatorIndex, Verified,
 };
 
 const _: () = assert!(MAX_VALIDATOR_COUNT <= 1 << u8::BITS, "a signer's index fits one byte");
@@ -43,18 +43,7 @@ impl VoteSignature {
         claim: Vote,
         committee: &Committee,
     ) -> Result<SignedDigest, CertificateError> {
-        let (round, signer, signature) =
-            (committee.get_round(), self.signer.into(), self.signature);
-        if self.is_unverified {
-            committee.extract_signature(&Signed {
-                round,
-                claim: UnverifiedVote(claim),
-                signer,
-                signature,
-            })
-        } else {
-            committee.extract_signature(&Signed { round, claim, signer, signature })
-        }
+        self.attach_digest(compute_vote_digest(claim, self.is_unverified, committee), committee)
     }
 
     /// Checks that `votes` are of distinct members that reach `threshold`, and returns their
@@ -66,7 +55,26 @@ impl VoteSignature {
         committee: &Committee,
     ) -> Result<Vec<SignedDigest>, CertificateError> {
         committee.check_signers(votes.iter().map(|vote| vote.signer.into()), threshold)?;
-        votes.iter().map(|vote| vote.extract_signature(claim, committee)).collect()
+        let digests = [false, true].map(|flag| compute_vote_digest(claim, flag, committee));
+        let get_digest = |vote: &Self| digests[usize::from(vote.is_unverified)];
+        votes.iter().map(|vote| vote.attach_digest(get_digest(vote), committee)).collect()
+    }
+
+    fn attach_digest(
+        &self,
+        digest: Digest,
+        committee: &Committee,
+    ) -> Result<SignedDigest, CertificateError> {
+        let key = committee.get_key(self.signer.into())?;
+        Ok(SignedDigest { digest, key, signature: self.signature })
+    }
+}
+
+fn compute_vote_digest(claim: Vote, is_unverified: bool, committee: &Committee) -> Digest {
+    if is_unverified {
+        committee.compute_digest(&UnverifiedVote(claim))
+    } else {
+        committee.compute_digest(&claim)
     }
 }
 

@@ -219,7 +219,7 @@ impl Committee {
         Ok(())
     }
 
-    fn compute_digest<C: Claim>(&self, claim: &C) -> Digest {
+    pub(crate) fn compute_digest<C: Claim>(&self, claim: &C) -> Digest {
         compute_hash(C::DOMAIN, &(self.get_configuration_hash(), self.round, claim))
     }
 }

@@ -61,7 +61,7 @@ struct State {
     cost_by_owner: BTreeMap<Owner, usize>,
     owners_by_cost: BTreeSet<(usize, Owner)>,
     total_cost: usize,
-    next_sequence_number: u64,
+    last_sequence_number: u64,
 }
 
 /// A share of the budget, returned on drop.
@@ -109,14 +109,18 @@ impl EvictingBudget {
 }
 
 impl State {
+    fn take_sequence_number(&mut self) -> u64 {
+        self.last_sequence_number += 1;
+        self.last_sequence_number
+    }
+
     fn insert_reservation(
         &mut self,
         owner: Owner,
         cost: usize,
         evicted: CancellationToken,
     ) -> ReservationKey {
-        let key = (owner, Reverse(cost), self.next_sequence_number);
-        self.next_sequence_number += 1;
+        let key = (owner, Reverse(cost), self.take_sequence_number());
         self.reservations.insert(key, evicted);
         self.change_cost(owner, |owner_cost| owner_cost + cost);
         key
@@ -143,9 +147,10 @@ impl State {
 impl Reservation {
     /// Makes this the newest reservation of its owner, unless it has been evicted.
     pub fn renew(&mut self) {
-        let (mut state, (owner, Reverse(cost), _)) = (self.state.lock(), self.key);
-        if let Some(evicted) = state.remove_reservation(self.key) {
-            self.key = state.insert_reservation(owner, cost, evicted);
+        let mut state = self.state.lock();
+        if let Some(evicted) = state.reservations.remove(&self.key) {
+            self.key.2 = state.take_sequence_number();
+            state.reservations.insert(self.key, evicted);
         }
     }
 }
