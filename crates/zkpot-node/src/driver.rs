@@ -201,10 +201,11 @@ impl Driver {
             Input::Event(event) => {
                 let Services { benchmarks, tables, workers, .. } = &self.services;
                 match event {
-                    Event::BenchmarkAvailable(digest)
-                        if benchmarks.list_open().contains(&digest) =>
-                    {
-                        tables.prepare_benchmark(digest)
+                    Event::BenchmarkAvailable(digest) => {
+                        workers.retry_confirmations();
+                        if benchmarks.list_open().contains(&digest) {
+                            tables.prepare_benchmark(digest);
+                        }
                     }
                     Event::WriteCompleted => {
                         workers.add_candidates(mem::take(&mut self.candidates))

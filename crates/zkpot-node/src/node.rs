@@ -287,6 +287,7 @@ impl Node {
             transport: transport.clone(),
             mailbox: Arc::clone(&self.repair_mailbox),
             view: Arc::clone(&view),
+            workers: workers.clone(),
             inbox: inbox.clone(),
             metrics: Arc::clone(&metrics),
         };

@@ -23,6 +23,7 @@ use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::transport::Transport;
 use crate::view::ReplicaView;
+use crate::workers::WorkerPool;
 use crate::{NodeError, StorageError};
 
 /// How often the open rounds' data is checked, unless the scrub interval is shorter.
@@ -45,6 +46,7 @@ pub(crate) struct RepairSettings {
     pub transport: Transport,
     pub mailbox: Arc<RepairMailbox>,
     pub view: Arc<ReplicaView>,
+    pub workers: WorkerPool,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -114,6 +116,7 @@ impl Repairer {
             self.store.rebuild_index(|| !self.mailbox.is_stopped())?;
             self.metrics.repairs.inc();
             tracing::info!("rebuilt the index");
+            self.workers.retry_confirmations();
             self.start_scrub();
         }
         let damaged_rounds = self.store.take_damaged_rounds();
@@ -247,7 +250,7 @@ impl Repairer {
         if !self.has_checkpoint {
             self.write_checkpoint();
         }
-        self.writer.commit_repair(repair)
+        self.writer.commit_repair(repair).inspect(|()| self.workers.retry_confirmations())
     }
 
     fn write_checkpoint(&mut self) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use zkpot_api::{Availability, ErrorCode};
-use zkpot_client::{Endpoint, RequestError, RoundSelector};
+use zkpot_client::{Endpoint, RequestError, RoundSelector, prove_submission};
 use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::{TestConsortium, derive_key, describe_validator};
@@ -214,6 +214,21 @@ impl TestCluster {
 
     pub fn prove_score(&self, bank: usize, round: Round) -> Transaction {
         self.prove_on(&self.benchmark, bank, round)
+    }
+
+    /// Returns a submission of bank 0 for round 1 that beats the constant classifiers.
+    pub fn prove_rewarded_score(&self) -> Transaction {
+        let metric = self.consortium.settings.reward_rule.metric;
+        let (prover, genesis) =
+            (Prover::new(self.benchmark.clone()), self.consortium.build_genesis());
+        let key = &self.consortium.bank_keys[0];
+        let prove = |seed| prove_submission(&prover, key, &genesis, 1, &self.generate_model(seed));
+        let is_eligible = |transaction: &Transaction| {
+            metric.beats_constant_classifier(
+                &transaction.get_header().get_submission().unwrap().score,
+            )
+        };
+        (0..1_000).flat_map(prove).find(is_eligible).unwrap()
     }
 
     /// Returns a change of the genesis, which validator 0's operator sends and all approve.

@@ -1,9 +1,8 @@
 //! What the API answers when nothing fails.
 
 use zkpot_api::{AdmissionProof, ErrorCode, paths};
-use zkpot_client::{prove_submission, verify_admission};
+use zkpot_client::verify_admission;
 use zkpot_ledger::{ConfigurationChain, Ed25519, Transaction};
-use zkpot_proof::Prover;
 
 use super::cluster::{TestCluster, assert_recorded, read_response};
 
@@ -134,15 +133,7 @@ fn counts_attempts_and_rounds_in_the_metrics() {
 #[test]
 fn verifies_a_leaders_proof_on_dalek_once_and_before_the_deadline() {
     let cluster = TestCluster::start(1);
-    let metric = cluster.consortium.settings.reward_rule.metric;
-    let (prover, genesis) =
-        (Prover::new(cluster.benchmark.clone()), cluster.consortium.build_genesis());
-    let key = &cluster.consortium.bank_keys[0];
-    let prove = |seed| prove_submission(&prover, key, &genesis, 1, &cluster.generate_model(seed));
-    let is_eligible = |transaction: &Transaction| {
-        metric.beats_constant_classifier(&transaction.get_header().get_submission().unwrap().score)
-    };
-    let leader = (0..1_000).flat_map(prove).find(is_eligible).unwrap();
+    let leader = cluster.prove_rewarded_score();
     cluster.submit_to(0, &leader).unwrap();
     super::wait_until(|| cluster.get_metrics().confirmed_proofs.get() == 1);
     let header = cluster.finalize_round(1).record.header;

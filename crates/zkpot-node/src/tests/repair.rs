@@ -109,6 +109,24 @@ fn answers_a_read_of_a_damaged_proof_with_an_error_and_then_repairs_it() {
 }
 
 #[test]
+fn reports_a_round_as_soon_as_its_rewarded_proof_is_repaired() {
+    let mut cluster = TestCluster::start(4);
+    let transaction = cluster.prove_rewarded_score();
+    cluster.submit_to(0, &transaction).unwrap();
+    // After a restart, the second verification starts only with the record.
+    cluster.stop_node(0);
+    cluster.start_nodes([0]);
+    wait_until(|| {
+        cluster.fetch_text("/metrics").1.contains("zkpot_verification_seconds_count 1\n")
+    });
+    flip_bit_in(&get_log_path(&cluster), &transaction.proof[..64]);
+    assert_recorded(&cluster.finalize_round(1), &[&transaction]);
+    let metrics = &cluster.nodes[0].as_ref().unwrap().metrics;
+    assert!(metrics.storage_read_errors.get() > 0);
+    assert_eq!((metrics.confirmed_proofs.get(), metrics.unconfirmed_reports.get()), (1, 0));
+}
+
+#[test]
 fn finds_and_repairs_damage_that_nobody_reads() {
     let mut cluster = create_scrubbing_cluster();
     cluster.start_nodes(0..4);

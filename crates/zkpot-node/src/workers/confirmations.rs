@@ -53,6 +53,14 @@ struct Tie {
     queued_jobs: Vec<ConfirmationJob>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum JobState {
+    Running,
+    /// Running, and queued again at once if it fails, because it may have read its data too early.
+    RunningWithRetry,
+    Confirmed,
+}
+
 #[derive(Default)]
 struct RoundState {
     leaders: BTreeMap<MetricValue, Tie>,
@@ -63,13 +71,24 @@ struct RoundState {
     started_banks: HashSet<BankId>,
     /// The positions that are likely to stay rewarded once every member has submitted.
     stable_position_count: usize,
-    /// The jobs that have started, and whether each has confirmed its proof.
-    started_jobs: HashMap<TransactionId, bool>,
+    /// The jobs that have started and not failed.
+    started_jobs: HashMap<TransactionId, JobState>,
     queued_rewards: Vec<ConfirmationJob>,
     unconfirmed_rewards: HashMap<TransactionId, ConfirmationJob>,
 }
 
 impl RoundState {
+    /// Ensures that each unconfirmed reward is confirmed by a running job, or starts after this call.
+    fn queue_rewards(&mut self) {
+        self.queued_rewards.clear();
+        for job in self.unconfirmed_rewards.values() {
+            match self.started_jobs.get_mut(&job.id) {
+                Some(state) => *state = JobState::RunningWithRetry,
+                None => self.queued_rewards.push(*job),
+            }
+        }
+    }
+
     /// Removes the submission of `bank_id` with `value`, if it is still a leader.
     fn remove_leader(&mut self, bank_id: BankId, value: MetricValue) {
         let Some(tie) = self.leaders.get_mut(&value) else { return };
@@ -127,11 +146,14 @@ impl Confirmations {
             if !is_kept && proof_count > 0 {
                 tracing::error!(round, proof_count, "abandoned the second verification of rewards");
             }
-            let jobs = state.unconfirmed_rewards.values().copied();
-            state.queued_rewards =
-                jobs.filter(|job| !state.started_jobs.contains_key(&job.id)).collect();
             is_kept && (round >= final_round || proof_count > 0)
         });
+        self.retry_rewards();
+    }
+
+    /// Repeats the jobs of rewards that have failed or are about to, because their data may be readable now.
+    pub fn retry_rewards(&mut self) {
+        self.0.values_mut().for_each(RoundState::queue_rewards);
     }
 
     /// Queues the rewarded proofs of `record`, and returns whether all are confirmed already.
@@ -146,13 +168,11 @@ impl Confirmations {
             };
             let id = entry.header.compute_id();
             let job = ConfirmationJob { round, id, bank_id, is_rewarded: true };
-            match state.started_jobs.get(&id) {
-                Some(true) => continue,
-                Some(false) => {}
-                None => state.queued_rewards.push(job),
+            if state.started_jobs.get(&id) != Some(&JobState::Confirmed) {
+                state.unconfirmed_rewards.insert(id, job);
             }
-            state.unconfirmed_rewards.insert(id, job);
         }
+        state.queue_rewards();
         state.unconfirmed_rewards.is_empty()
     }
 
@@ -180,17 +200,17 @@ impl Confirmations {
     /// Notes that the proof of `job` is valid, and returns whether it was its round's last reward.
     pub fn record_confirmation(&mut self, job: &ConfirmationJob) -> bool {
         let Some(state) = self.0.get_mut(&job.round) else { return false };
-        state.started_jobs.insert(job.id, true);
+        state.started_jobs.insert(job.id, JobState::Confirmed);
         state.unconfirmed_rewards.remove(&job.id).is_some() && state.unconfirmed_rewards.is_empty()
     }
 
     /// Lets a job that has not confirmed its proof run again: a leader's once the record rewards it,
-    /// and any other after the next record, by when its transaction may have been repaired.
+    /// and any other after [`Self::retry_rewards`].
     pub fn record_failure(&mut self, job: &ConfirmationJob) {
-        if let Some(state) = self.0.get_mut(&job.round) {
-            state.started_jobs.remove(&job.id);
-            let reward = state.unconfirmed_rewards.get(&job.id).filter(|_| !job.is_rewarded);
-            state.queued_rewards.extend(reward);
+        if let Some(state) = self.0.get_mut(&job.round)
+            && state.started_jobs.remove(&job.id) == Some(JobState::RunningWithRetry)
+        {
+            state.queued_rewards.extend(state.unconfirmed_rewards.get(&job.id));
         }
     }
 
@@ -199,7 +219,7 @@ impl Confirmations {
         take_job: impl Fn(&mut RoundState) -> Option<ConfirmationJob>,
     ) -> Option<ConfirmationJob> {
         self.0.values_mut().find_map(|state| {
-            take_job(state).inspect(|job| _ = state.started_jobs.insert(job.id, false))
+            take_job(state).inspect(|job| _ = state.started_jobs.insert(job.id, JobState::Running))
         })
     }
 }
@@ -276,6 +296,21 @@ pub(super) mod tests {
             confirmations.start_reward().inspect(|job| confirmations.record_failure(job)).is_some()
         });
         assert_eq!(results, [true, true, false]);
+    }
+
+    #[test]
+    fn repeats_a_failed_reward_once_for_a_repair_that_ends_during_or_after_its_job() {
+        for fails_first in [true, false] {
+            let (mut confirmations, record) = add_candidates(1, &[40]);
+            confirmations.require_rewards(&record);
+            let job = confirmations.start_reward().unwrap();
+            fails_first.then(|| confirmations.record_failure(&job));
+            confirmations.retry_rewards();
+            (!fails_first).then(|| confirmations.record_failure(&job));
+            assert_eq!(confirmations.start_reward(), Some(job));
+            confirmations.record_failure(&job);
+            assert_eq!(confirmations.start_reward(), None);
+        }
     }
 
     #[test]

@@ -172,6 +172,11 @@ impl WorkerPool {
         self.background.send_edit(move |queue| queue.confirmations.handle_final_round(round));
     }
 
+    /// Repeats the confirmations that could not read their proof or benchmark, after a repair.
+    pub fn retry_confirmations(&self) {
+        self.background.send_edit(|queue| queue.confirmations.retry_rewards());
+    }
+
     /// Sends [`Event::RewardsConfirmed`] once dalek has accepted every proof that `record` rewards.
     pub fn confirm_rewards(&self, record: Arc<FinalRecord>, inbox: Inbox) {
         self.background.send_edit(move |queue| {
