@@ -15,7 +15,8 @@ use zkpot_ledger::{BankId, PublicKey, Round, Transaction, TransactionId};
 use crate::context::Context;
 use crate::event::{Effect, Priority};
 use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
-use crate::storage::{MissingIds, Query, Read};
+use crate::reads::{Query, Read};
+use crate::storage::MissingIds;
 use crate::timer::Timer;
 use crate::verification::Job;
 

@@ -11,8 +11,9 @@ use zkpot_ledger::{
 use zkpot_model::Statement;
 
 use crate::message::{Message, RoundMessage};
+use crate::reads::{Read, ReadResult};
 use crate::refusal::Refusal;
-use crate::storage::{Read, ReadResult, Write};
+use crate::storage::Write;
 
 /// The host's handle of one client request.
 pub type RequestId = u64;

@@ -28,6 +28,7 @@ mod memory_storage;
 mod message;
 mod parameters;
 mod peers;
+mod reads;
 mod recovery;
 mod refusal;
 mod replica;
@@ -57,12 +58,11 @@ pub use message::{
     WIRE_VERSION,
 };
 pub use parameters::{InvalidParameters, Parameters};
+pub use reads::{Read, ReadResult};
 pub use refusal::Refusal;
 pub use replica::Replica;
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
-pub use storage::{
-    DataOrigin, DurableState, History, JournalEntry, Read, ReadResult, ReportingState, Write,
-};
+pub use storage::{DataOrigin, DurableState, History, JournalEntry, ReportingState, Write};
 pub use sync::{HistoryCoverage, HistoryPage};
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;

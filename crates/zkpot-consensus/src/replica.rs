@@ -14,12 +14,12 @@ use crate::checker::Input;
 use crate::context::{Context, InvalidMessage};
 use crate::effects::LocalEvent;
 use crate::peers::OwnState;
+use crate::reads::{Query, QueryResult};
 use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
 use crate::rollback::{MAX_RESTART_LAG, RollbackGuard};
 use crate::round::OpenRounds;
-use crate::storage::{Query, QueryResult};
 use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::verification::Job;
 use crate::{

@@ -265,7 +265,9 @@ impl OpenRound {
             let (admitter, mut round) = self.borrow_admitter(context);
             admitter.send_unverified_votes(&mut round);
             let Self { scope, store, admitter, sealer, .. } = self;
-            sealer.advance_sealing(limit, admitter, store, scope, context);
+            let work = admitter.get_pending_work();
+            let has_admitted_all = |store: &RoundStore| admitter.has_admitted_all(store);
+            sealer.advance_sealing(limit, work, has_admitted_all, store, scope, context);
             if sealer.is_sealed() {
                 let refusal = Refusal::Sealed { round: scope.get_round() };
                 admitter.end_requests(|_| Response::Refused(refusal.clone()), context);

@@ -9,7 +9,6 @@ use zkpot_ledger::{
     Verified,
 };
 
-use super::admission::Admitter;
 use super::id_sets::Purpose;
 use super::scope::RoundScope;
 use super::store::RoundStore;
@@ -209,12 +208,13 @@ impl Sealer {
     pub fn advance_sealing(
         &mut self,
         limit: ClosingLimit,
-        admitter: &Admitter,
+        work: PendingWork,
+        has_admitted_all: impl Fn(&RoundStore) -> bool,
         store: &mut RoundStore,
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        let (now, work) = (context.clock.get_time(), admitter.get_pending_work());
+        let now = context.clock.get_time();
         // Rule S1 [M]: within the skew, the own clock may be the right one, and the quorum waits for it.
         let lead_ms = scope.get_deadline_ms().saturating_sub(context.clock.get_wall_ms());
         if self.certificate.is_some()
@@ -244,7 +244,7 @@ impl Sealer {
                     // Under earlier rules a validator may relay what was on time only at itself.
                     self.is_exhaustive = is_drained
                         && scope.rules.get_configuration().has_version_3_rules()
-                        && admitter.has_admitted_all(store);
+                        && has_admitted_all(store);
                     let content_hash = self.send_closed(store, scope, context);
                     self.state = State::Closed { since, content_hash, exhausted_at: None };
                 }

@@ -2,28 +2,19 @@
 //!
 //! Each record must have the hash that its successor names, so retired keys cannot replace one.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zkpot_ledger::{
-    Committee, Configuration, ConfigurationHash, Domain, FinalRecord, PublicKey, Round,
-    SignatureScheme, compute_hash,
-};
+use zkpot_ledger::{PublicKey, Round};
 
-use super::{HistoryCoverage, HistoryPage};
+use super::{EarlierRecord, HistoryCoverage};
 use crate::context::Context;
 use crate::effects::LocalEvent;
+use crate::reads::Query;
 use crate::sources::Sources;
-use crate::storage::Query;
 use crate::timer::Timer;
-use crate::{Effect, History, Message, Read, Write};
-
-/// A checked record, with the configuration that it schedules.
-pub(crate) type EarlierRecord = (Arc<FinalRecord>, Option<Arc<Configuration>>);
+use crate::{Effect, Message, Read, Write};
 
 #[derive(Debug)]
 pub(crate) struct HistoryFetcher {
@@ -101,43 +92,4 @@ impl HistoryFetcher {
             .get_newest_gap()
             .filter(|gap| self.stored_coverage.get_newest_gap().as_ref() == Some(gap))
     }
-}
-
-/// Returns the records of the encoded `page` if they are the last ones of `rounds`. It blocks.
-pub(crate) fn check_history_page(
-    history: &impl History,
-    page: &[u8],
-    rounds: RangeInclusive<Round>,
-    scheme: &'static dyn SignatureScheme,
-) -> Option<Vec<EarlierRecord>> {
-    let HistoryPage { records, configurations } = borsh::from_slice(page).ok()?;
-    let hash_settings = |settings| (compute_hash(Domain::Configuration, &settings), settings);
-    let mut unchecked: BTreeMap<ConfigurationHash, _> =
-        configurations.into_iter().map(hash_settings).collect();
-    let mut checked = BTreeMap::new();
-    let mut find_configuration = |hash: ConfigurationHash| {
-        Some(Arc::clone(match checked.entry(hash) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(Arc::new(unchecked.remove(&hash)?.try_into().ok()?))
-            }
-        }))
-    };
-    let mut expected_hash = history.read_header(rounds.end() + 1)?.header.previous_hash;
-    let check_record = |(round, record): (Round, FinalRecord)| {
-        let header = &record.record.header;
-        if header.compute_hash() != expected_hash {
-            return None;
-        }
-        expected_hash = header.previous_hash;
-        let scheduled = match header.scheduled_configuration_hash {
-            Some(hash) => Some(find_configuration(hash)?),
-            None => None,
-        };
-        // The hash covers neither the entries nor the certificate, which clients get with them.
-        let committee =
-            Committee::new(round, find_configuration(header.configuration_hash)?, scheme);
-        Some((Arc::new(committee.verify_record(record).ok()?.into_inner()), scheduled))
-    };
-    rounds.rev().zip(records).map(check_record).collect()
 }

@@ -10,7 +10,9 @@ mod replies;
 mod state;
 
 pub use self::coverage::HistoryCoverage;
-pub(crate) use self::history::{EarlierRecord, HistoryFetcher, check_history_page};
+pub(crate) use self::history::HistoryFetcher;
 pub use self::replies::HistoryPage;
-pub(crate) use self::replies::{build_history_page, build_snapshot, list_recent_hashes};
+pub(crate) use self::replies::{
+    EarlierRecord, build_history_page, build_snapshot, check_history_page, list_recent_hashes,
+};
 pub(crate) use self::state::StateFetcher;

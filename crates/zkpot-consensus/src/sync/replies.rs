@@ -1,12 +1,16 @@
-//! Builds the replies for a peer that synchronizes. Each function reads the disk, and so blocks.
+//! Builds the replies for a peer that synchronizes, and checks a peer's page.
+//! Each function reads the disk, and so blocks.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, CommitteeChange, ConfigurationHash, Domain, FinalRecord, LedgerState,
-    RecordHash, Round, Settings, StateSnapshot, compute_hash,
+    ACTIVATION_DELAY, Committee, CommitteeChange, Configuration, ConfigurationHash, Domain,
+    FinalRecord, LedgerState, RecordHash, Round, Settings, SignatureScheme, StateSnapshot,
+    compute_hash,
 };
 
 use crate::storage::{MAX_RECORDS_PER_READ, collect_reply};
@@ -104,4 +108,46 @@ pub(crate) fn build_history_page(
     });
     let (records, settings): (_, Vec<_>) = collect_reply(items).into_iter().unzip();
     HistoryPage { records, configurations: settings.into_iter().flatten().flatten().collect() }
+}
+
+/// A checked record, with the configuration that it schedules.
+pub(crate) type EarlierRecord = (Arc<FinalRecord>, Option<Arc<Configuration>>);
+
+/// Returns the records of the encoded `page` if they are the last ones of `rounds`. It blocks.
+pub(crate) fn check_history_page(
+    history: &impl History,
+    page: &[u8],
+    rounds: RangeInclusive<Round>,
+    scheme: &'static dyn SignatureScheme,
+) -> Option<Vec<EarlierRecord>> {
+    let HistoryPage { records, configurations } = borsh::from_slice(page).ok()?;
+    let hash_settings = |settings| (compute_hash(Domain::Configuration, &settings), settings);
+    let mut unchecked: BTreeMap<ConfigurationHash, _> =
+        configurations.into_iter().map(hash_settings).collect();
+    let mut checked = BTreeMap::new();
+    let mut find_configuration = |hash: ConfigurationHash| {
+        Some(Arc::clone(match checked.entry(hash) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(Arc::new(unchecked.remove(&hash)?.try_into().ok()?))
+            }
+        }))
+    };
+    let mut expected_hash = history.read_header(rounds.end() + 1)?.header.previous_hash;
+    let check_record = |(round, record): (Round, FinalRecord)| {
+        let header = &record.record.header;
+        if header.compute_hash() != expected_hash {
+            return None;
+        }
+        expected_hash = header.previous_hash;
+        let scheduled = match header.scheduled_configuration_hash {
+            Some(hash) => Some(find_configuration(hash)?),
+            None => None,
+        };
+        // The hash covers neither the entries nor the certificate, which clients get with them.
+        let committee =
+            Committee::new(round, find_configuration(header.configuration_hash)?, scheme);
+        Some((Arc::new(committee.verify_record(record).ok()?.into_inner()), scheduled))
+    };
+    rounds.rev().zip(records).map(check_record).collect()
 }

@@ -15,9 +15,9 @@ use zkpot_ledger::{
 };
 
 use crate::context::Context;
+use crate::reads::Query;
 use crate::round::RoundScope;
 use crate::sources::Sources;
-use crate::storage::Query;
 use crate::timer::Timer;
 use crate::{Effect, Message, Read, StateQuery};
 

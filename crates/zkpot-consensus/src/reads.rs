@@ -1,0 +1,158 @@
+//! The reads and checks that a replica asks its host to run on another thread.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use zkpot_ledger::{
+    CertifiedState, Configuration, LedgerState, PublicKey, Round, SignatureScheme, StateSnapshot,
+    Transaction, TransactionId,
+};
+
+use crate::storage::{History, MAX_RECORDS_PER_READ, MissingIds, collect_reply, list_transactions};
+use crate::sync::{
+    EarlierRecord, build_history_page, build_snapshot, check_history_page, list_recent_hashes,
+};
+use crate::{Message, StateQuery};
+
+/// A read of the [`History`], which may block and so runs outside the replica.
+#[derive(Clone, Debug)]
+pub struct Read(pub(crate) Query);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Query {
+    Records {
+        peer: PublicKey,
+        first_round: Round,
+    },
+    Transactions {
+        peer: PublicKey,
+        round: Round,
+        ids: Vec<TransactionId>,
+    },
+    OwnTransactions {
+        round: Round,
+        ids: Vec<TransactionId>,
+    },
+    NextTransactions {
+        first_round: Round,
+        last_round: Round,
+    },
+    StateSummary {
+        peer: PublicKey,
+        query: StateQuery,
+        last_round: Round,
+    },
+    Snapshot {
+        peer: PublicKey,
+        state: Box<LedgerState>,
+        known_round: Round,
+    },
+    History {
+        peer: PublicKey,
+        rounds: RangeInclusive<Round>,
+    },
+    CheckSnapshot {
+        peer: PublicKey,
+        snapshot: Bytes,
+        known: Arc<Configuration>,
+        scheme: &'static dyn SignatureScheme,
+    },
+    CheckHistory {
+        peer: PublicKey,
+        page: Bytes,
+        rounds: RangeInclusive<Round>,
+        scheme: &'static dyn SignatureScheme,
+    },
+}
+
+/// The result of a [`Read`].
+#[derive(Clone, Debug)]
+pub struct ReadResult(pub(crate) QueryResult);
+
+#[derive(Clone, Debug)]
+pub(crate) enum QueryResult {
+    Reply(PublicKey, Box<Message>),
+    OwnTransactions(Vec<(TransactionId, Transaction)>),
+    /// The transactions of a round, before which the scanned rounds are empty. `None` if the first
+    /// record could not be read.
+    NextTransactions(Option<(Round, MissingIds)>),
+    /// A peer's snapshot, if it is valid.
+    CheckedSnapshot(PublicKey, Option<Box<CertifiedState>>),
+    /// The records of a peer's page, or none if it is invalid.
+    CheckedHistory(PublicKey, Vec<EarlierRecord>),
+}
+
+impl Read {
+    /// Performs the read.
+    pub fn execute(self, history: &impl History) -> ReadResult {
+        ReadResult(match self.0 {
+            Query::Records { peer, first_round } => {
+                let records = (first_round..=Round::MAX).map_while(|r| history.read_record(r));
+                let records = records.take(MAX_RECORDS_PER_READ).map(Arc::unwrap_or_clone);
+                QueryResult::Reply(peer, Box::new(Message::Records(collect_reply(records))))
+            }
+            Query::Transactions { peer, round, ids } => {
+                let transactions =
+                    ids.into_iter().filter_map(|id| history.read_transaction(round, id));
+                let reply = Message::Transactions(round, collect_reply(transactions));
+                QueryResult::Reply(peer, Box::new(reply))
+            }
+            Query::OwnTransactions { round, ids } => {
+                let read = |id| Some((id, history.read_transaction(round, id)?));
+                QueryResult::OwnTransactions(ids.into_iter().filter_map(read).collect())
+            }
+            Query::NextTransactions { first_round, last_round } => QueryResult::NextTransactions(
+                find_next_transactions(history, first_round, last_round),
+            ),
+            Query::StateSummary { peer, query, last_round } => {
+                let hashes = list_recent_hashes(history, query, last_round);
+                QueryResult::Reply(peer, Box::new(Message::StateSummary(query.challenge, hashes)))
+            }
+            Query::Snapshot { peer, state, known_round } => {
+                let snapshot = build_snapshot(history, *state, known_round).map(encode_reply);
+                QueryResult::Reply(peer, Box::new(Message::Snapshot(snapshot.unwrap_or_default())))
+            }
+            Query::History { peer, rounds } => {
+                let page = encode_reply(build_history_page(history, rounds));
+                QueryResult::Reply(peer, Box::new(Message::History(page)))
+            }
+            Query::CheckSnapshot { peer, snapshot, known, scheme } => {
+                let verify = |snapshot: StateSnapshot| {
+                    let result = snapshot.verify_from(&known, scheme);
+                    result
+                        .inspect_err(|error| tracing::warn!(%peer, %error, "discarded a snapshot"))
+                        .ok()
+                };
+                let certified = borsh::from_slice(&snapshot).ok().and_then(verify);
+                QueryResult::CheckedSnapshot(peer, certified.map(Box::new))
+            }
+            Query::CheckHistory { peer, page, rounds, scheme } => {
+                let records = check_history_page(history, &page, rounds, scheme);
+                QueryResult::CheckedHistory(peer, records.unwrap_or_default())
+            }
+        })
+    }
+}
+
+fn encode_reply(content: impl BorshSerialize) -> Bytes {
+    borsh::to_vec(&content).expect("ledger types have a total Borsh encoding").into()
+}
+
+fn find_next_transactions(
+    history: &impl History,
+    first_round: Round,
+    last_round: Round,
+) -> Option<(Round, MissingIds)> {
+    let mut result = None;
+    for round in (first_round..=last_round).take(MAX_RECORDS_PER_READ) {
+        let Some(final_record) = history.read_record(round) else { break };
+        let ids = list_transactions(&final_record.record);
+        if !ids.is_empty() {
+            return Some((round, ids));
+        }
+        result = Some((round, ids));
+    }
+    result
+}
