@@ -78,14 +78,6 @@ impl<C: Claim> Certificate<C> {
     }
 }
 
-impl<C: Claim> Verified<Certificate<C>> {
-    /// Returns the signed claim of `signer`, if the certificate contains it.
-    pub fn extract_signed(&self, signer: ValidatorIndex) -> Option<Verified<Signed<C>>> {
-        let signature = self.signatures.iter().find(|entry| entry.signer == signer)?.signature;
-        Some(Verified(Signed { round: self.round, claim: self.claim.clone(), signer, signature }))
-    }
-}
-
 /// Collects the answers to one question, such as one view's `Notarize`, until a quorum agrees.
 ///
 /// It keeps the first claim of each signer, so equivocation cannot make it grow.
@@ -145,11 +137,6 @@ impl<C: Claim> QuorumCollector<C> {
     /// Returns the claim of `signer`.
     pub fn get_claim(&self, signer: ValidatorIndex) -> Option<&Verified<Signed<C>>> {
         self.claims.get_answer(signer)
-    }
-
-    /// Returns the number of validators that have signed any claim.
-    pub fn get_signer_count(&self) -> usize {
-        self.claims.iter().len()
     }
 
     /// Iterates over the claims in ascending order of signer.

@@ -151,15 +151,6 @@ impl RoundContext {
         Ok(Verified(transaction))
     }
 
-    /// Checks a header that arrives without its proof.
-    pub fn verify_header(
-        &self,
-        signed_header: SignedHeader,
-    ) -> Result<Verified<SignedHeader>, HeaderError> {
-        self.check_signed_header(&signed_header, self.committee.get_scheme())?;
-        Ok(Verified(signed_header))
-    }
-
     fn check_signed_header(
         &self,
         signed_header: &SignedHeader,
@@ -283,13 +274,6 @@ impl Configuration {
 
     pub(crate) fn get_sender_id(&self, header: &Header) -> Result<BankId, HeaderError> {
         self.find_bank_id(&header.sender).ok_or(HeaderError::UnknownBank(header.sender))
-    }
-}
-
-impl Verified<Transaction> {
-    /// Returns the header, which was verified with the transaction.
-    pub fn extract_header(&self) -> Verified<SignedHeader> {
-        Verified(self.signed_header.clone())
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::{
-    CertifiedState, Digest, Domain, LedgerState, PublicKey, RecordHash, Round, Validator,
-    compute_hash,
+    CertifiedState, Digest, Domain, LedgerState, PublicKey, RecordHash, Round, Threshold,
+    Validator, compute_hash,
 };
 
 use crate::context::Context;
@@ -220,7 +220,7 @@ impl Attempt {
             // Rule R11 [M]: one of them is correct.
             let count =
                 committee.get_configuration().validators.iter().filter(has_confirmed).count();
-            count > committee.get_fault_limit() && state.get_round() >= min_round
+            committee.has_reached(Threshold::OneCorrect, count) && state.get_round() >= min_round
         };
         self.candidates
             .values()

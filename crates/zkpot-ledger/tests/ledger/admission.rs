@@ -99,16 +99,11 @@ fn every_kind_of_transaction_needs_the_signature_of_a_sender_with_its_role() {
         (ledger.sign_edits(vec![]), HeaderError::UnknownOperator(outsider.get_public_key())),
     ];
     for (mut transaction, expected) in cases {
-        let header = context.verify_header(transaction.signed_header.clone()).unwrap();
-        assert_eq!(
-            context.verify_transaction(transaction.clone()).unwrap().extract_header(),
-            header
-        );
+        assert!(context.verify_transaction(transaction.clone()).is_ok());
         let body = transaction.get_header().body.clone();
         assert_eq!(ledger.check_admission(&ledger.sign_body(&outsider, body)), Err(expected));
         transaction.signed_header.signature.0[0] ^= 1;
         assert_eq!(ledger.check_admission(&transaction), Err(HeaderError::InvalidSignature));
-        assert!(context.verify_header(transaction.signed_header).is_err());
     }
 }
 

@@ -112,10 +112,9 @@ fn a_collector_counts_each_signer_once_and_completes_once() {
     let certificate = add_claim(4, ACK).unwrap();
     assert_eq!((add_claim(4, ACK), add_claim(5, ACK)), (None, None));
 
-    assert_eq!(collector.get_signer_count(), 7);
+    assert_eq!(collector.iter().count(), 7);
     assert_eq!(collector.get_claim(6).unwrap().claim, OTHER_ACK);
-    assert_eq!(certificate.extract_signed(3).as_ref(), collector.get_claim(3));
-    assert_eq!(certificate.extract_signed(6), None);
+    assert!(certificate.signatures.iter().map(|entry| entry.signer).eq(0..5));
     assert!(committee.verify_certificate(certificate.into_inner()).is_ok());
 }
 
