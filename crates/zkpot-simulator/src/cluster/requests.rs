@@ -118,6 +118,16 @@ impl Cluster {
         let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
         log.is_accepted = log.arrival.was_round_open || !has_closed;
         log.passed_at_ms = Some(self.queue.get_time_ms());
+        // A clock that was set back while the request waited dates its arrival earlier (rule W1).
+        let host = &self.hosts[log.host];
+        if log.arrival.time_ms < host.jump_adopted_at_ms
+            && matches!(log.request, DirectRequest::Vote(_))
+            && log.origin != Origin::Replay
+        {
+            let deadline_ms = self.genesis.timing.get_deadline_ms(log.request.get_round());
+            let lateness_ms = host.read_slowest_clock(log.arrival.time_ms).checked_sub(deadline_ms);
+            self.monitor.observe_arrival(log.host, log.transaction_id, lateness_ms);
+        }
     }
 
     pub(super) fn handle_response(
