@@ -23,7 +23,8 @@ pub(crate) struct Clock {
     /// A change of the wall clock by more than this is a jump.
     max_step_ms: u64,
     jump_delay: Duration,
-    started_at: Duration,
+    /// The start of the process, or of the first interval of `jump_delay` without a jump.
+    stable_since: Duration,
     next_timer: Option<(Duration, Timer)>,
 }
 
@@ -36,7 +37,7 @@ impl Clock {
             jump: None,
             max_step_ms: convert_to_ms(parameters.max_clock_skew),
             jump_delay: parameters.clock_jump_delay,
-            started_at: now.monotonic,
+            stable_since: now.monotonic,
             next_timer: None,
         }
     }
@@ -51,6 +52,11 @@ impl Clock {
         let Some(elapsed) = reading.monotonic.checked_sub(self.now.monotonic) else {
             return Duration::ZERO;
         };
+        // Rule W2: the first reading may itself be part of a jump, which may recur.
+        let previous = Timestamp { wall_ms: self.host_wall_ms, ..self.now };
+        if !self.is_past(self.get_settling_time()) && !self.is_continuous(previous, reading) {
+            self.stable_since = reading.monotonic;
+        }
         // Rule W1: a jump is adopted only once it has lasted.
         let jump = self.jump.filter(|jump| self.is_continuous(*jump, reading)).unwrap_or(reading);
         if self.is_continuous(self.baseline, reading)
@@ -75,7 +81,7 @@ impl Clock {
     /// Returns from when the process has run for too long to have started during a short jump that
     /// still continues.
     pub fn get_settling_time(&self) -> Duration {
-        self.started_at + self.jump_delay
+        self.stable_since + self.jump_delay
     }
 
     pub fn get_time(&self) -> Duration {

@@ -28,6 +28,20 @@ fn a_jump_of_every_clock_for_under_5_seconds_costs_at_most_one_round() -> TestRe
 }
 
 #[test]
+fn validators_that_start_during_a_jump_do_not_trust_its_repetition() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(4))?;
+    cluster.run_until(ROUND_MS + 1_000)?;
+    cluster.apply_action(Action::SetClocks(HostSet::ALL, HOUR_MS))?;
+    cluster.apply_action(Action::Crash(HostSet::ALL, Crash::from_downtime(0)))?;
+    for offset_ms in [0, HOUR_MS, 0] {
+        cluster.run_for(3_000)?;
+        cluster.apply_action(Action::SetClocks(HostSet::ALL, offset_ms))?;
+    }
+    cluster.run_until(3 * ROUND_MS - 1_000)?;
+    cluster.save_submission(0).map(drop)
+}
+
+#[test]
 fn twenty_clocks_that_stay_an_hour_ahead_cost_no_round_after_their_repair() -> TestResult {
     let mut cluster = start_cluster(Setup::new(31))?;
     cluster.apply_action(Action::SetClocks(HostSet::of(0..20), HOUR_MS))?;
