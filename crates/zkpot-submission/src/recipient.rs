@@ -79,8 +79,9 @@ pub(crate) struct Recipient {
     pub is_connected: bool,
     /// The index of its latest vote request in the submission's records.
     pub request_index: Option<usize>,
-    /// Whether it may have accepted a vote request, which makes a repetition on time (rule A1).
-    pub may_hold_transaction: bool,
+    /// Whether it may have recorded the arrival of a vote request, which makes a repetition on time
+    /// (rule A1).
+    pub may_have_arrival: bool,
     /// Whether it has refused a vote request as late.
     pub is_late: bool,
     /// Whether it has been told that the round need not wait for its vote.
@@ -99,7 +100,7 @@ impl Recipient {
             phase: Phase::Ready,
             is_connected: false,
             request_index: None,
-            may_hold_transaction: false,
+            may_have_arrival: false,
             is_late: false,
             is_withdrawn: false,
             connection_error: None,
@@ -127,7 +128,7 @@ impl Recipient {
             }
             (phase, Input::Closed(error)) => {
                 (self.is_connected, self.connection_error) = (false, Some(error));
-                self.may_hold_transaction |= matches!(phase, Awaiting(Vote, _));
+                self.may_have_arrival |= matches!(phase, Awaiting(Vote, _));
                 // A voter needs a connection for the renewal of its vote.
                 let is_needed = matches!(phase, Connecting(_) | Awaiting(..) | Voted);
                 (if is_needed { self.record_failure(context) } else { phase }, None)
@@ -136,7 +137,8 @@ impl Recipient {
             (Awaiting(Admission, _), Input::Signature(Admission)) => (Acked, None),
             (Awaiting(expected, _), Input::Error(kind, error)) if kind == expected => {
                 let code = error.get_code();
-                self.may_hold_transaction |= !code.is_some_and(ErrorCode::is_refusal);
+                self.may_have_arrival |= !code.is_some_and(ErrorCode::is_refusal)
+                    || (code == Some(ErrorCode::Overloaded) && !schedule.deadline.is_zero());
                 match code {
                     Some(ErrorCode::Late)
                         if kind == Vote && !(self.is_late && context.has_witnesses) =>
@@ -183,7 +185,7 @@ impl Recipient {
             Phase::Failed(_) if now >= schedule.retry_end_time => Prospect::Impossible,
             Phase::Failed(_)
                 if now >= schedule.deadline
-                    && !self.may_hold_transaction
+                    && !self.may_have_arrival
                     && !context.has_certificate =>
             {
                 if self.request_index.is_some() || now < schedule.first_contact_end_time {

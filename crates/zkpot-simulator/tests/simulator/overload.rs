@@ -45,6 +45,21 @@ fn a_backlog_of_under_half_a_round_loses_nothing_on_any_transport() -> TestResul
 }
 
 #[test]
+fn a_bank_repeats_an_on_time_request_that_is_refused_as_overloaded_after_the_deadline() -> TestResult
+{
+    let mut cluster = start_slow_cluster(HostSet::ALL, 3_000 * BANK_COUNT as u64)?;
+    let submission = Submission { transport: Transport::Http, ..build_submission(0) };
+    cluster.start_bank(submission.clone())?;
+    cluster.run_until(ROUND_MS + 500)?;
+    // These displace the first request, which still waits for the verdict.
+    for _ in 0..4 {
+        cluster.start_bank(submission.clone())?;
+    }
+    assert_eq!(cluster.count_entries(1)?, 1);
+    cluster.expect_receipt(0).map(drop)
+}
+
+#[test]
 fn a_queue_of_handshakes_across_the_deadline_loses_nothing_on_any_transport() -> TestResult {
     for slow_hosts in [select_host(0), HostSet::of(0..3), HostSet::ALL] {
         for transport in TRANSPORTS {

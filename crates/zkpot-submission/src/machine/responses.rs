@@ -122,7 +122,7 @@ impl SubmissionMachine {
             request.verified_vote_time = (!is_unverified).then_some(now);
         }
         let recipient = &mut self.recipients[position];
-        recipient.may_hold_transaction = true;
+        recipient.may_have_arrival = true;
         // The connection names the signer, so a validator cannot occupy another's index.
         let (signer, committee) = (recipient.index, &self.committee);
         let is_news =
