@@ -60,3 +60,19 @@ A second model, which had written none of this code, looked for losses and wrote
 
 **Holdouts without any proof stay whole.** No shard has them, because a scheduled one may never have been released, and every validator must compute the same
 manifest. Deleting them would lose rows that a member can still read. They cost 3 MB for each round in which no bank at all submits.
+
+## Whole copies on a subset
+
+[The experiment](../experiments/whole-copies) keeps each round whole on 16 of 31 validators, the fewest that survive 10 liars and 5 lost disks. Figures are per round of 10 MB,
+with the range of three runs' means. The machine was five to fifteen times oversubscribed, which inflates the times of shards most, since they need threads and decoding.
+
+| | 16 whole copies | **Shards, decoded by a validator** | Shards, decoded by the auditor |
+| --- | --- | --- | --- |
+| Disk per validator | 5.16 MB | 0.91 MB | 0.91 MB |
+| Faults survived | 15 | 20 | 20 |
+| Repair of one validator | 5.2 MB, 0.11-0.15 s | 10.0 MB, 0.45-1.33 s | 10.0 MB, 0.41-1.31 s |
+| A read, over all links | 10.0 MB, 0.18-0.25 s | 19.1 MB, 0.44-1.95 s | 10.0 MB, 0.27-0.96 s |
+| A read with 10 liars and 5 lost disks | 17-24 MB, 0.36-0.50 s | 35-38 MB, 1.13-3.04 s | 15-16 MB, 0.69-1.86 s |
+
+Copies repair and read with half the traffic, and need no code. But they only halve the disk growth, where the target was a tenth, and have no slack above the required margin.
+Old rounds are read rarely and stored for ever, so shards were chosen.

@@ -25,6 +25,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(80);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1_800);
 /// It has only checkpoints of the state, and is freed last, in longer steps than this.
 const MAX_PRUNED_LOG_LENGTH: u64 = 2 << 20;
+/// The zeros that a running validator allocates after its last frame.
+const MAX_PREALLOCATED_LENGTH: u64 = 16 << 20;
 
 pub struct Cost {
     /// With the overhead of HTTP and TLS.
@@ -123,10 +125,16 @@ pub fn wait_until_pruned(ledger: &AgedLedger, indexes: Range<usize>) {
             ledger.runtime.block_on(endpoint.fetch_state_hash(last_round)).ok()?;
             let is_pruned = history.pruned_round >= last_round
                 && history.incomplete_period_count == 0
-                && measure_disk_usage(&directory.join("log")) < MAX_PRUNED_LOG_LENGTH;
+                && is_log_freed(&directory.join("log"));
             is_pruned.then_some(())
         });
     }
+}
+
+fn is_log_freed(directory: &Path) -> bool {
+    let segments = fs::read_dir(directory).unwrap().flat_map(|entry| fs::read(entry?.path()));
+    measure_disk_usage(directory) < MAX_PRUNED_LOG_LENGTH + MAX_PREALLOCATED_LENGTH
+        && (segments.flatten().filter(|byte| *byte != 0).count() as u64) < MAX_PRUNED_LOG_LENGTH
 }
 
 /// Waits until each validator has deleted its shards for any other validator count.

@@ -102,7 +102,7 @@ fn ten_times_the_rounds_of_600_proofs_cost_no_more() {
 
 /// Only the measured month has proofs, and few, so that they hide no cost of the earlier rounds.
 #[test]
-#[ignore = "makes 8,640 proofs, and writes 2 GB; see .ci/checks/aged-ledger.sh"]
+#[ignore = "makes 8,640 proofs, and writes 2 GB"]
 fn month_60_costs_no_more_than_month_1() {
     let start_ledger = |month| {
         let round_count = ROUNDS_PER_DAY + month * ROUNDS_PER_MONTH;
@@ -217,25 +217,27 @@ fn pruned_rounds_pass_an_audit_with_lying_and_wiped_validators() {
 }
 
 #[test]
-#[ignore = "makes 4,800 proofs on 50,000 rows in about an hour of CPU, and writes 2 GB"]
+#[ignore = "makes 6,000 proofs on 50,000 rows in about an hour of CPU, and writes 2 GB"]
 fn a_pruned_round_of_600_proofs_takes_under_1_2_megabytes_on_each_of_31_validators() {
     let shape = LedgerShape {
         validator_count: 31,
         spare_validator_count: 9,
-        period_round_count: 4,
+        period_round_count: 1,
         proof_shape: FULL_PROOFS,
         ..SMALL_LEDGER
     };
     let mut ledger = AgedLedger::new(shape);
-    let [young, old] = [8, 12].map(|last_round| {
-        extend_pruned(&mut ledger, last_round);
+    let [empty, young, old] = [0, 1, 10].map(|round_count| {
+        extend_pruned(&mut ledger, FIRST_PROOF_ROUND - 1 + round_count);
         let directory = &ledger.configs[30].data_directory;
         ["packs", "states"].map(|name| measure_disk_usage(&directory.join(name)))
     });
-    // One state is stored for each period, which normally has 144 rounds instead of 4.
-    let round_length = (old[0] - young[0]) / 4 + (old[1] - young[1]) / ROUNDS_PER_DAY;
-    println!("a round takes {round_length} bytes");
-    assert!(round_length <= 1_200_000);
+    for ([packs_length, states_length], round_count) in [(young, 1), (old, 10)] {
+        // One state is stored for each period, which normally has 144 rounds instead of 1.
+        let growth = packs_length - empty[0] + (states_length - empty[1]) / ROUNDS_PER_DAY;
+        println!("each of {round_count} rounds takes {} bytes", growth / round_count);
+        assert!(growth <= round_count * 1_200_000);
+    }
 
     audit_through_replacement_and_growth(&mut ledger, 600);
 }
@@ -263,7 +265,7 @@ fn start_large_consortium(
 }
 
 #[test]
-#[ignore = "writes 3 GB; see .ci/checks/aged-ledger.sh"]
+#[ignore = "writes 3 GB"]
 fn one_of_12_000_banks_reads_under_20_megabytes_for_a_month() {
     let check_statement =
         |cluster: &TestCluster, rounds: RangeInclusive<Round>, bank_id, is_ranked| {
