@@ -69,12 +69,13 @@ impl Client {
     async fn download_resource(&self, resource: Resource) -> Result<Option<Vec<u8>>, ReadError> {
         let fetch =
             |endpoint: Arc<Endpoint>| async move { endpoint.fetch_manifest(resource).await };
-        let Ok(manifest) = self.query_agreement(resource.to_string(), fetch).await else {
-            return Ok(None);
-        };
+        let result = self.query_agreement(resource.to_string(), fetch).await;
         // An order by response time would leave the links of the most distant validators unused.
         let mut endpoints = self.get_endpoints();
         endpoints.shuffle(&mut rand::rng());
+        // The connections of all banks' manifests would otherwise stay open throughout the burst.
+        endpoints.iter().skip(1).for_each(|endpoint| endpoint.close_idle_connections());
+        let Ok(manifest) = result else { return Ok(None) };
         let fetch_range = |index: usize, range| endpoints[index].fetch_range(resource, range);
         let result = download_chunks(&manifest, endpoints.len(), fetch_range).await;
         result.map(Some).map_err(|(index, cause)| {
