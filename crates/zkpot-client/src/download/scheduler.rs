@@ -30,8 +30,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 /// A source without a request.
 struct IdleSource {
     index: usize,
-    /// The number of chunks to ask it for.
-    chunk_count: usize,
+    /// The time per chunk of its last request, if that succeeded.
+    chunk_duration: Option<Duration>,
     ready_time: Instant,
 }
 
@@ -48,7 +48,8 @@ pub(super) struct Scheduler<'a> {
     hedge_delay: Duration,
     /// The verified chunks.
     chunks: Vec<Option<Bytes>>,
-    /// Those that have supplied a chunk are first, so that a download meets few faulty sources.
+    /// Those that have supplied a chunk are first, so that a download meets few faulty sources, and
+    /// the fastest is the first of those.
     idle_sources: VecDeque<IdleSource>,
     /// In the order of their start.
     requests: Vec<Request>,
@@ -59,7 +60,7 @@ pub(super) struct Scheduler<'a> {
 impl<'a> Scheduler<'a> {
     pub fn new(manifest: &'a Manifest, source_count: usize, now: Instant) -> Self {
         let chunk_seconds = manifest.get_chunk_length() as f64 / MIN_BYTES_PER_SECOND;
-        let create_source = |index| IdleSource { index, chunk_count: 1, ready_time: now };
+        let create_source = |index| IdleSource { index, chunk_duration: None, ready_time: now };
         Self {
             manifest,
             hedge_delay: MAX_HEDGE_DELAY
@@ -84,12 +85,12 @@ impl<'a> Scheduler<'a> {
     /// Returns when to start a request, or `None` if no source is idle. The delay grows with the
     /// number of requests, which keeps that number small when every source is busy.
     pub fn get_next_start_time(&self) -> Option<Instant> {
-        let ready_time = self.idle_sources.front()?.ready_time;
+        let &IdleSource { ready_time, chunk_duration, .. } = self.idle_sources.front()?;
         let Some(newest) = self.requests.last() else { return Some(ready_time) };
         let mut delay = self.hedge_delay * self.requests.len() as u32;
         if !(0..self.chunks.len()).any(|index| self.is_unrequested(index)) {
             let last_duration = self.last_success.end - self.last_success.start;
-            delay = delay.max(MAX_DUPLICATE_DELAY.min(2 * last_duration));
+            delay = delay.max(MAX_DUPLICATE_DELAY.min(2 * chunk_duration.unwrap_or(last_duration)));
         }
         Some(ready_time.max(newest.start_time + delay))
     }
@@ -102,8 +103,10 @@ impl<'a> Scheduler<'a> {
         let first_index = missing_indexes.min_by_key(|&index| self.count_requests(index));
         let first_index = first_index.expect("the download is incomplete");
         let following = (first_index + 1..).take_while(|&index| self.is_unrequested(index));
-        let chunk_indexes =
-            first_index..first_index + source.chunk_count.min(1 + following.count());
+        let chunk_duration = source.chunk_duration.unwrap_or(Duration::MAX);
+        let chunk_count = (self.hedge_delay / 3).div_duration_f64(chunk_duration) as usize;
+        let chunk_count = chunk_count.clamp(1, MAX_CHUNKS_PER_REQUEST.min(1 + following.count()));
+        let chunk_indexes = first_index..first_index + chunk_count;
         let cancellation = CancellationToken::new();
         self.requests.push(Request {
             source_index: source.index,
@@ -129,15 +132,17 @@ impl<'a> Scheduler<'a> {
         self.requests.retain(|other| chunks[other.chunk_indexes.clone()].contains(&None));
         let Err(cause) = result else {
             let chunk_duration = (now - request.start_time) / request.chunk_indexes.len() as u32;
-            let chunk_count = (self.hedge_delay / 3).div_duration_f64(chunk_duration) as usize;
-            let chunk_count = chunk_count.clamp(1, MAX_CHUNKS_PER_REQUEST);
-            self.idle_sources.push_front(IdleSource { index, chunk_count, ready_time: now });
+            let faster_count = (self.idle_sources)
+                .partition_point(|other| other.chunk_duration.is_some_and(|d| d < chunk_duration));
+            let source =
+                IdleSource { index, chunk_duration: Some(chunk_duration), ready_time: now };
+            self.idle_sources.insert(faster_count, source);
             self.last_success = request.start_time..now;
             return Ok(());
         };
         if !matches!(cause, RequestError::InvalidAnswer(_)) {
             let ready_time = now + RETRY_DELAY;
-            self.idle_sources.push_back(IdleSource { index, chunk_count: 1, ready_time });
+            self.idle_sources.push_back(IdleSource { index, chunk_duration: None, ready_time });
         }
         let has_source = !(self.idle_sources.is_empty() && self.requests.is_empty());
         (has_source && now < self.last_success.end + PROGRESS_TIMEOUT).then_some(()).ok_or(cause)

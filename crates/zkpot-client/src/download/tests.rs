@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::future::pending;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::sleep;
+use zkpot_ledger::testing::TestConsortium;
 
 use super::*;
 
@@ -79,6 +81,37 @@ async fn ten_faulty_validators_add_at_most_a_fifth_to_the_traffic_of_a_burst() {
             println!("{result}");
             assert!(traffic <= 1.2 && seconds <= 2.0 * ideal_seconds + 30.0, "{result}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
+    let (file, manifest) = &create_file();
+    for trickle_ms in (13_000..17_000).step_by(100) {
+        let fetch_range = |index: usize, range: Range<usize>| async move {
+            sleep(Duration::from_millis([300_000, trickle_ms, 450, 450][index])).await;
+            Ok(file[range].to_vec())
+        };
+        let result = timeout(Duration::from_secs(18), download_chunks(manifest, 4, fetch_range));
+        assert!(matches!(result.await, Ok(Ok(_))), "trickle_ms is {trickle_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agreement_asks_few_more_validators_if_ten_are_silent_or_all_are_slow() {
+    let genesis = TestConsortium::new(1, VALIDATOR_COUNT, 1).build_genesis();
+    let client = Client::new(Arc::clone(&genesis), None);
+    for (silent_count, max_delay_ms, max_mean_count) in [(FAULTY_COUNT, 300, 22), (0, 2_000, 13)] {
+        let request_count = Cell::new(0);
+        let fetch = |endpoint: Arc<Endpoint>| {
+            request_count.update(|count| count + 1);
+            let is_silent = genesis.validators[..silent_count].contains(endpoint.get_validator());
+            let delay_ms = if is_silent { 300_000 } else { rand::random_range(0..max_delay_ms) };
+            sleep(Duration::from_millis(delay_ms)).map(Ok)
+        };
+        let queries = (0..500).map(|_| client.query_agreement(String::new(), fetch));
+        timeout(Duration::from_secs(8), try_join_all(queries)).await.unwrap().unwrap();
+        assert!(request_count.get() <= 500 * max_mean_count, "{request_count:?}");
     }
 }
 
