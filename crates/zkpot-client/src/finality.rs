@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{
@@ -16,14 +16,15 @@ use zkpot_ledger::{
 use crate::query::receive_until;
 use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector, get_time_ms};
 
-/// How long a validator holds a poll, and so how long a faulty one can hide the result.
+/// The least time that a validator holds a poll, and so that a faulty one can hide the result.
 const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
 /// The same long before the deadline, and while the ledger is stalled.
 const MAX_POLL_DURATION: Duration = Duration::from_secs(5);
 /// After the deadline, a poll lasts this fraction of the time since then.
 const POLL_BACKOFF_DIVISOR: u64 = 30;
-/// The mean time between two banks' first polls after a deadline, each of which needs a handshake.
-const FIRST_POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// The mean time between two banks' polls. Each needs a handshake, and more of those would delay the
+/// round that the banks wait for. See `journal/downloads.md`.
+const POLL_INTERVAL: Duration = Duration::from_micros(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Client {
@@ -84,15 +85,21 @@ impl Client {
         loop {
             let committee = self.get_chain().get_committee(round)?;
             committee.get_configuration().check_rules_supported().map_err(ChainError::from)?;
-            let deadline_ms = committee.get_configuration().timing.get_deadline_ms(round);
             let (endpoints, start_time) = (self.order_endpoints(), Instant::now());
             let mut denial_count = 0;
             for endpoint in &endpoints[..get_quorum_size(endpoints.len())] {
-                let wait = choose_poll_duration(deadline_ms);
+                let wait =
+                    choose_poll_duration(committee.get_configuration(), round, get_time_ms());
                 let end_time = Instant::now() + wait;
                 poll_count += 1;
-                polls
-                    .push(poll(Arc::clone(endpoint), wait).map(move |result| (poll_count, result)));
+                // A long wait would otherwise leave a connection of every bank at most validators.
+                let endpoint = Arc::clone(endpoint);
+                let request = poll(Arc::clone(&endpoint), wait).inspect_err(move |cause| {
+                    if cause.get_code() == Some(ErrorCode::NotFinal) {
+                        endpoint.close_idle_connections();
+                    }
+                });
+                polls.push(request.map(move |result| (poll_count, result)));
                 while let Some((number, result)) = receive_until(&mut polls, Some(end_time)).await {
                     let cause = match result {
                         Ok(answer) => return Ok(answer),
@@ -115,19 +122,24 @@ impl Client {
     }
 }
 
-/// Spreads the waits that start right after the deadline of `round`, while the validators finalize it.
-fn draw_first_poll_delay(configuration: &Configuration, round: Round, now_ms: u64) -> Duration {
-    let window = FIRST_POLL_INTERVAL * configuration.banks.len() as u32;
-    let elapsed_ms = now_ms.checked_sub(configuration.timing.get_deadline_ms(round));
-    let elapsed = elapsed_ms.map_or(Duration::MAX, Duration::from_millis);
-    window.mul_f64(rand::random()).saturating_sub(elapsed)
+/// Returns the time in which each bank starts one poll.
+fn compute_poll_window(configuration: &Configuration) -> Duration {
+    POLL_INTERVAL * configuration.banks.len() as u32
 }
 
-fn choose_poll_duration(deadline_ms: u64) -> Duration {
-    let now_ms = get_time_ms();
+/// Spreads the waits that start right after the deadline of `round`, while the validators finalize it.
+fn draw_first_poll_delay(configuration: &Configuration, round: Round, now_ms: u64) -> Duration {
+    let elapsed_ms = now_ms.checked_sub(configuration.timing.get_deadline_ms(round));
+    let elapsed = elapsed_ms.map_or(Duration::MAX, Duration::from_millis);
+    compute_poll_window(configuration).mul_f64(rand::random()).saturating_sub(elapsed)
+}
+
+fn choose_poll_duration(configuration: &Configuration, round: Round, now_ms: u64) -> Duration {
+    let deadline_ms = configuration.timing.get_deadline_ms(round);
     let backoff_ms = now_ms.saturating_sub(deadline_ms) / POLL_BACKOFF_DIVISOR;
     Duration::from_millis(deadline_ms.saturating_sub(now_ms) + backoff_ms)
         .clamp(MIN_POLL_DURATION, MAX_POLL_DURATION)
+        .max(compute_poll_window(configuration))
 }
 
 #[cfg(test)]
@@ -145,5 +157,15 @@ mod tests {
             delays.max().unwrap().as_millis()
         });
         assert!(matches!(max_delays_ms, [0, 90..=100, 0]), "{max_delays_ms:?}");
+    }
+
+    #[test]
+    fn all_banks_together_start_at_most_4_000_polls_a_second() {
+        for (bank_count, expected_seconds) in [(600, 1), (12_000, 3)] {
+            let configuration = TestConsortium::new(1, 4, bank_count).build_genesis();
+            let now_ms = configuration.timing.get_deadline_ms(1) + 4_000;
+            let actual = choose_poll_duration(&configuration, 1, now_ms);
+            assert_eq!(actual, Duration::from_secs(expected_seconds));
+        }
     }
 }
