@@ -69,7 +69,7 @@ struct RoundState {
     best_values: HashMap<BankId, MetricValue>,
     /// The banks of which a leader has started. Each gets one such job.
     started_banks: HashSet<BankId>,
-    /// The positions that are likely to stay rewarded once every member has submitted.
+    /// The positions that are likely to stay rewarded once every expected bank has submitted.
     stable_position_count: usize,
     /// The jobs that have started and not failed.
     started_jobs: HashMap<TransactionId, JobState>,
@@ -109,14 +109,18 @@ impl RoundState {
     }
 }
 
-/// The state of the two open rounds and the last final ones.
 #[derive(Default)]
-pub(super) struct Confirmations(BTreeMap<Round, RoundState>);
+pub(super) struct Confirmations {
+    /// The two open rounds and the last final ones.
+    rounds: BTreeMap<Round, RoundState>,
+    /// The number of banks that the last record scored. Without one, every member is expected.
+    expected_bank_count: Option<usize>,
+}
 
 impl Confirmations {
     /// Queues the proof of `candidate` for as long as its score would earn a reward.
     pub fn add_candidate(&mut self, candidate: Candidate) {
-        let state = self.0.entry(candidate.job.round).or_default();
+        let state = self.rounds.entry(candidate.job.round).or_default();
         let bank_id = candidate.job.bank_id;
         if let Some(&value) = state.best_values.get(&bank_id) {
             if value >= candidate.value {
@@ -129,8 +133,10 @@ impl Confirmations {
         tie.banks.insert(bank_id);
         tie.queued_jobs.extend((!state.started_banks.contains(&bank_id)).then_some(candidate.job));
         state.leader_count += 1;
-        state.stable_position_count = (candidate.rewarded_position_count * state.best_values.len())
-            .div_ceil(candidate.member_count);
+        let bank_count = state.best_values.len();
+        let expected_count = self.expected_bank_count.unwrap_or(candidate.member_count);
+        state.stable_position_count = (candidate.rewarded_position_count * bank_count)
+            .div_ceil(expected_count.max(bank_count));
         while let Some(last_tie) = state.leaders.first_entry()
             && state.leader_count - last_tie.get().banks.len() >= candidate.rewarded_position_count
         {
@@ -140,7 +146,7 @@ impl Confirmations {
 
     /// Abandons the rounds that lag too far behind `final_round`, and repeats the others' failed jobs.
     pub fn handle_final_round(&mut self, final_round: Round) {
-        self.0.retain(|&round, state| {
+        self.rounds.retain(|&round, state| {
             let proof_count = state.unconfirmed_rewards.len();
             let is_kept = round + MAX_LAG_ROUND_COUNT >= final_round;
             if !is_kept && proof_count > 0 {
@@ -153,15 +159,17 @@ impl Confirmations {
 
     /// Repeats the jobs of rewards that have failed or are about to, because their data may be readable now.
     pub fn retry_rewards(&mut self) {
-        self.0.values_mut().for_each(RoundState::queue_rewards);
+        self.rounds.values_mut().for_each(RoundState::queue_rewards);
     }
 
     /// Queues the rewarded proofs of `record`, and returns whether all are confirmed already.
     pub fn require_rewards(&mut self, record: &Record) -> bool {
         let round = record.header.round;
-        let started_jobs = self.0.remove(&round).unwrap_or_default().started_jobs;
+        let scored = record.entries.iter().filter(|e| matches!(e.outcome, Outcome::Scored { .. }));
+        self.expected_bank_count = Some(scored.count());
+        let started_jobs = self.rounds.remove(&round).unwrap_or_default().started_jobs;
         let state =
-            self.0.entry(round).or_insert(RoundState { started_jobs, ..Default::default() });
+            self.rounds.entry(round).or_insert(RoundState { started_jobs, ..Default::default() });
         for entry in &record.entries {
             let Outcome::Scored { bank: bank_id, reward: 1.., .. } = entry.outcome else {
                 continue;
@@ -177,11 +185,11 @@ impl Confirmations {
     }
 
     pub fn count_queued_rewards(&self) -> usize {
-        self.0.values().map(|state| state.queued_rewards.len()).sum()
+        self.rounds.values().map(|state| state.queued_rewards.len()).sum()
     }
 
     pub fn has_queued_leader(&self) -> bool {
-        self.0.values().any(|state| state.find_queued_tie().is_some())
+        self.rounds.values().any(|state| state.find_queued_tie().is_some())
     }
 
     pub fn start_reward(&mut self) -> Option<ConfirmationJob> {
@@ -199,7 +207,7 @@ impl Confirmations {
 
     /// Notes that the proof of `job` is valid, and returns whether it was its round's last reward.
     pub fn record_confirmation(&mut self, job: &ConfirmationJob) -> bool {
-        let Some(state) = self.0.get_mut(&job.round) else { return false };
+        let Some(state) = self.rounds.get_mut(&job.round) else { return false };
         state.started_jobs.insert(job.id, JobState::Confirmed);
         state.unconfirmed_rewards.remove(&job.id).is_some() && state.unconfirmed_rewards.is_empty()
     }
@@ -207,7 +215,7 @@ impl Confirmations {
     /// Lets a job that has not confirmed its proof run again: a leader's once the record rewards it,
     /// and any other after [`Self::retry_rewards`].
     pub fn record_failure(&mut self, job: &ConfirmationJob) {
-        if let Some(state) = self.0.get_mut(&job.round)
+        if let Some(state) = self.rounds.get_mut(&job.round)
             && state.started_jobs.remove(&job.id) == Some(JobState::RunningWithRetry)
         {
             state.queued_rewards.extend(state.unconfirmed_rewards.get(&job.id));
@@ -218,7 +226,7 @@ impl Confirmations {
         &mut self,
         take_job: impl Fn(&mut RoundState) -> Option<ConfirmationJob>,
     ) -> Option<ConfirmationJob> {
-        self.0.values_mut().find_map(|state| {
+        self.rounds.values_mut().find_map(|state| {
             take_job(state).inspect(|job| _ = state.started_jobs.insert(job.id, JobState::Running))
         })
     }
@@ -259,6 +267,22 @@ pub(super) mod tests {
     fn skips_the_leaders_that_later_submissions_are_likely_to_displace() {
         let (mut confirmations, _) = add_candidates(100, &Vec::from_iter(1..=20));
         assert_eq!(std::iter::from_fn(|| confirmations.start_leader()).count(), 2);
+    }
+
+    #[test]
+    fn expects_only_as_many_banks_as_the_last_record_scored() {
+        let (_, record) = add_candidates(100, &Vec::from_iter(1..=20));
+        let (consortium, mut confirmations) =
+            (TestConsortium::new(1, 1, 100), Confirmations::default());
+        confirmations.require_rewards(&record);
+        let genesis = consortium.build_genesis();
+        for bank in 1..=20 {
+            let transaction = consortium.sign_submission(bank, 2, bank as u32, Default::default());
+            let header = transaction.get_header();
+            let candidate = Candidate::from_header(header.compute_id(), header, &genesis);
+            confirmations.add_candidate(candidate.unwrap());
+        }
+        assert_eq!(std::iter::from_fn(|| confirmations.start_leader()).count(), 10);
     }
 
     #[test]
