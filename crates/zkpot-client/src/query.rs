@@ -15,7 +15,7 @@ use crate::{Client, Endpoint, RequestError};
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// How long to wait for a quorum once f + 1 validators, so at least one correct one, have answered.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
-/// The silence after which two more validators are asked for each answer that an agreement lacks.
+/// The interval at which two more validators are asked for each answer that an agreement lacks.
 const AGREEMENT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// Why no validator supplied something.
@@ -142,14 +142,14 @@ impl Client {
         let mut unasked = endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch));
         let (mut requests, mut answers, mut failures) =
             (FuturesUnordered::new(), Vec::new(), Vec::new());
-        let (mut best_count, mut end_time) = (0, None);
+        let (mut hedge_time, mut end_time) = (Instant::now() + AGREEMENT_HEDGE_DELAY, None);
+        let mut best_count = 0;
         while best_count + requests.len() + unasked.len() >= required_count {
             let missing_count = required_count.saturating_sub(best_count + requests.len());
             requests.extend(unasked.by_ref().take(missing_count));
             if answers.len() + failures.len() >= get_quorum_size(validator_count) {
                 end_time.get_or_insert_with(|| Instant::now() + QUORUM_TIMEOUT);
             }
-            let hedge_time = Instant::now() + AGREEMENT_HEDGE_DELAY;
             let timeout_time = if unasked.len() > 0 { Some(hedge_time) } else { end_time };
             match receive_until(&mut requests, timeout_time).await {
                 Some(Ok(answer)) => {
@@ -163,6 +163,7 @@ impl Client {
                 Some(Err(failure)) => failures.push(failure),
                 None if unasked.len() > 0 => {
                     requests.extend(unasked.by_ref().take(2 * (required_count - best_count)));
+                    hedge_time = Instant::now() + AGREEMENT_HEDGE_DELAY;
                 }
                 None => break,
             }
