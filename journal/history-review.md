@@ -28,6 +28,8 @@ The deletion rule itself held. The one loss came from its input: a file with the
 - A change that moves every index, a change back to the first size, and a switch from full retention below the margin.
 - A holdout with proofs in two periods, and a deleted public benchmark.
 
+The validator's 23 tests of old history passed three times on 2 cores of a machine with a load average of 130 to 470, in about 320 s each.
+
 ## Wrong guesses
 
 These were settled by reading the code.
