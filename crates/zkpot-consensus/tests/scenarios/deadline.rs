@@ -174,6 +174,17 @@ fn only_the_attempts_own_withdrawal_for_this_validator_ends_a_vote() {
 }
 
 #[test]
+fn the_withdrawal_of_a_later_attempt_leaves_the_first_ones_vote_open() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+    bank.request_votes(&mut cluster, [0, 1]);
+    let expiry = cluster.now + VOTE_TIMEOUT;
+    let second_attempt = Bank { nonce: [8; 16].into(), ..bank };
+    second_attempt.request_votes(&mut cluster, [0, 1]);
+    second_attempt.send_intent(&mut cluster, [0, 1], Intent::Withdraw);
+    assert_reported_at(&mut cluster, expiry);
+}
+
+#[test]
 fn renewals_keep_an_old_vote_open_until_the_settlement_interval_ends() {
     let (mut cluster, bank) = start_before_deadline(4, seconds(20));
     bank.request_votes(&mut cluster, 0..4);

@@ -230,7 +230,7 @@ impl Admitter {
             };
             request.end_without_vote(response, round.context);
         }
-        self.open_votes.remove_vote(&id);
+        self.open_votes.remove_votes(id);
         if round.context.verifications.is_pending(&id) {
             round.context.effects.emit_effect(Effect::DeferVerification(id));
         }
@@ -268,7 +268,7 @@ impl Admitter {
             Verdict::Valid => self.has_benchmark |= is_submission,
             Verdict::Invalid => {
                 self.senders.record_invalid_proof(accepted.sender);
-                self.open_votes.remove_vote(&id);
+                self.open_votes.remove_votes(id);
             }
             Verdict::BenchmarkUnavailable => self.has_benchmark &= !is_submission,
             Verdict::Failed => {}

@@ -4,15 +4,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zkpot_ledger::claims::Vote;
-use zkpot_ledger::{TransactionId, VOTE_TIMEOUT};
+use zkpot_ledger::{AttemptId, TransactionId, VOTE_TIMEOUT};
+
+use super::MAX_WAITING_REQUEST_COUNT;
 
 /// The expiry of a vote that still waits for the disk.
 const UNSENT: Duration = Duration::MAX;
 
-/// The latest vote for each transaction that is not admitted. An expired one can be renewed.
+#[derive(Debug)]
+struct OpenVote {
+    /// It covers the sender's key, so nobody else's intent matches the vote.
+    attempt_id: AttemptId,
+    expiry: Duration,
+}
+
+/// The votes for the latest attempts of each transaction that is not admitted. An expired one can be
+/// renewed.
 #[derive(Debug, Default)]
 pub(super) struct OpenVotes {
-    votes: BTreeMap<TransactionId, (Vote, Duration)>,
+    votes: BTreeMap<TransactionId, Vec<OpenVote>>,
+    /// The last expiry of each transaction.
     expiries: BTreeSet<(Duration, TransactionId)>,
 }
 
@@ -23,46 +34,57 @@ impl OpenVotes {
     }
 
     /// Adds a vote that is about to be sent. Returns false if an earlier one is, too.
-    pub fn insert_vote(&mut self, claim: Vote) -> bool {
-        self.set_expiry(claim, UNSENT) != Some(UNSENT)
+    pub fn insert_vote(&mut self, Vote { transaction_id, attempt_id }: Vote) -> bool {
+        self.update_votes(transaction_id, |votes| {
+            let is_first_unsent = votes.iter().all(|vote| vote.expiry != UNSENT);
+            votes.retain(|vote| vote.attempt_id != attempt_id);
+            votes.insert(0, OpenVote { attempt_id, expiry: UNSENT });
+            votes.truncate(MAX_WAITING_REQUEST_COUNT);
+            is_first_unsent
+        })
     }
 
     pub fn start_timeout(&mut self, id: TransactionId, now: Duration) {
-        if let Some(&(claim, _)) = self.votes.get(&id) {
-            self.set_expiry(claim, now + VOTE_TIMEOUT);
+        self.update_votes(id, |votes| {
+            for vote in votes.iter_mut().filter(|vote| vote.expiry == UNSENT) {
+                vote.expiry = now + VOTE_TIMEOUT;
+            }
+        });
+    }
+
+    pub fn renew_vote(&mut self, Vote { transaction_id, attempt_id }: Vote, now: Duration) {
+        self.update_votes(transaction_id, |votes| {
+            for vote in votes.iter_mut().filter(|vote| vote.attempt_id == attempt_id) {
+                vote.expiry = vote.expiry.max(now + VOTE_TIMEOUT);
+            }
+        });
+    }
+
+    pub fn withdraw_vote(&mut self, Vote { transaction_id, attempt_id }: Vote) {
+        self.update_votes(transaction_id, |votes| {
+            votes.retain(|vote| vote.attempt_id != attempt_id);
+        });
+    }
+
+    pub fn remove_votes(&mut self, id: TransactionId) {
+        self.update_votes(id, Vec::clear);
+    }
+
+    fn update_votes<T>(
+        &mut self,
+        id: TransactionId,
+        update: impl FnOnce(&mut Vec<OpenVote>) -> T,
+    ) -> T {
+        let find_last_expiry = |votes: &[OpenVote]| votes.iter().map(|vote| vote.expiry).max();
+        let mut votes = self.votes.remove(&id).unwrap_or_default();
+        if let Some(expiry) = find_last_expiry(&votes) {
+            self.expiries.remove(&(expiry, id));
         }
-    }
-
-    pub fn renew_vote(&mut self, claim: Vote, now: Duration) {
-        if let Some(expiry) = self.find_expiry(claim) {
-            self.set_expiry(claim, expiry.max(now + VOTE_TIMEOUT));
+        let result = update(&mut votes);
+        if let Some(expiry) = find_last_expiry(&votes) {
+            self.expiries.insert((expiry, id));
+            self.votes.insert(id, votes);
         }
-    }
-
-    pub fn withdraw_vote(&mut self, claim: Vote) {
-        if self.find_expiry(claim).is_some() {
-            self.remove_vote(&claim.transaction_id);
-        }
-    }
-
-    /// Returns the expiry of the vote that it removes.
-    pub fn remove_vote(&mut self, id: &TransactionId) -> Option<Duration> {
-        let (_, expiry) = self.votes.remove(id)?;
-        self.expiries.remove(&(expiry, *id));
-        Some(expiry)
-    }
-
-    /// The claim covers the sender's key, so nobody else's intent matches a vote.
-    fn find_expiry(&self, claim: Vote) -> Option<Duration> {
-        let (held_claim, expiry) = self.votes.get(&claim.transaction_id)?;
-        (*held_claim == claim).then_some(*expiry)
-    }
-
-    /// Returns the previous expiry.
-    fn set_expiry(&mut self, claim: Vote, expiry: Duration) -> Option<Duration> {
-        let previous_expiry = self.remove_vote(&claim.transaction_id);
-        self.votes.insert(claim.transaction_id, (claim, expiry));
-        self.expiries.insert((expiry, claim.transaction_id));
-        previous_expiry
+        result
     }
 }
