@@ -31,7 +31,7 @@ pub struct Parameters {
     /// a quorum. With exactly q validators up, a short stall of one must refuse nothing.
     #[serde(with = "duration")]
     pub quorum_grace_period: Duration,
-    /// The timeout of the first f + 1 views. It doubles every f + 1 views.
+    /// The timeout of a view. It doubles after every f + 1 views that time out.
     #[serde(with = "duration")]
     pub view_timeout: Duration,
     /// The cap on that doubling.

@@ -6,6 +6,7 @@ mod candidates;
 mod proposals;
 mod timer;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zkpot_ledger::claims::View;
@@ -32,6 +33,7 @@ pub(super) struct Decider {
     proposals: Proposals,
     own_proposal: Option<(View, Proposal)>,
     timer: Option<ViewTimer>,
+    timed_out_views: BTreeSet<View>,
 }
 
 impl Decider {
@@ -97,7 +99,7 @@ impl Decider {
             let now = context.clock.get_time();
             // Rule C6: no fresh proposal is possible earlier, and timeouts would only grow.
             if sealer.list_complete_manifests(store).count() >= scope.get_quorum_size() {
-                self.timer.get_or_insert(ViewTimer::new(view, now));
+                self.timer.get_or_insert(ViewTimer::new(view, now, self.timed_out_views.len()));
             }
             let (entered_at, expiry) = (self.timer.as_mut())
                 .map_or((now, Duration::MAX), |t| (t.started_at, t.update_expiry(scope, context)));
@@ -105,7 +107,9 @@ impl Decider {
             if get_proposer(view, ledger, scope) == context.own_key {
                 self.try_propose(entered_at, sealer, store, scope, context);
             }
-            self.nullify_views(context.clock.is_past(expiry), ledger, sealer, scope, context);
+            let is_timed_out = context.clock.is_past(expiry);
+            self.timed_out_views.extend(is_timed_out.then_some(view));
+            self.nullify_views(is_timed_out, ledger, sealer, scope, context);
         }
     }
 

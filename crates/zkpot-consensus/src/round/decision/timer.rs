@@ -15,21 +15,23 @@ const WRITE_COUNT_PER_VIEW: u32 = 4;
 pub(super) struct ViewTimer {
     pub view: View,
     pub started_at: Duration,
+    /// How many earlier views of the round have timed out in this process.
+    timeout_count: usize,
     /// The highest write latency so far. The time that a slow write took stays spent when later
     /// ones are fast.
     write_latency: Duration,
 }
 
 impl ViewTimer {
-    pub fn new(view: View, started_at: Duration) -> Self {
-        Self { view, started_at, write_latency: Duration::ZERO }
+    pub fn new(view: View, started_at: Duration, timeout_count: usize) -> Self {
+        Self { view, started_at, timeout_count, write_latency: Duration::ZERO }
     }
 
     /// Returns when the view times out, by the latencies so far.
     pub fn update_expiry(&mut self, scope: &RoundScope, context: &Context) -> Duration {
-        // Any f + 1 consecutive views have a correct proposer, so only that many failures show that
-        // the timeout is too short. Faulty proposers alone cannot make it grow.
-        let doubling_count = self.view as usize / (scope.get_committee().get_fault_limit() + 1);
+        // Only f + 1 timeouts show that the timeout is too short. Neither faulty proposers nor
+        // skipped views can make it grow.
+        let doubling_count = self.timeout_count / (scope.get_committee().get_fault_limit() + 1);
         // The fastest quorum may then have members that announce a fast disk and never vote.
         let awaited_count = if doubling_count == 0 { scope.get_quorum_size() } else { usize::MAX };
         self.write_latency =
