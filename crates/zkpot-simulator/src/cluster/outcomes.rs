@@ -144,7 +144,13 @@ impl Cluster {
         let mut requests = bank.machine.iter().flat_map(|machine| machine.get_requests());
         let is_undisturbed =
             |index: usize| self.hosts[index].is_undisturbed_since(bank.started_at_ms);
-        !(knows_only_genesis || log.is_quorum(*side) || (reachable & log.members).is_empty())
+        // A bank that starts before the round's committee is decided may know no reachable member.
+        let is_stale = knows_only_genesis
+            || bank.machine.as_ref().is_some_and(|machine| {
+                machine.get_committee().get_configuration_hash()
+                    != log.context.get_committee().get_configuration_hash()
+            });
+        !(is_stale || log.is_quorum(*side) || (reachable & log.members).is_empty())
             && (reachable - (*side - self.setup.byzantine)).is_empty()
             && period_ms.contains(&bank.started_at_ms)
             && period_ms.contains(&self.get_time_ms())
