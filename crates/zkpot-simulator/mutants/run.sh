@@ -46,9 +46,9 @@ build_tests unpatched
 run_tests unpatched || { echo "the tests fail without any patch; see $scratch_directory/results" >&2; exit 2; }
 for patch_file in "${patch_files[@]}"; do
   name=$(basename "$patch_file" .patch)
-  patch --silent --strip 1 --no-backup-if-mismatch --input "$patch_file"
+  patch --silent --fuzz 0 --strip 1 --no-backup-if-mismatch --input "$patch_file"
   build_tests "$name"
-  patch --silent --strip 1 --no-backup-if-mismatch --reverse --input "$patch_file"
+  patch --silent --fuzz 0 --strip 1 --no-backup-if-mismatch --reverse --input "$patch_file"
   while (($(jobs -r | wc -l) >= MAX_JOB_COUNT)); do wait -n; done
   report_mutant "$name" &
 done
