@@ -124,8 +124,14 @@ run_case independent-seeds rejects_false_hint_whose_changes_cancel "$accepted" \
   verifier/hint.rs "$draw_seeds" "$draw_seeds seeds = [seeds[0]; HINT_BLOCK_LENGTH];"
 passed_count=1 run_case block-factors rejects_false_hint_whose_changes_cancel "$accepted" \
   verifier/factor.rs 'once(Factor::create_one())' 'repeat_with(Factor::create_one).take(2)'
-run_case unseeded-secret secret_of_one_process 'left: \[\[true' \
+run_case constant-secret secret_of_one_process 'left != right' \
   verifier/secret.rs 'getrandom::fill(bytes)' 'Some(bytes.iter_mut().zip(0..).for_each(|(b, i)| *b = (i % 251) as u8))'
+# Each key differs from the previous one, but every process generates the same keys.
+run_case unseeded-secret secret_of_one_process 'left: \[\[true' verifier/hint.rs "$draw_seeds" \
+  'static KEY_COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+  let key_index = KEY_COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+  let mut rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(key_index);
+  seeds.fill_with(|| rand::RngExt::random(&mut rng));'
 run_case hint-renewal secret_of_one_process 'left: \[\[true' verifier/hint.rs 'key.store(key' 'drop(key'
 
 # The feature sums.
@@ -143,6 +149,20 @@ run_case every-projection rejects_false_sum_at_each_end "$accepted" \
   "$feature_key" 'is_correct &= ' 'is_correct = '
 run_case wide-feature-sums rejects_false_sum_at_each_end "$accepted" \
   "$feature_key" 'low.are_limb_values_correct' 'true || low.are_limb_values_correct'
+
+# The feature sums of the reference backend, on inputs that are not plain.
+dalek_sums=verifier/backend/dalek_sums.rs
+run_case dalek-feature-sums rejects_false_sum_at_each_end "$accepted_by_dalek" \
+  "$dalek_sums" 'declassify_verdict(products' 'true || declassify_verdict(products'
+run_case dalek-last-feature-sum rejects_false_sum_at_each_end "$accepted_by_dalek" \
+  "$dalek_sums" "$draw_factors" "$draw_factors *factors.last_mut().unwrap() = 0;"
+run_case dalek-independent-factors rejects_false_table_sums "$accepted_by_dalek" \
+  "$dalek_sums" "$draw_factors" "$draw_factors factors[1] = factors[0];"
+run_case dalek-independent-groups rejects_false_table_sums "$accepted_by_dalek" \
+  "$dalek_sums" "$draw_factors" "$draw_factors factors[0] = 1;"
+run_case dalek-renewal secret_of_one_process 'left != right' verifier/mod.rs \
+  'ProjectedBenchmark::new(Arc::clone(&benchmark)).register_key()' \
+  'Arc::new(Renewable::new(ProjectedBenchmark::new(Arc::clone(&benchmark))))'
 
 # Batches.
 run_case batch-factors rejects_two_proofs_whose_errors_cancel "$accepted" \

@@ -16,6 +16,8 @@ use crate::{Statement, Verifier, VerifyError};
 
 /// Has three input groups, the last with one feature.
 const SHAPE: Shape = (9, 33, &[]);
+/// Each group of inputs has 134 or 264 of them, and so more than one projection.
+const TABLE_SHAPE: Shape = (9, 200, &[]);
 
 /// Changes the sums of the given features in the given proportions, so that they cancel
 /// `logit_error` in row 0.
@@ -97,13 +99,12 @@ fn rejects_false_sum_of_each_feature() {
     });
 }
 
-/// Each group of inputs has 134 or 264 of them, and so more than one projection.
 #[test]
 fn rejects_false_sum_at_each_end_of_each_projection_of_a_table() {
     let ends = [0, 134, 134 + 264, 2 * 134 + 264]
         .map(|start| [start, start + 127, start + 128, start + 133]);
     for options in [NARROW_TABLE, WIDE_TABLE] {
-        let honest = Forgery::generate_on_table((9, 200, &[]), options);
+        let honest = Forgery::generate_on_table(TABLE_SHAPE, options);
         assert_eq!(honest.layout.layers[0].shape.input_count, 3 * 134 + 264);
         ends.as_flattened().par_iter().chain(&[134 + 263]).for_each(|&input| {
             assert_eq!(forge_proof(&honest, &[(input, ONE)]).2, REJECTED, "input {input}");
@@ -122,6 +123,18 @@ fn rejects_false_sums_whose_changes_cancel() {
     }
 }
 
+/// Input 1 is in the group of input 0. The others are the first of each later group.
+#[test]
+fn rejects_false_table_sums_whose_changes_cancel() {
+    for options in [NARROW_TABLE, WIDE_TABLE] {
+        let honest = Forgery::generate_on_table(TABLE_SHAPE, options);
+        [1, 134, 134 + 264, 2 * 134 + 264].into_par_iter().for_each(|input| {
+            let result = forge_proof(&honest, &[(0, ONE), (input, -ONE)]).2;
+            assert_eq!(result, REJECTED, "input {input}");
+        });
+    }
+}
+
 /// This shows that the forgeries above pass every other check.
 #[test]
 fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
@@ -136,4 +149,20 @@ fn feature_key_forges_for_one_verifier_until_it_is_renewed() {
     assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [Ok(())]);
     verifier.packed_benchmark.feature_key.store(key.generate_successor());
     assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [REJECTED]);
+}
+
+/// The reference backend uses a secret only for inputs that are not plain.
+#[test]
+fn dalek_projection_forges_for_one_verifier_until_it_is_renewed() {
+    let honest = Forgery::generate_on_table(TABLE_SHAPE, NARROW_TABLE);
+    let verifier = Verifier::new(honest.benchmark.clone());
+    let key = verifier.projected_benchmark.load();
+    let [first, second] = [0, 1].map(|input| Field::from(key.load_value_factors()[input]));
+    let (statement, proof, other_result) = forge_proof(&honest, &[(0, second), (1, -first)]);
+    assert_eq!(other_result, REJECTED);
+    assert_eq!(verifier.verify_batch_with_vectors(&[(&statement, &proof)]), [REJECTED]);
+
+    assert_eq!(verifier.verify_with_dalek(&statement, &proof), Ok(()));
+    verifier.projected_benchmark.store(key.generate_successor());
+    assert_eq!(verifier.verify_with_dalek(&statement, &proof), REJECTED);
 }
