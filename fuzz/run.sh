@@ -5,9 +5,11 @@ set -euo pipefail
 cd "$(dirname "$0")"
 seconds=${1:?the duration in seconds}
 
-mkdir -p corpus/{binary_files,model_inputs,tree_models}
-tar --extract --gzip --file ../crates/zkpot/tests/fixtures/format-1.tar.gz --directory corpus/binary_files \
-  --exclude '*.redb'
+mkdir -p corpus/{binary_files,exports,model_inputs,tree_models}
+for archive in ../crates/zkpot/tests/fixtures/format-*.tar.gz; do
+  tar --extract --gzip --file "$archive" --directory corpus/binary_files --one-top-level --exclude '*.redb'
+done
+cp corpus/binary_files/format-3/range-export/* corpus/exports
 cp ../crates/zkpot-train/tests/fixtures/*.onnx corpus/model_inputs
 cp ../crates/zkpot-train/tests/fixtures/trees/*.{txt,json,onnx} corpus/tree_models
 head -n 20 ../crates/zkpot-train/tests/fixtures/rows.csv >corpus/model_inputs/rows.csv

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 use libfuzzer_sys::fuzz_target;
 use tempfile::TempDir;
 use zkpot_model::FeatureSchema;
-use zkpot_train::{ImportOptions, ModelFile, import_model_file};
 use zkpot_train::table::{TableOptions, read_dataset};
+use zkpot_train::{ImportOptions, ModelFile, import_model_file};
 
 const ROWS: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-train/tests/fixtures/rows.csv");
@@ -26,7 +26,9 @@ fuzz_target!(|bytes: &[u8]| {
     {
         dataset.quantize_rows(&fitted_schema);
     }
-    if let Ok(model) = import_model_file(&path, schema, &ImportOptions::default()).map(|model| model.source) {
+    if let Ok(model) =
+        import_model_file(&path, schema, &ImportOptions::default()).map(|model| model.source)
+    {
         drop(ModelFile::from_source(model, schema));
     }
 });

@@ -8,19 +8,11 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use zkpot_consensus::{
-    DurableState, Effect, Event, Identity, Message, Parameters, Replica, Timestamp, Verdict,
+    Effect, Event, Identity, MemoryStorage, Message, Parameters, Replica, Timestamp, Verdict,
 };
+use zkpot_fuzz::AcceptAll;
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{BootId, Configuration, Digest, PublicKey, Signature, SignatureScheme};
-
-#[derive(Debug)]
-struct AcceptAll;
-
-impl SignatureScheme for AcceptAll {
-    fn is_valid(&self, _: &Digest, _: &PublicKey, _: &Signature) -> bool {
-        true
-    }
-}
+use zkpot_ledger::{BootId, Configuration};
 
 static FIXTURE: LazyLock<(TestConsortium, Arc<Configuration>)> = LazyLock::new(|| {
     let consortium = TestConsortium::new(1, 4, 2);
@@ -32,8 +24,8 @@ fuzz_target!(|input: &[u8]| {
     let (consortium, genesis) = &*FIXTURE;
     let signer = Arc::new(consortium.validator_keys[0].clone());
     let identity = Identity { signer, scheme: &AcceptAll, boot_id: BootId([0; 16]) };
-    let (state, mut now) = (DurableState::from_genesis(genesis.clone()), Timestamp::default());
-    let mut replica = Replica::new(identity, Parameters::default(), state, now);
+    let (mut storage, mut now) = (MemoryStorage::new(genesis.clone()), Timestamp::default());
+    let mut replica = Replica::new(identity, Parameters::default(), storage.load_state(), now);
 
     let mut remainder = input;
     while let Ok(step @ (peer_index, delay_seconds, _)) =
@@ -48,7 +40,13 @@ fuzz_target!(|input: &[u8]| {
         replica.handle_timeout(now);
         while let Some(effect) = replica.poll_effect() {
             match effect {
-                Effect::Write(_) => replica.handle_event(now, Event::WriteCompleted),
+                Effect::Write(writes) => {
+                    writes.into_iter().for_each(|write| storage.apply_write(write));
+                    replica.handle_event(now, Event::WriteCompleted);
+                }
+                Effect::Read(read) => {
+                    replica.handle_event(now, Event::ReadCompleted(read.execute(&storage)));
+                }
                 Effect::Verify(job) => {
                     replica.handle_event(
                         now,

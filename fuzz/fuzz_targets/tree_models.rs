@@ -32,7 +32,9 @@ fuzz_target!(|bytes: &[u8]| {
     let schema = benchmark.get_schema();
     for input_columns in [Vec::new(), list_number_columns(schema)] {
         let options = ImportOptions { input_columns, ..ImportOptions::default() };
-        let Ok(source) = import_model(bytes, schema, &options).map(|model| model.source) else { continue };
+        let Ok(source) = import_model(bytes, schema, &options).map(|model| model.source) else {
+            continue;
+        };
         let Ok(model_file) = ModelFile::from_source(source, schema) else { continue };
         assert_eq!(ModelFile::decode_file(&model_file.encode_file()).unwrap(), model_file);
         let evaluation = model_file.evaluate_on(benchmark, Some(values)).unwrap();
