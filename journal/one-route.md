@@ -39,3 +39,30 @@ would lose the submissions in the backlog of a correct but slow one. [It need no
 
 A condition used to request a wake-up as a side effect of being evaluated. Each timer now has a name in one enum, and is set by a statement
 of its own. The sealer is one state enum with one `match`, in place of a phase derived from 13 fields.
+
+## Tests of the three faults
+
+| Fault | Tests |
+| --- | --- |
+| A refused or late submission is recorded | `ten_byzantine_validators_cannot_record_a_refused_submission`, `a_request_for_another_validator_gets_no_vote`, `f_faulty_validators_get_no_late_submission_a_vote` |
+| One validator delays a round by 60 s | `a_faulty_validator_alone_delays_a_round_by_one_retry_interval`, `a_faulty_validator_and_bank_delay_a_round_by_the_settlement_interval_and_no_longer` |
+| Short rounds lose submissions | `a_faulty_validator_costs_no_submission_in_short_rounds`, and `workloads/byzantine-short-rounds.toml` |
+
+## Size
+
+The aim was less code than in release 0.2. The protocol is 11% shorter, but **with its connections the total is 5% longer**. These are lines without tests.
+
+| Part | Files | 0.2 | 0.3 |
+| --- | --- | --- | --- |
+| The validator's rules | the core's `round/admission`, `round/sealing.rs`, `requests.rs`, `refusal.rs` | 2,321 | 1,316 |
+| Checks and routing | the core's `checker`, `round/mod.rs` | 990 | 962 |
+| Messages | the ledger's `attempt.rs`, `direct.rs`, `admission.rs` | 242 | 499 |
+| The bank's rules | `zkpot-submission`, formerly the client's `admission`, and its `submit` | 1,725 | 1,904 |
+| **Protocol** | | **5,278** | **4,681** |
+| The validator's connections | the node's `arrival`, `requests.rs`, `api/admission.rs`, `api/stream.rs`, `workers/signatures.rs` | 811 | 1,188 |
+| The bank's connections | the client's `connection`, `endpoint/direct.rs` | 848 | 1,409 |
+| **All** | | **6,937** | **7,278** |
+
+Streams were added beside HTTP, which the upgrade from 0.2 still needs.
+
+A last check of the core's imports found two cycles: admission with sealing, and nine files around `storage.rs`. The sealer now gets its two inputs as arguments, and reads have their own file.

@@ -26,3 +26,9 @@ One validator on two cores, 50,000 rows of 512 columns, and 61 tied networks; on
 | Deadline to report of one proof, 15 s after the validator's start | 1.9 s | 9.2 s |
 
 The last row is the price: a report waits for the new tables, which one background thread builds after a benchmark is loaded. Receipts do not wait for them.
+
+## A rewarded proof that is damaged on disk
+
+A job that could not read its proof or benchmark ran again only after the next record. The repair took a second, but the report waited a whole round, and then skipped rule P4.
+`tests/promises/workloads/repair.toml` showed that three times in one run. Now each repair, and each benchmark that arrives, queues the failed jobs again. A job that is running at that moment
+is repeated once if it fails, because it may have read too early. That workload then passed twice.

@@ -72,7 +72,7 @@ One slow generator often set the p99. Under `SCHED_IDLE` seven generators had 1,
 **Chosen: only half of the verifiers start batches while requests wait over 20 ms**, and the background waits too. A bank can cause that with a queue of its own requests, so the effect must be
 bounded: a pause of all verifiers would let it stall verification. `SCHED_IDLE` would put receipts behind demoted proofs and anonymous reads. Two threads for good would halve a load of forests, whose requests do not queue.
 
-This combination of two variants has no figure of its own. The unchanged build had the first burst in both groups, so a cold start may account for part of the variants' gain.
+This combination of two variants was [measured later](receipt-misses.md#the-throttle). The unchanged build had the first burst in both groups, so a cold start may account for part of the variants' gain.
 
 With all changes, [one validator on two cores](request-path.md#method) of a busy Intel host ran alternately with release 0.2:
 
