@@ -48,6 +48,13 @@ impl Usage {
         }
     }
 
+    /// Adds the last sample of this process, which then counts as idle. Other load generators may
+    /// still have requests in flight.
+    pub fn finish_own_process(&mut self) {
+        self.sample_process(std::process::id());
+        self.cpu_samples.push((u64::MAX, self.get_cpu_seconds()));
+    }
+
     pub fn get_cpu_seconds(&self) -> f64 {
         self.cpu_samples.last().map_or(0.0, |sample| sample.1)
     }
@@ -114,6 +121,15 @@ impl UsageLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_finished_generator_uses_no_cpu_time() {
+        let mut usage = Usage::default();
+        usage.finish_own_process();
+        let time = TimeRange { start_us: get_time_us(), end_us: get_time_us() + 1_000_000 };
+        assert_eq!(usage.compute_cpu_seconds(time), Some(0.0));
+    }
 
     #[test]
     fn interpolates_the_samples_of_another_host() {

@@ -78,7 +78,7 @@ pub async fn generate_load(
         result = load => result?,
         never = usage.sample_own_process() => match never {},
     };
-    usage.sample_process(std::process::id());
+    usage.finish_own_process();
     let error_count = session.links.get_descriptor_error_count();
     let error = (error_count > 0).then(|| {
         format!(
