@@ -29,9 +29,10 @@ Two entries leave room for only one more copy of the rows, so the other copies h
 | Four entries | 6,559 |
 | The changes above, which were not measured separately | 4,000 |
 | Also indexing a public benchmark by its schema without decoding its rows | 3,377 |
+| The same on a loaded machine, where a queued job kept an evicted verifier | 4,190 |
+| That job holds no table, and an import decodes from its file; each benchmark is now released a round earlier | 3,908 |
 
 **Wrong guess:** we expected about 3,400 MiB from the second build, and suspected the allocator. Sampling the resident size each second showed a steady 2,920 MiB, and
 spikes of a whole extra copy after each upload, which the schema index decoded only to read its first fields.
 
-**Open:** a third benchmark that is released while both open rounds have their own needs another 1 GiB during its import, and files near the limit of 640 MiB need more.
-Neither case was measured.
+**Open:** the last figure includes a third benchmark that is released while both open rounds have their own. Files near the limit of 640 MiB need more, which was not measured.
