@@ -61,7 +61,7 @@ the p99 of each live validator's vote:
 
 | Vote p99, ms | Median validator | Second slowest | Slowest | Validators over 400 |
 | --- | --- | --- | --- | --- |
-| Throttle | 155, 169, 189 | 381, 275, 330 | 461, 1,025, 673 | 1, 1, 1 |
+| Throttle | 155, 172, 189 | 381, 275, 330 | 461, 1,025, 673 | 1, 1, 1 |
 | None | 322 | 734 | 812 | 10 |
 
 **It stays.** It keeps the requests of 20 machines from queuing. A receipt needs all 21, so the gain reaches the bank only if the slowest keeps up too, or if fewer than ten have failed; we did not run that case.

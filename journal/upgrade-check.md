@@ -25,3 +25,12 @@ history, and lets it write every key, model, benchmark and the genesis.
 The remaining 0.1 agent gets `invalid_proof`, with a message that names the proof versions. Its reads fail with a decoding error, and
 already on the record that contains `set_rules_version`, two rounds before the activation. So banks should upgrade before that change
 is submitted. No 0.1 command returned a result that silently ended at the activation.
+
+## From release 0.2
+
+Both runs had 31 validators, 5 others down in each step, 40 banks and 8 s rounds, on 32 shared cores.
+
+| New build | Load average | Result |
+| --- | --- | --- |
+| `7818b07` | 150 to 340 | Failed on one submission, in round 1, before anything was upgraded. A 0.2 agent had registered 4 s before the deadline, and then took 4.5 s for its proof. Nothing was missing in rounds 2 to 42. |
+| `6c324e0` | 110 to 220 | Passed, with the check unchanged. One audit verified 1,673 proofs in 42 rounds, which is all but the 7 of the remaining 0.2 bank after the activation. |
