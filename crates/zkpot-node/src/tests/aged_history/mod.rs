@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use zkpot_audit::StartPoint;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Edit, LedgerState, MAX_PERIOD_ROUND_COUNT, Round, get_fault_limit,
+    ACTIVATION_DELAY, Edit, LedgerState, MAX_PERIOD_ROUND_COUNT, Round, Signature, get_fault_limit,
 };
 
 use self::ledger::{AgedLedger, FIRST_PROOF_ROUND, FULL_PROOFS, LedgerShape, SMALL_PROOFS};
@@ -273,7 +273,11 @@ fn one_of_12_000_banks_reads_under_20_megabytes_for_a_month() {
             let (totals, cost) = measure_statement(cluster, rounds.clone(), Some(bank_id));
             println!("rounds {rounds:?} of bank {bank_id}: {} rows, {cost}", totals.row_count);
             assert_eq!(totals.row_count, if is_ranked { round_count } else { 0 });
-            assert!(cost.received_bytes * ROUNDS_PER_MONTH / round_count <= 20_000_000);
+            // With 31 validators, each header has 21 signatures.
+            let missing_count = 21_usize.saturating_sub(cluster.consortium.validator_keys.len());
+            let missing_length = (missing_count * size_of::<Signature>()) as u64;
+            let round_length = cost.received_bytes / round_count + missing_length;
+            assert!(round_length * ROUNDS_PER_MONTH <= 20_000_000);
         };
     // The Merkle paths are longest if all banks submit, which takes 13 GB of records a month.
     let cluster = start_large_consortium(1, 12_000, ROUNDS_PER_DAY);
