@@ -94,3 +94,20 @@ reference, and lets the next run finish. Each of these changes to the source mad
 The `fsync` at a start is for a process that was killed between a rename and its `fsync`. The next one sees the file, tells its peers that it holds the shard, and could still lose it.
 
 The simulation does not cover the unlinking of real segments and holdout files. Both follow the last step that a read depends on.
+
+## Power loss on separate machines
+
+[The experiment](../experiments/power-loss) stops a validator at a chosen write, and its virtual machine then loses every unsynchronized write. Two ledgers of seven validators ran on
+one core each, with 60 proofs every 3 s, and packed and pruned every round at once. In one all seven lost power together, so that no peer could cover for a missing `fsync`.
+In the other, which had rolling holdouts, the same two did. Each had 28 outages in five minutes.
+
+| The validator was stopped after | All seven | Two of seven |
+| --- | --- | --- |
+| A write to a temporary file | 36 | 5 |
+| The rename of a pack | 36 | 5 |
+| The rename of a shard | 32 | 6 |
+| The rename of `pruning` | 28 | 6 |
+| The deletion of a holdout | | 22 |
+| None of these | 64 | 12 |
+
+Before each of the 252 restarts, the disk had the pack and the shard of every period that it had pruned, with the same manifests as the others. No validator logged any damage.

@@ -76,3 +76,23 @@ with the range of three runs' means. The machine was five to fifteen times overs
 
 Copies repair and read with half the traffic, and need no code. But they only halve the disk growth, where the target was a tenth, and have no slack above the required margin.
 Old rounds are read rarely and stored for ever, so shards were chosen.
+
+## Results
+
+[The manual](../docs/performance.md#old-history) has the costs by age. A pruned round takes 1,103,786 bytes, against a target of 1.2 MB: 908 KB of shard, and the rest records and signatures.
+The log, the index and the open holdouts stayed at 17 MB.
+
+One ledger of 31 validators, with 600 registrations in round 1 and 6,000 proofs on 50,000 rows in rounds 5 to 14, was pruned and then went through these steps in turn. Each audit
+covers all rounds from round 1, and gave the same summary as without faults, also from an export. The liars hold the data shards, claim them, and change a byte of every piece and
+of every large response to a client. The other validators restart first, so that no cache helps.
+
+| Before the audit | Liars, wiped | Received by the auditor | Between validators |
+| --- | --- | --- | --- |
+| Pruning | 0, 0 | 103 MB | 91 MB |
+| The same | 10, 5 | 110 MB | 156 MB |
+| Each of the 31 is wiped and repaired in turn, in 193 s | 10, 5 | 111 MB | 152 MB |
+| 31 become 40, which replace the old shards in 35 s | 13, 7 | 121 MB | 191 MB |
+
+One repair downloaded 110 MB to keep 11 MB. The same steps run with 7 and 10 validators in the ordinary tests.
+
+The first run of that measurement waited for ever for a log under 2 MiB. The log was freed, but a running validator preallocates up to 16 MiB of zeros.
