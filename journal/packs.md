@@ -111,3 +111,12 @@ In the other, which had rolling holdouts, the same two did. Each had 28 outages 
 | None of these | 64 | 12 |
 
 Before each of the 252 restarts, the disk had the pack and the shard of every period that it had pruned, with the same manifests as the others. No validator logged any damage.
+
+- **Two of seven.** All 7,200 submissions got a receipt and were recorded, and the audit from round 1 passed after pruning. The checker had not been given the outages,
+  and reported only 29 late reads of a final round. The log of a validator that kept running shows every round final within a second.
+- **All seven.** The checker found none of the 3,945 saved submissions missing from the records. The other 3,255 got no receipt. **The audit's result is unknown:** the generator's
+  files were not copied before its machine was released, and only the start of its report had been read.
+
+The second case was repeated on one machine with SIGKILL, over 60 rounds and 98 kills, and with the outages given to the checker. The audit passed. The only violations were 300 of
+`delivered_is_recorded`, which are all submissions of five rounds; none of them had a receipt. After a restart of all validators, the interrupted round could take 4 to 5 s to
+become final, and nothing is admitted beyond the two open rounds. That exceeds a round of 3 s.
