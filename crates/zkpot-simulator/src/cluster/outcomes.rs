@@ -6,6 +6,7 @@ use zkpot_submission::{Answer, SubmitOutcome};
 
 use super::obligations::Obligation;
 use super::{BankProcess, Cluster};
+use crate::consortium::find_validator;
 use crate::scenario::MAX_CLOCK_ERROR_MS;
 use crate::{Counter, HostSet, Submission, Violation};
 
@@ -135,7 +136,7 @@ impl Cluster {
     /// Returns whether, for its whole run, `bank` reached only undisturbed, correct members that a
     /// partition separated from every quorum.
     fn reaches_only_minority(&self, bank: &BankProcess) -> bool {
-        let Submission { round, reachable, knows_only_genesis, .. } = bank.submission;
+        let Submission { round, reachable, .. } = bank.submission;
         let (Some((side, period_ms)), Some(log)) = (&self.partition, self.monitor.get_round(round))
         else {
             return false;
@@ -144,13 +145,11 @@ impl Cluster {
         let mut requests = bank.machine.iter().flat_map(|machine| machine.get_requests());
         let is_undisturbed =
             |index: usize| self.hosts[index].is_undisturbed_since(bank.started_at_ms);
-        // A bank that starts before the round's committee is decided may know no reachable member.
-        let is_stale = knows_only_genesis
-            || bank.machine.as_ref().is_some_and(|machine| {
-                machine.get_committee().get_configuration_hash()
-                    != log.context.get_committee().get_configuration_hash()
-            });
-        !(is_stale || log.is_quorum(*side) || (reachable & log.members).is_empty())
+        // A bank with an outdated committee may know no reachable member.
+        let configurations = bank.machine.iter().map(|m| m.get_committee().get_configuration());
+        let validators = configurations.flat_map(|configuration| &configuration.validators);
+        let known = HostSet::of(validators.filter_map(|v| find_validator(&v.public_key)));
+        !(log.is_quorum(*side) || (reachable & known & log.members).is_empty())
             && (reachable - (*side - self.setup.byzantine)).is_empty()
             && period_ms.contains(&bank.started_at_ms)
             && period_ms.contains(&self.get_time_ms())
