@@ -250,7 +250,7 @@ impl OpenRound {
             JournalEntry::Candidate(record_hash, content_hash) => {
                 decider.candidates.insert_candidate(record_hash, content_hash);
             }
-            JournalEntry::Ballot(ballot) => decider.ballots.insert_own_ballot(ballot),
+            JournalEntry::Ballot(ballot) => decider.restore_ballot(ballot),
             JournalEntry::BallotCertificate(certificate) => {
                 decider.ballots.insert_certificate(certificate)
             }

@@ -2,6 +2,7 @@
 
 use zkpot_consensus::{Event, History, Message, Phase, Refusal, Response, RoundMessage};
 use zkpot_ledger::LedgerState;
+use zkpot_ledger::claims::View;
 use zkpot_ledger::testing::TestConsortium;
 
 use crate::cluster::{
@@ -82,6 +83,29 @@ fn a_proposer_that_withholds_its_proposal_costs_one_view_timeout() {
     });
     cluster.run_to(ROUND_DURATION);
     cluster.wait_for_report(1, milliseconds(1_100));
+}
+
+/// Drops the proposals of the first `view_count` views, and returns the whole seconds from the
+/// deadline to the report.
+fn measure_report_seconds(mut cluster: Cluster, view_count: View) -> u64 {
+    cluster.drop_messages(move |_, _, message| {
+        matches!(message, Message::Round(_, RoundMessage::Proposal(view, _)) if *view < view_count)
+    });
+    cluster.run_to(ROUND_DURATION);
+    cluster.wait_for_report(1, seconds(30));
+    (cluster.now - ROUND_DURATION).as_secs()
+}
+
+#[test]
+fn the_view_timeout_doubles_after_f_plus_1_timeouts() {
+    assert_eq!(measure_report_seconds(Cluster::start(7), 4), 1 + 1 + 1 + 2);
+}
+
+#[test]
+fn skipped_views_do_not_double_the_view_timeout() {
+    let mut cluster = Cluster::start(7);
+    list_first_proposers(&cluster, 2).into_iter().for_each(|index| cluster.stop(index));
+    assert_eq!(measure_report_seconds(cluster, 4), 1 + 1);
 }
 
 #[test]

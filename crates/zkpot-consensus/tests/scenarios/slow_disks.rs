@@ -15,6 +15,11 @@ fn set_write_delay(cluster: &mut Cluster, indexes: Range<usize>, delay: Duration
     cluster.nodes[indexes].iter_mut().for_each(|node| node.write_delay = delay);
 }
 
+fn has_ballot(message: &Message) -> bool {
+    use RoundMessage::{Ballot, BallotCertificate};
+    matches!(message, Message::Round(_, Ballot(_) | BallotCertificate(_)))
+}
+
 /// Returns the time until every running validator reports round 1, in writes of `delay`.
 fn count_writes_until_report(cluster: &mut Cluster, delay: Duration) -> f64 {
     let start = cluster.now;
@@ -57,15 +62,26 @@ fn one_slow_disk_in_an_exact_quorum_of_31_delays_a_report_by_a_few_writes() {
 fn validators_that_announce_fast_disks_and_never_vote_cost_a_bounded_number_of_views() {
     for delay in WRITE_DELAYS_MS.map(milliseconds) {
         let mut cluster = Cluster::start(7);
-        cluster.drop_messages(|from, _, message| {
-            use RoundMessage::{Ballot, BallotCertificate};
-            from < 2 && matches!(message, Message::Round(_, Ballot(_) | BallotCertificate(_)))
-        });
+        cluster.drop_messages(|from, _, message| from < 2 && has_ballot(message));
         cluster.run_to(ROUND_DURATION);
         set_write_delay(&mut cluster, 6..7, delay);
         let write_count = count_writes_until_report(&mut cluster, delay);
         assert!(write_count <= (MAX_WRITE_COUNT + 2 * 3).into(), "{delay:?}: {write_count}");
     }
+}
+
+/// The quorum needs validator 2, which restarts before f + 1 views have timed out in one process.
+#[test]
+fn a_restart_does_not_shorten_the_view_timeout() {
+    let mut cluster = Cluster::start(7);
+    cluster.drop_messages(|from, to, message| from.min(to) < 2 && has_ballot(message));
+    cluster.run_to(ROUND_DURATION);
+    set_write_delay(&mut cluster, 6..7, seconds(5));
+    for _ in 0..3 {
+        cluster.run_for(seconds(20));
+        cluster.restart(2);
+    }
+    assert_eq!(cluster.nodes[3].reported_round, 1);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use super::store::RoundStore;
 use crate::checker::DecisionInput;
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{Justification, Proposal, RoundMessage};
+use crate::{Justification, Proposal, RoundMessage, SignedBallot};
 
 #[derive(Debug, Default)]
 pub(super) struct Decider {
@@ -44,6 +44,15 @@ impl Decider {
         (self.ballots.list_messages())
             .chain(proposal.map(|(view, proposal)| RoundMessage::Proposal(view, proposal)))
             .chain(self.candidates.select_candidate(&self.ballots).map(RoundMessage::Candidate))
+    }
+
+    /// Takes back a ballot from the journal. A `Nullify` counts as a timeout, or else repeated
+    /// restarts would keep the view timeout too short.
+    pub fn restore_ballot(&mut self, ballot: SignedBallot) {
+        if let SignedBallot::Nullify(signed) = &ballot {
+            self.timed_out_views.insert(signed.claim.view);
+        }
+        self.ballots.insert_own_ballot(ballot);
     }
 
     pub fn handle_input(

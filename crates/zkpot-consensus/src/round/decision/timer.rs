@@ -15,7 +15,7 @@ const WRITE_COUNT_PER_VIEW: u32 = 4;
 pub(super) struct ViewTimer {
     pub view: View,
     pub started_at: Duration,
-    /// How many earlier views of the round have timed out in this process.
+    /// How many earlier views of the round have timed out at this validator.
     timeout_count: usize,
     /// The highest write latency so far. The time that a slow write took stays spent when later
     /// ones are fast.
