@@ -46,7 +46,7 @@ A model that wrote none of the fixes tried each kind again with the built progra
 | --- | --- |
 | `log1p` after `SimpleImputer(add_indicator=True)` was refused before a network (2 pipelines). | Fixed: the logarithm of a flag is affine. |
 | On a phone, a cost of 2,225 wrapped after its comma, because the column was as wide as its title. | Fixed. |
-| One `OneHotEncoder` with `min_frequency` read categories and a Boolean that the benchmark has as a number (5 pipelines). | Still refused. Before trees, the message names the node `Split` instead of that column. The manual now says that encoders take categorical columns. |
+| One `OneHotEncoder` with `min_frequency` read categories and a Boolean that the benchmark has as a number (5 pipelines). | Still refused. The message now names that column instead of the node `Split`. The manual now says that encoders take categorical columns. |
 
 ## Checks that CI did not run
 

@@ -117,6 +117,16 @@ def test_encoder_needs_no_column_transformer(payments):
     assert (model.predict(payments) == classifier.predict(ROWS[CATEGORICAL])).all()
 
 
+@pytest.mark.parametrize("classifier", [LogisticRegression(), BOOSTERS["xgboost"]])
+@pytest.mark.parametrize("column", ["channel", "mcc"])
+def test_numeric_column_beside_infrequent_categories_is_refused_by_name(column, classifier):
+    benchmark = Benchmark.from_rows(ROWS, "fraud", categorical_columns=["channel", "mcc"])
+    encoder = make_column_transformer((*CATEGORY_STEPS["min_frequency"], [column, "is_online"]))
+    pipeline = clone(make_pipeline(encoder, classifier)).fit(FEATURES, LABELS)
+    with pytest.raises(InputError, match=r"\['is_online'\], which the benchmark has as numbers"):
+        Model.from_estimator(pipeline, benchmark)
+
+
 def test_unknown_function_is_refused_by_name(payments):
     steps = make_pipeline(SimpleImputer(), FunctionTransformer(np.tanh), LogisticRegression())
     with pytest.raises(InputError, match=r"function tanh; pass numpy\.log1p"):

@@ -56,6 +56,21 @@ def iter_readers(step: Any) -> Iterator[tuple[Any, set[str], bool]]:
         yield step, set(getattr(step, "feature_names_in_", [])), is_encoder
 
 
+def check_infrequent_categories(pipeline: Any, numeric_names: set[str]) -> None:
+    """Refuses infrequent categories in an encoder of `numeric_names`, which gets no table."""
+    for step, names, _ in iter_readers(pipeline):
+        steps = list_steps(step)
+        for _, encoder in steps[: count_encoding_steps(steps)]:
+            groups = getattr(encoder, "infrequent_categories_", [])
+            has_groups = type(encoder) is OneHotEncoder and any(g is not None for g in groups)
+            if has_groups and names & numeric_names:
+                raise ValueError(
+                    "a OneHotEncoder with min_frequency or max_categories reads the columns "
+                    f"{sorted(names & numeric_names)}, which the benchmark has as numbers; take "
+                    "them out of that encoder, or list them in the benchmark's categorical_columns"
+                )
+
+
 def tabulate_encoders(pipelines: list[Any], categories: dict[str, list[str]]) -> set[str]:
     """Replaces the encoders of categorical columns in `pipelines`, and returns those columns.
 

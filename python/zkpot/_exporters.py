@@ -80,8 +80,10 @@ def export_estimator(
             fitted_names = list(getattr(estimator, "feature_names_in_", []))
             input_columns = input_columns or fitted_names
             plain_columns = benchmark.feature_names
+            categories = benchmark.categories
+            numeric_names = set(plain_columns) - set(categories)
             content = export_sklearn(
-                estimator, fitted_names, column_count, benchmark.categories, float_type
+                estimator, fitted_names, column_count, categories, numeric_names, float_type
             )
         else:
             raise TypeError(

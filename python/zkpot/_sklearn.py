@@ -18,7 +18,7 @@ from sklearn.preprocessing import FunctionTransformer, KBinsDiscretizer, OneHotE
 from sklearn.utils.validation import check_is_fitted
 
 from zkpot import _precision
-from zkpot._encoders import tabulate_encoders
+from zkpot._encoders import check_infrequent_categories, tabulate_encoders
 from zkpot._exporters import is_instance, list_parts
 
 # The converter ignores these, and so would give other predictions.
@@ -37,6 +37,7 @@ def export_sklearn(
     fitted_names: list[str],
     column_count: int,
     categories: dict[str, list[str]],
+    numeric_names: set[str],
     float_type: str,
 ) -> bytes:
     """Returns the graph, which has one input per column if a step selects columns by name."""
@@ -51,6 +52,8 @@ def export_sklearn(
     classifiers = [part for part in parts if hasattr(part, "predict")]
     missing_values = take_missing_values(classifiers)
     pipelines = [part for part in classifiers if isinstance(part, Pipeline) and is_fitted(part)]
+    for pipeline in pipelines:
+        check_infrequent_categories(pipeline, numeric_names)
     text_names = tabulate_encoders(pipelines, categories)
     if text_names or (fitted_names and any(isinstance(part, ColumnTransformer) for part in parts)):
         inputs = [
