@@ -67,6 +67,9 @@ the p99 of each live validator's vote:
 **It stays.** It keeps the requests of 20 machines from queuing. A receipt needs all 21, so the gain reaches the bank only if the slowest keeps up too, or if fewer than ten have failed; we did not run that case.
 The likely reason why one machine hides the effect is that loopback has no tunnel, and that AVX2 makes proofs the limit there.
 
+One run each of `spike` on those machines had a p99 of 400 ms with the throttle, 483 without it, 359 with long slices instead, and 332 with `SCHED_IDLE` instead. Three runs of the shipped build
+ranged from 388 to 615, so that decides nothing. Long slices are the variant to repeat: unlike `SCHED_IDLE`, they keep a receipt's proof ahead of demoted ones.
+
 ## The misses, against the roofline
 
 One machine was the slowest in every one of those runs. During the burst, its four vCPUs were divided as follows, in percent. About a tenth went to the light load of an overlapping run.
@@ -79,7 +82,7 @@ One machine was the slowest in every one of those runs. During the burst, its fo
 | Target | Roofline | Why it is missed |
 | --- | --- | --- |
 | `spike-12000`, connected | The slowest machine needs three quarters of its time before any proof, and the others need nearly all of their rest for 11 verdicts per receipt. | It is just past saturation, and a receipt waits in its queue twice. |
-| `spike-12000`, new | A handshake adds 280 µs to 420 on an idle core, and more packets. The slowest machine then needs over 4 s for requests that arrive in 2. | No scheduling can help: its verifiers already have only a tenth. It takes more cores, or lasting connections. |
+| `spike-12000`, new | A handshake adds 280 µs to 420 on an idle core, and more packets. The slowest machine then needs about 4 s for requests that arrive in 2. | No scheduling can help: its verifiers already have only a tenth. It takes more cores, or lasting connections. |
 | The spikes of 600 banks | [The same rate for 250 ms](verification-order.md#the-misses-against-the-roofline) | The same saturation, with half-full batches. |
 | Light load | 160 or 320 ms of round trips. The median adds about 20: the tunnel, two commits, and one proof on cold caches. | The targets leave 10 or 20 ms for the tail of the slowest of 21 shared machines. |
 | Half of 0.2's CPU time | 52% of the proofs are 753 µs, or 38%. The target leaves 233 µs. | Requests take 420, of which signatures are over half, and the background takes 98. |
@@ -93,5 +96,7 @@ On the idle Zen 3, `.ci/checks/connection-load.sh` sent 20,000 connections a sec
 | Anonymous flood | 14.8 | 16.8 | 17.2 |
 | A member's flood | 20.7 | 26.3 | 19.8 |
 
-The validator and its kernel thus add at most 17 ms, a tenth of two round trips of 80 ms. We attribute the rest on separate machines to the tunnel and to the generators, which also send the flood, but did not profile those.
+The validator and its kernel thus add at most 17 ms, a tenth of two round trips of 80 ms.
+On 31 machines the p99 was 281 ms without a flood, 237 with one at validator 1, and 1,163 with one at validator 0, in one run each. Only the flooded validator's votes were late, and its machine was among
+the slowest in `spike-12000`. We attribute that to its tunnel and kernel, but did not profile them.
 Only a packet filter could drop a flood earlier. We did not build one into the validator, because it would shut out the banks that share a flood's address.

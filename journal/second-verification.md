@@ -31,4 +31,4 @@ The last row is the price: a report waits for the new tables, which one backgrou
 
 A job that could not read its proof or benchmark ran again only after the next record. The repair took a second, but the report waited a whole round, and then skipped rule P4.
 `tests/promises/workloads/repair.toml` showed that three times in one run. Now each repair, and each benchmark that arrives, queues the failed jobs again. A job that is running at that moment
-is repeated once if it fails, because it may have read too early. That workload then passed twice.
+is repeated once if it fails, because it may have read too early. That workload then passed twice. `reports_a_round_as_soon_as_its_rewarded_proof_is_repaired` fails without the retry.
