@@ -145,7 +145,7 @@ We kept change 5, because it bounds the handshakes at a third of the rate that s
 
 | Links, Mbit/s | Connections allowed | Changes | Traffic | Failed calls | Receipt p99 beside downloads, ms |
 | --- | --- | --- | --- | --- | --- |
-| 20 | 2,524 | none; 1 to 3 | 1.05; 1.04 | 0 | 650; 195 |
+| 20 | 2,524 | none; 1 to 3; all | 1.05; 1.04; 1.04 | 0 | 650; 195; 425 |
 | 20 | 580 | none; 1 and 2 | 1.05; 1.05 | 0 | 1,110; 755 |
 | 12 | 2,524 | 1 to 3 | 1.06 | 0 | 254 |
 | 12 | 512 | none | 1.10 | 0 | 3,221 |

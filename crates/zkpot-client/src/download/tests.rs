@@ -84,17 +84,22 @@ async fn ten_faulty_validators_add_at_most_a_fifth_to_the_traffic_of_a_burst() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
-    let (file, manifest) = &create_file();
-    for trickle_ms in (13_000..17_000).step_by(100) {
-        let fetch_range = |index: usize, range: Range<usize>| async move {
-            sleep(Duration::from_millis([300_000, trickle_ms, 450, 450][index])).await;
-            Ok(file[range].to_vec())
-        };
-        let result = timeout(Duration::from_secs(18), download_chunks(manifest, 4, fetch_range));
-        assert!(matches!(result.await, Ok(Ok(_))), "trickle_ms is {trickle_ms}");
+#[test]
+fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
+    let (file, start_time) = (vec![1; 3 * (32 << 10)], Instant::now());
+    let manifest = Manifest::from_reader(&file[..], file.len() as u64).unwrap();
+    let get_time = |seconds| start_time + Duration::from_secs(seconds);
+    let mut scheduler = Scheduler::new(&manifest, 4, start_time);
+    let [stalled, trickled, fast] =
+        [0, 1, 12].map(|seconds| scheduler.start_request(get_time(seconds)));
+    for ((index, range, _), seconds) in [(&fast, 13), (&trickled, 14)] {
+        scheduler
+            .finish_request(*index, Ok(file[range.clone()].to_vec()), get_time(seconds))
+            .unwrap();
     }
+    assert!(scheduler.get_next_start_time().unwrap() <= get_time(14));
+    let (index, range, _) = scheduler.start_request(get_time(14));
+    assert_eq!((index, range), (fast.0, stalled.1));
 }
 
 #[tokio::test(start_paused = true)]
