@@ -32,3 +32,9 @@ The last row is the price: a report waits for the new tables, which one backgrou
 A job that could not read its proof or benchmark ran again only after the next record. The repair took a second, but the report waited a whole round, and then skipped rule P4.
 `tests/promises/workloads/repair.toml` showed that three times in one run. Now each repair, and each benchmark that arrives, queues the failed jobs again. A job that is running at that moment
 is repeated once if it fails, because it may have read too early. That workload then passed twice. `reports_a_round_as_soon_as_its_rewarded_proof_is_repaired` fails without the retry.
+
+## A late report on an overloaded machine
+
+In two of three runs of `rejoin`, with 31 validators on 32 heavily oversubscribed cores, one or two restarted validators reported round 3 only with round 4, after 40 s.
+We suspected a lost job, and found none by reading. In a fourth run, at a load average of 130 to 170, the ten restarted validators' background verifiers ran for 1.7 to 2.6 s each, and waited for a core
+for 38 to 86 s, summed over their threads. The one that waited longest reported last, after 26 s. So the likely cause is their low priority. The failed runs have no such statistics.
