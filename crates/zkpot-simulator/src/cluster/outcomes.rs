@@ -36,6 +36,11 @@ impl Cluster {
             SubmitOutcome::Unknown { refusal } => (Counter::BankUnknown, None, refusal.as_ref()),
         };
         let is_receipt = matches!(proof, Some(AdmissionProof::Receipt(_)));
+        // Another process can have started a verification that fails for lack of the holdout.
+        let may_repeat_verification =
+            self.setup.holdout_round == Some(header.round) && !self.is_only_sender(bank);
+        let repetition_ms =
+            u64::from(may_repeat_verification) * self.setup.max_verification_delay_ms;
         // Each entry is a condition with its counter, and the failure that the condition rules out.
         let checks = [
             (
@@ -47,7 +52,7 @@ impl Cluster {
             (
                 (is_owed && is_receipt && self.is_path_clear(bank), Counter::BankLatencyChecked),
                 self.get_time_ms() - bank.started_at_ms
-                    > self.compute_max_receipt_ms(&bank.submission, false),
+                    > self.compute_max_receipt_ms(&bank.submission, false) + repetition_ms,
                 "it waited for a timeout",
             ),
             (
@@ -119,7 +124,14 @@ impl Cluster {
     /// reaches, and so must get an explicit refusal unless another process was on time.
     fn is_late_at_healthy_quorum(&self, bank: &BankProcess) -> bool {
         let deadline_ms = bank.submission.round * self.setup.round_duration_ms;
-        bank.reaches_ready_quorum && bank.started_at_ms > deadline_ms + self.get_clock_error_ms()
+        // Rule B4: with witnesses from another process's on-time requests, only the record can refuse it.
+        let mut requests = bank.machine.iter().flat_map(|machine| machine.get_requests());
+        let is_record_delayed = !self.is_only_sender(bank)
+            && requests.any(|request| request.has_witnesses)
+            && self.get_backlog_end_ms() >= self.get_time_ms();
+        bank.reaches_ready_quorum
+            && bank.started_at_ms > deadline_ms + self.get_clock_error_ms()
+            && !is_record_delayed
     }
 
     /// Returns whether `bank` collects the votes of a healthy quorum that has no backlog.

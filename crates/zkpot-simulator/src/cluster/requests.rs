@@ -120,7 +120,11 @@ impl Cluster {
         log.passed_at_ms = Some(self.queue.get_time_ms());
         // A clock that was set back while the request waited dates its arrival earlier (rule W1).
         let host = &self.hosts[log.host];
-        if log.arrival.time_ms < host.jump_adopted_at_ms
+        let setback_ms =
+            log.arrival.stamp.wall_ms.saturating_sub(host.read_wall_clock(log.arrival.time_ms));
+        let has_jumped = log.arrival.time_ms < host.jump_adopted_at_ms
+            || u128::from(setback_ms) > self.setup.parameters.max_clock_skew.as_millis();
+        if has_jumped
             && matches!(log.request, DirectRequest::Vote(_))
             && log.origin != Origin::Replay
         {
