@@ -39,12 +39,12 @@ The last two generator figures are from one machine, and include a minute of idl
 | Target | Roofline | Why it is missed |
 | --- | --- | --- |
 | `target-size`, 650 ms | 500 ms of round trips. A live validator works about 40% of the time. | The median is 534 ms while any 67 of 100 suffice, and 600 once a receipt waits twice for the slowest of 67. Three of those lost 36 to 50% of their time to the host's other guests. |
-| `spike-12000` final in 3 s | Every validator must verify the proofs that it deferred. | It is met with connected banks and AVX-512. On new connections the last receipts arrive up to 1.2 s after the deadline. AVX2 and one core verify more slowly. |
+| `spike-12000` final in 3 s | Every validator must verify the proofs that it deferred. | It is met with connected banks and AVX-512. On new connections requests occupy the slowest machine until 0.2 s after the deadline. AVX2 and one core verify more slowly. |
 | A flood at most doubles the p99 | The flooded machine spends 48 to 52% of its time in the kernel, against about 11% otherwise. The tunnel alone has 25% of one profile, and the validator's handshakes 19%. | Both flooded machines peaked at 84 to 88%. One kept up, and the other's votes had a p99 of 620 ms. Only the first was profiled. |
 
 ## Why 100 validators gave no summary
 
-We found no cause in the product. The logs of the earlier attempts are lost, but each of these is enough:
+We found no cause in the product. The logs of the earlier attempts are lost, but each of these can explain it:
 
 | Cause | Remedy |
 | --- | --- |
