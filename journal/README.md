@@ -19,6 +19,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Admission by one route on separate machines](one-route-on-separate-machines.md)
 - [Who verifies which proof, and when](verification-order.md)
 - [Not waiting for a validator that can add nothing](exhaustive-announcements.md)
+- [The latency table of release 0.3](latency-table.md)
+- [What remains of a receipt's cost, and whether the throttle pays](receipt-misses.md)
 
 ## Admission in releases 0.1 and 0.2
 
@@ -39,10 +41,12 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 
 - [Agreement](agreement.md)
 - [View timeouts with slow disks](slow-disks.md)
+- [The view timeout across restarts](view-timeout-restarts.md)
 - [Recovery and catch-up](recovery.md)
 - [Restored quorums](restored-quorums.md)
 - [State snapshots](state-snapshots.md)
 - [Peer transport and client limits](transport.md)
+- [Validators behind a load balancer](load-balancers.md)
 - [The cost of an idle validator](idle-cost.md)
 
 ## Storage and history
@@ -92,6 +96,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Rows in and results out, for 12,000 banks](downloads.md)
 - [The Python package](python-package.md)
 - [Passphrases, tokens and proxies](protected-keys.md)
+- [Ordinary files, tokens and proxies](ordinary-setups.md)
 - [Keeping the explorer's figures current](explorer-freshness.md)
 
 ## Test methods
@@ -99,6 +104,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Deterministic simulation](simulation.md)
 - [Simulating direct admission, overload and clock jumps](simulating-direct-admission.md)
 - [Checking admission by one route](simulating-one-route.md)
+- [The simulator campaign of release 0.3](final-campaign.md)
 - [How to test that the verifier rejects false statements](soundness-testing.md)
 - [The workload runner and the devnet](workload-runner.md)
 - [Fault campaign](fault-campaign.md)
@@ -111,6 +117,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Review of direct admission](admission-review.md)
 - [Are the checks as strict after the new admission?](admission-check-review.md)
 - [Review of arrival stamps, self-repair and restoration](intake-and-repair-review.md)
+- [Trying to make old history lose a proof](history-review.md)
 - [Review of the cryptography](proof-review.md)
 - [Review of the vector verifier and of proof version 2](verifier-review.md)
 - [Review of the forest proof and of the networks' new inputs](tree-proof-review.md)
@@ -123,3 +130,5 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The warnings of the operator's manual and the security model](manual-warnings.md)
 - [Release check](release-check.md)
 - [Promise checks of release 0.2](promise-check.md)
+- [Release check of 0.3: formats, old commands and the manual](release-check-0.3.md)
+- [Promise check of release 0.3](promise-check-0.3.md)
