@@ -109,11 +109,11 @@ are in `crates/zkpot-proof/src/verifier/soundness/`.
 | All 14 bits of a feature are hashed and summed | `each_part_of_the_benchmark_changes_the_first_challenge`, `rejects_inference_on_other_rows_or_labels`; `block_sums_are_exact_at_the_largest_values_with_and_without_vectors` in `src/benchmark_sums.rs` |
 | The class totals fix the other two counts | `rejects_false_counts_of_negative_predictions` |
 | All points of the hint are checked, independently | `rejects_false_hint_at_each_index`, `rejects_false_hint_whose_changes_cancel`, `rejects_false_hint_in_a_batch` |
-| All feature sums are checked, independently | `rejects_false_sum_of_each_feature`, `rejects_false_sums_whose_changes_cancel` |
+| All feature sums are checked, independently | `rejects_false_sum_of_each_feature`, `rejects_false_sums_whose_changes_cancel`, `rejects_false_table_sums_whose_changes_cancel` |
 | Every digit is constrained | `every_value_entry_is_constrained` tries each other digit in each entry of 35 tables. |
 | The inputs are those of the benchmark and the committed options | `rejects_inference_on_another_code_or_fraction`, `commitment_fixes_the_input_options`, `rejects_false_sum_at_each_end_of_each_projection_of_a_table` |
 | Sums fit their digits, which fix the sign and activation | `widths_hold_for_every_architecture` enumerates the 270 million of format 1, and `widths_hold_for_every_fan_in_with_any_options` the others. `reference/test_digits.py` proves the rest with z3. |
-| The secrets come from the operating system, and are renewed | `secret_of_one_process_forges_for_that_process_until_it_is_renewed`, `feature_key_forges_for_one_verifier_until_it_is_renewed` |
+| The secrets come from the operating system, and are renewed | `secret_of_one_process_forges_for_that_process_until_it_is_renewed`, `feature_key_forges_for_one_verifier_until_it_is_renewed`, `dalek_projection_forges_for_one_verifier_until_it_is_renewed` |
 | The secrets do not leave the verifier | Every false hint or sum gets the same error, which has no fields. The tests do not compile if a key implements `Debug`. |
 
 ## Mutation runs
@@ -135,3 +135,51 @@ are in `crates/zkpot-proof/src/verifier/soundness/`.
 These figures are from cargo-mutants 27.1. Most mutants of the verifier make it reject honest proofs.
 The tool does not delete a single statement, such as one recorded equation; the weakened verifiers
  cover that. `zkpot-simd` and the forests' code are not mutated.
+
+## The long tests before release 0.3
+
+The machine had 32 cores and a load average of 90 to 290, so a fuzz target got less than a core.
+
+| Part | Commit | Result |
+| --- | --- | --- |
+| `verifier`, all 74 cases | `zkpot-proof` as of 1f37ec3 | 72 were detected, and 2 were stale. |
+| `verifier`, 15 of the now 80 cases | 25a6d78 | All were detected: those 2, 6 new ones, and the 7 others whose code or tests changed. No single run had all 80. |
+| `fuzz`, 7 targets for 300 s each | 103d152 | No failure in 3.2 million inputs. It continued the corpus of a first run, which had none in 3.5 million. |
+| `release` | 25a6d78 | It passed. |
+
+### The reference backend's new secret
+
+The only new check since release 0.2 is in `dalek_sums.rs`: the reference backend uses Freivalds' check for inputs that are not plain.
+The prover and `zkpot-simd/src` are unchanged. Reading the difference found no loss of soundness or zero knowledge.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| `direct-feature-sums` was not detected. | The backend had its own copy of the comparison that the case edits. | It calls the original. |
+| `unseeded-secret` failed another assertion than the expected one. | A constant secret already fails the renewal check in the child process, so the comparison between processes was never reached. | That edit is now `constant-secret`. `unseeded-secret` gives every process the same sequence of distinct keys. |
+| No test checked that the new factors are independent or renewed. | The forgeries with cancelling errors had plain inputs, for which this backend has no secret. | There are two new tests, a new assertion, and five cases named `dalek-*`. |
+
+`--dry-run`, which CI runs, shows only that an edit's text exists. It missed both stale cases.
+
+### Fuzz targets
+
+The targets had seeds of format 1 only. They did not decode snapshots, history pages, manifests, inventories or exports, and
+`peer_messages` discarded every read. `exports` is a separate target, because an input can cost a whole audit.
+
+A vote request of release 0.2 has no canonical encoding: the decoder ignores its goal, and its copies of the transaction's id and the
+token's hash. The signature check recomputes the last two. The target exempts exactly those bytes.
+
+Five defects were planted in a copy, to show that the new checks can fail:
+
+| Defect | Found |
+| --- | --- |
+| A snapshot with a wrong state causes a panic. | After 774 inputs |
+| An export with a wrong state causes a panic. | After 63 inputs |
+| A census permits deletion with two holders too few. | Within 10 s |
+| A history request for a huge round causes a panic. | 317 times in 180 s |
+| A shard manifest may have stripes of any length. | After 2,843 inputs from the three manifest seeds alone, but not in 720,000 from the whole corpus with `-fork` |
+
+The runs with `-fork`, which `run.sh` does not use, also missed the first two. The guess was that libFuzzer drops valid seeds that add no
+coverage, but `-keep_seed=1` found nothing sooner. So 300 s for all formats of `binary_files` together is a shallow search.
+
+The slot table of a pack and the trailer of a shard file are not fuzzed. They are private to `zkpot-node`, and come only from its own disk.
+The records and manifests in them, which peers also send, are fuzzed.
