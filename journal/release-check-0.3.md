@@ -1,7 +1,7 @@
-# Release check of 0.3: formats, old commands and the manual
+# Release check of 0.3: formats, old commands, the manual and speed
 
 This is a model's own check, and no outside audit. It asked three questions: will later releases notice if they can no longer read what 0.3 stores, do the commands of
-0.2's manual still work, and is today's manual true? The machine had 32 cores and a load average of 180 to 400, so its wall times are upper bounds.
+0.2's manual still work, and is today's manual true? It ends with a comparison of speed. Except there, the machine had 32 cores and a load average of 180 to 400, so wall times are upper bounds.
 
 ## The fixture of format 3
 
@@ -96,3 +96,46 @@ The ledgers below have four validators, and their rounds are empty except for on
 
 The one surprise is the comparison of a holdout with its benchmark. It is linear, but runs on one thread, and takes twelve times as long as reading the rows. It was left as it is:
 20,000 card rows against 50,000 take 1.4 s, and the time of a million fits a ten-minute round.
+
+## Against release 0.2 and the baseline
+
+`experiments/release-comparison/measure_release.py` ran in the checkouts of two commits alternately, on an otherwise idle machine with 32 Zen 3 vCPUs, which has no AVX-512.
+Each comparison had its own machine. Each commit used its own load generator and default settings. The model is 30-16-1 on 50,000 rows.
+
+Both workloads have 31 validators and 600 banks on that one machine, with new connections and no added delay, because the baseline cannot delay a bank's links. In *steady*, 20 banks a
+second submit, and the 10 busiest validators are killed. In *burst*, all submit within 2 s. No run had a violation. A cell has the median and the range.
+
+| Four runs each | Release 0.2, d226f38 | 103d152 | Change |
+| --- | --- | --- | --- |
+| Proving, CPU s | 1.18 (1.16 to 1.21) | 1.17 (1.16 to 1.21) | none |
+| Verification alone, ms | 3.5 (3.4 to 5.8) | 3.8 (3.6 to 5.4) | within the range |
+| In a batch, ms | 1.40 (1.36 to 1.74) | 1.41 (1.36 to 2.18) | none |
+| Audit of an export with 1,800 proofs on four cores, s | 1.51 (1.49 to 1.53) | 1.47 (1.45 to 1.66) | none |
+| Steady: receipt p50, ms | 27 (25 to 30) | 22 (22 to 22) | 17% lower |
+| Steady: receipt p99, ms | 60 (49 to 90) | 38 (36 to 40) | 36% lower |
+| Steady: deadline to final, ms | 36 (34 to 38) | 53 (46 to 54) | **47% higher** |
+| Steady: largest validator, MiB | 130 (128 to 132) | 171 (161 to 182) | **32% higher** |
+| Steady: busiest validator, CPU s | 21.9 (21.1 to 23.9) | 20.5 (20.4 to 20.9) | 6% lower |
+| Burst: receipt p50, ms | 1,631 (924 to 2,603) | 688 (582 to 799) | 58% lower |
+| Burst: receipt p99, ms | 1,962 (1,236 to 2,855) | 1,057 (922 to 1,184) | 46% lower |
+| Burst: deadline to final, ms | 1,747 (521 to 2,394) | 584 (432 to 766) | within the range |
+| Burst: largest validator, MiB | 153 (146 to 154) | 191 (187 to 197) | **25% higher** |
+| On-time submissions without a receipt | none | none | |
+
+Every run of 0.3 had lower receipt times than every run of 0.2. The size of those gains is uncertain, because 0.2's own range is wider than the difference. Its slowest run also waited longest for the host's CPUs.
+
+| Three runs each | Baseline, 6e4e0be | 25a6d78 | Change |
+| --- | --- | --- | --- |
+| Proving, CPU s | 1.43 (1.41 to 1.43) | 1.19 (1.18 to 1.21) | 17% lower |
+| Verification alone, ms | 9.6 (9.2 to 9.8) | 3.6 (3.5 to 4.4) | 2.7 times faster |
+| The same audit, s | 5.77 (5.67 to 5.81) | 1.59 (1.55 to 1.63) | 3.6 times faster |
+| Steady: receipt p50, ms | 51 (50 to 52) | 21 (21 to 23) | 2.4 times faster |
+| Steady: receipt p99, ms | 83 (81 to 85) | 39 (38 to 39) | 2.1 times faster |
+| Steady: deadline to final, ms | 44 (42 to 47) | 57 (47 to 57) | **31% higher** |
+| Steady: largest validator, MiB | 38 (38 to 38) | 165 (160 to 177) | **4.3 times as much** |
+| Steady: busiest validator, CPU s | 14.4 (14.0 to 14.9) | 19.9 (19.8 to 20.4) | **38% higher** |
+| Burst: submissions without a receipt, of 600 | 484 (481 to 491) | none | |
+| Burst: receipt p99 of the others, ms | 3,789 (3,568 to 3,790) | 1,254 (1,092 to 1,396) | 3.0 times faster |
+
+A validator's CPU time includes its start. In one profile of an idle validator on another machine, the verifier's tables took about 5 CPU-seconds, which was 95% of its first 15 s.
+The causes of the later record and of the additional memory since 0.2 were not traced. Later commits of this release were not timed.
