@@ -21,6 +21,9 @@ The script for format 2 would have stored none of what is new, because its ledge
 that no pack, shard or state is replaced, and that no read error or repair is counted. One flipped bit in a pack, in a shard and in a state each made it fail. A second test deletes
 validator 3's packs, shards and states, and requires the same bytes again, because validators of two releases must agree on shards.
 
+Commit 7a00a0d fixes format 3. The final code (0e8f763) passes the tests of all three formats, and wrote a second archive with the same kinds of files, magic values and versions.
+Of the fixture's 246 files, 240 had the same name and length in it, apart from random ids. The others are three logs, an encrypted model, and two files of a benchmark that another validator received.
+
 Not covered: `origin`, whose content by design matches no copy; the curator's runs of hashes, which only large histories have; and the journal entries for an invalid or disputed proof.
 
 Wrong guesses: a missing file makes the audit of an export `failed`, not `incomplete`, and so leaves no progress; a named pipe and a kill do. SIGXFSZ ended the export before its first round,
@@ -138,4 +141,4 @@ Every run of 0.3 had lower receipt times than every run of 0.2. The size of thos
 | Burst: receipt p99 of the others, ms | 3,789 (3,568 to 3,790) | 1,254 (1,092 to 1,396) | 3.0 times faster |
 
 A validator's CPU time includes its start. In one profile of an idle validator on another machine, the verifier's tables took about 5 CPU-seconds, which was 95% of its first 15 s.
-The causes of the later record and of the additional memory since 0.2 were not traced. Later commits of this release were not timed.
+The causes of the later record and of the additional memory since 0.2 were not traced. Up to 0e8f763, later commits changed only one test and the simulator in `crates/`.
