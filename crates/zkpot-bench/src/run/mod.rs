@@ -152,6 +152,7 @@ async fn drive_clients(
     // The checker reports any validator that is still behind after the timeout.
     let recovery = observer::wait_for_last_round(session, observer::Coverage::All);
     let _ = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
+    session.drop_agents();
     observer::read_whole_ledger(session).await?;
     load
 }

@@ -155,6 +155,11 @@ impl Session {
         agents.entry((bank, generation)).or_insert_with(create_agent).clone()
     }
 
+    /// Drops the agents, whose connections would leave the final reads no file descriptors.
+    pub fn drop_agents(&self) {
+        self.agents.lock().expect("no holder panics").clear();
+    }
+
     /// Returns the client of a bank that was last online in the round before `round`. If a
     /// configuration activates in `round`, the client has to find it, as each real bank does once.
     pub fn create_returning_client(
