@@ -66,6 +66,22 @@ Three rehearsals of `target-size` on that machine, at load averages of 130 to 47
 
 The generators started requests 4 to 6 s late. A profile of the third showed the verifier's tables during the first receipts, and background verification after the deadline. The unscaled workload on separate machines had none of this.
 
+## `lying-wan` still waits for the liars
+
+On one busy machine its three rounds were final after 17.8, 20.9 and 17.0 s, and the fault ends at 15 s. Our first guess was starvation. But with a fault until 30 s, a round was final after 30.6 s.
+No on-time submission was missing. The first run's audit failed for lack of file descriptors, since the generator kept the banks' connections; that is fixed, and the second had no violation.
+
+We then ran seven validators, of which two stall until 15 s, with 100 banks and tiny proofs, once each:
+
+| Further traffic | Final after |
+| --- | --- |
+| None; 50 duplicates; 5 corrupt proofs of one bank | 0.8 s each |
+| 12 corrupt proofs of one bank, whose limit is 8 | 18.8 s |
+| The same, and 5 duplicates | 26.4 s |
+
+The workload's skewed traffic has a bank over its limit. A transaction that is refused for that was on time, and is neither admitted nor invalid, so we conclude that no announcement is [exhaustive](exhaustive-announcements.md).
+The wait stays within S, as designed. We did not change the rule, and did not trace why the last two runs outlasted the fault.
+
 ## Our mistakes
 
 - We assumed that a validator is idle 10 s after its start. Six that started together still saturated the machines, at low priority, during the first burst of a group.
