@@ -167,7 +167,8 @@ impl HistoryCluster {
         }
         self.wipe_validators(wiped.clone());
         assert_eq!(self.run_audit(), self.expected_audit);
-        let expected = validator_count - wiped.len() - liar_count - 1;
+        let full_margin = validator_count - liar_count - 1;
+        let expected = full_margin - wiped.len();
         wait_for_value("the status shows the margin", TIMEOUT, || {
             (self.fetch_status()["history"]["spare_count"] == expected).then_some(())
         });
@@ -180,6 +181,12 @@ impl HistoryCluster {
             self.cluster.devnet.supervisor.start_validator(index).unwrap();
             self.wait_until_ready(index..index + 1);
         }
+        // Until its next census, a validator still counts the restarted ones as missing.
+        wait_for_value("every validator reports the full margin", TIMEOUT, || {
+            let status = self.fetch_status();
+            let mut rows = status["validators"].as_array()?.iter();
+            rows.all(|row| row["history"]["margin"]["spare_count"] == full_margin).then_some(())
+        });
     }
 
     fn wait_until_ready(&mut self, indexes: Range<usize>) {
