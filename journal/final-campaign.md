@@ -19,6 +19,10 @@ In the other six the monitor expected more than the rules promise:
 | 752134 | It expected a refusal for a late second process that had shown witnesses, while a backlog delayed the record. Rule B4 forbids one. | `unknown`, until the backlog ends. |
 | 963648 | It allowed one verification before a receipt. Another process had started one before the holdout's release, which had to be repeated. | Two, for a second process in a holdout's first round. |
 
+A second reader reviewed each change to the monitor, and narrowed the second. At `8989d86`, seeds 0 to 999,999 with 4 to 7 validators and 1,000 seeds with 31 all pass.
+The defects were found at a rate of about one in 250,000 seeds, so a longer campaign may well find more.
+
 ## Rule removals
 
 Two patches applied only with fuzz, and one of them then changed the wrong function and did not compile. CI's dry run had accepted both. Patches now apply without fuzz.
+At `64212c9`, all 74 removals are detected.
