@@ -66,6 +66,13 @@ Three rehearsals of `target-size` on that machine, at load averages of 130 to 47
 
 The generators started requests 4 to 6 s late. A profile of the third showed the verifier's tables during the first receipts, and background verification after the deadline. The unscaled workload on separate machines had none of this.
 
+## Light loads on one machine
+
+[Performance](../docs/performance.md#other-loads) has the method and the single runs of `churn-wan` and `lying-wan`. Their medians were 185 and 189 ms connected, against 193 and 198 in release 0.2, and a floor of 160.
+There, 124 validators share 32 cores, and all verify a proof at the same moment, so the tails are not comparable with those of separate machines.
+
+`slow-uplink` had a p99 of 1,342, 1,345 and 1,340 ms, against 1,344, 1,400 and 1,381. Its median is 30 ms worse than 0.2's, at 1,330 ms; we did not trace that.
+
 ## `lying-wan` still waits for the liars
 
 On one busy machine its three rounds were final after 17.8, 20.9 and 17.0 s, and the fault ends at 15 s. Our first guess was starvation. But with a fault until 30 s, a round was final after 30.6 s.
