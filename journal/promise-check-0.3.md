@@ -17,6 +17,32 @@ instead of 10 to start, except in the first quarter of an hour.
 | Separate | 25a6d78 | 61001 | Three of 8 cores for the validators, and one for four load generators. `backlog` ran on that one alone. |
 | Last | 64212c9 | 63001 | The shared one, at load averages up to about 100 |
 
+The last pass ran `check_commands.py`, all three random modes, and 34 workloads. These ran only in an earlier pass: `backlog`, `bad-downloads`, `burst`, `churn`, `churn-wan`, `connection-flood`, `dead-proposers`, `downloads`,
+`flood`, `last-seconds`, `last-seconds-churn`, `lossy-wan`, `lying-wan`, `mixed-models`, `quorum-loss`, `results` and `validators-100`.
+
+## Promises and evidence
+
+The counts are the cases that `check_history.py` examined. The built-in checker reported no violation in these runs.
+
+| Promise | Last pass, 37 runs | Separate, 16 runs | Not met |
+| --- | --- | --- | --- |
+| `saved` means a quorum's signatures | 36,264 | 24,693 | 0 |
+| A saved submission is in its round's record | 36,438 | 24,693 | 0 |
+| Rounds finalize in order, with no gap | 262 | 57 | 0 |
+| Records are identical and never change | 138,401 | 67,371 | 0 |
+| Reads show a prefix | 223,432 | 132,107 | 0 |
+| No forged, copied or replayed proof is recorded | 2,166 | 7,340 | 0 |
+| Entries are bound to key, round and benchmark, and rewards follow from the scores | 35,136 | 23,739 | 0 |
+| Late submissions are refused explicitly | 1,504 | 209 | 0 |
+| So are those to a minority | 111 | 9 | 0 |
+| A refused submission is absent | 6,602 | 9,343 | 0 |
+| Served proofs are the bytes sent, without a secret | 5,993 | 3,654 | 0 |
+| An on-time submission never ends as `late` | 35,218 | 25,741 | 0 |
+| With at most f faults it is recorded | 26,446 | 22,238 | 64 and 64, over the bank's limit; finding 4 |
+| A holdout scores only registered models | 1,619 | 1,139 | 0 |
+| A round is final before the next deadline | 262 | 57 | 2 without a quorum; finding 4 |
+| Every validator catches up | 1,031 | 529 | 0 |
+
 ## The shipped binary
 
 `tests/promises/run_deployment.py` ran 25a6d78, built as `scripts/build-release.sh` builds it, for six rounds of 600 s. Each of 31 validators had its own one-core machine, in regions A, B and C with round trips of 70, 120
@@ -32,7 +58,11 @@ two scheduled holdouts, and 6 one from `zkpot curator`, each of about 20,000 row
 | 5 | C is cut off with its agents for the first minute. They retry without an event, and have their receipts within 4 s of the end. All 31 validators lose power at T. | 600 |
 | 6 | The round opens during that power loss. | 600 |
 
-A rehearsal of 7818b07 on one machine had 31 validators, 100 agents and seven rounds of 600 s, with kills, a pause and a wipe. It had no violation in 966 receipts.
+**The output after the first 50 s of round 6 is lost**, because the machines were shut down before it was copied. So round 6's record, the final audits, the receipt files and the read of the balances
+were not checked, and round 6 has only the agents' word. The other checks of `check_deployment.py` ran on rounds 1 to 5.
+It reported 3 of `hash_chain`, 3 of `saved_is_recorded`, 4 of `agent_result`, 3 of `result_is_reported`, not traced, in 4,579 receipts, 4,500 results, 3,480 scored entries (1,800 on holdouts), 96 late submissions and 137,761 reads.
+
+A rehearsal of 7818b07 on one machine had 31 validators, 100 agents and seven rounds of 600 s, with kills, a pause and a wipe. It had no violation in 966 receipts, its audits passed, and two of its rounds used the curator's holdouts.
 
 ## Findings
 
@@ -61,3 +91,10 @@ crashed at a forged vote. Neither submission was recorded. `tests/promises/run.s
 | `quorum-loss` | The runner ran out of its 20,000 file descriptors | The calls that wait for a quorum hold about 38,000, **at any load** | Passes with three or four generators |
 | `last-seconds`, `last-seconds-churn`, `flood`, `connection-flood`, `bad-downloads` | 519, 105, 26, 0 and 0 missing; late records in the first, 16 missing downloads in the last | The generator reported that it had run out of file descriptors | All pass on separate machines |
 | `validators-100` | 482 of 594 missing, and `delivered_is_recorded` | The same, at a lag of 3.8 s | **Not repeated** |
+
+## Not covered
+
+- Every workload whose comment says "Needs", which includes all with 12,000 banks; a valid run with 100 validators; and commits after 64212c9.
+- Lying validators together with the shipped binary, and validators that collude or adapt.
+- Other metrics than `accuracy`, AVX2, full disks, restored quorums, upgrades, and pruning beyond `pruning.toml`.
+- Soundness and zero knowledge. Neither Python checker verifies a proof.
