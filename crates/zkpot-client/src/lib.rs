@@ -29,6 +29,7 @@ mod round_benchmark;
 mod round_source;
 mod send_log;
 mod session;
+mod stored_benchmarks;
 mod submit;
 pub mod tasks;
 mod transaction_pages;

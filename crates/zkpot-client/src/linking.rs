@@ -313,6 +313,17 @@ impl Client {
         }
     }
 
+    /// Returns one page of the headers from `min_round` on that ends in the verified record `last`.
+    /// Their hashes authenticate them, also before a checkpoint.
+    pub async fn fetch_linked_headers(
+        &self,
+        last: RecordReference,
+        min_round: Round,
+    ) -> Result<Vec<RecordHeader>, ReadError> {
+        let first_round = min_round.max(last.round.saturating_sub(MAX_PAGE_LENGTH.into()) + 1);
+        self.fetch_page(first_round..=last.round, Some(last.hash)).await
+    }
+
     /// Returns the headers of `rounds`, which form a hash chain that ends in any `last_hash`.
     async fn fetch_page(
         &self,

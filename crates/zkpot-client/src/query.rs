@@ -34,6 +34,10 @@ pub enum ReadError {
     )]
     Unconfirmed { answer_count: usize, validator_count: usize },
     #[error(
+        "only {answer_count} of {validator_count} validators gave a valid answer, which is no quorum"
+    )]
+    NoQuorum { answer_count: usize, validator_count: usize },
+    #[error(
         "validators contradict this client's configurations; try again, or use a recent \
          checkpoint; {validator}: {cause}"
     )]
@@ -77,6 +81,14 @@ impl<T> QuorumRead<T> {
         let Self { answer_count, validator_count, .. } = self;
         let error = ReadError::Unconfirmed { answer_count, validator_count };
         self.is_confirmed().then_some(self).ok_or(error)
+    }
+
+    /// Fails unless [`QuorumRead::has_quorum`].
+    pub fn require_quorum(self) -> Result<Self, ReadError> {
+        let Self { answer_count, validator_count, .. } = self;
+        self.has_quorum()
+            .then_some(self)
+            .ok_or(ReadError::NoQuorum { answer_count, validator_count })
     }
 
     pub(crate) fn map_value<U>(self, convert: impl FnOnce(T) -> U) -> QuorumRead<U> {

@@ -93,6 +93,16 @@ impl Client {
         curator: &dyn Signer,
         benchmark: &Benchmark,
     ) -> Result<ReleaseReport, ReleaseError> {
+        let scheduled = self.check_release(curator, benchmark).await?;
+        self.upload_benchmark(curator, benchmark, scheduled).await
+    }
+
+    /// Returns the entry of `benchmark` in the schedule, if `curator` may upload it now.
+    pub async fn check_release(
+        &self,
+        curator: &dyn Signer,
+        benchmark: &Benchmark,
+    ) -> Result<ScheduledBenchmark, ReleaseError> {
         let final_round = self.fetch_final_round().await?.require_confirmation()?.value;
         let digest = BenchmarkDigest(benchmark.get_digest());
         let scheduled = self.find_scheduled_benchmark(digest)?;
@@ -113,8 +123,7 @@ impl Client {
                 return Err(ReleaseError::TooEarly { cutoff_round, final_round });
             }
         }
-
-        self.upload_benchmark(curator, benchmark, scheduled).await
+        Ok(scheduled)
     }
 
     /// Uploads the rows of `scheduled` without any check, and returns once a quorum has stored them.
