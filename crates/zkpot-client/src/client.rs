@@ -32,7 +32,7 @@ pub fn format_time(time_ms: u64) -> String {
 #[derive(Clone, Debug)]
 pub struct Client {
     identity: Option<Identity>,
-    connector: Arc<dyn Connector>,
+    pub(crate) connector: Arc<dyn Connector>,
     /// Has one receiver for each submission that still informs validators of its outcome.
     pub(crate) deliveries: tokio::sync::watch::Sender<()>,
     state: Arc<Mutex<State>>,

@@ -18,6 +18,8 @@ pub struct ClientConfig {
     pub version: FormatVersion,
     /// The trusted configuration: the genesis, or a checkpoint.
     pub genesis: PathBuf,
+    /// A trusted descendant of `genesis`, whose validators supply the changes between the two.
+    pub checkpoint: Option<PathBuf>,
     /// The participant's secret key. A loopback API can be read without one.
     pub key: Option<KeyLocation>,
     /// Holds sent transactions, receipts, downloaded benchmarks and configuration changes.
@@ -43,6 +45,7 @@ impl ClientConfig {
         Self {
             version: FormatVersion,
             genesis: genesis.into(),
+            checkpoint: None,
             key: key.map(KeyLocation::from),
             state_directory: get_default_state_directory(),
             benchmarks: Vec::new(),
@@ -57,9 +60,11 @@ impl ClientConfig {
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path).map_err(remove_credentials)?;
         let directory = get_directory(path);
-        let Self { genesis, key, state_directory, benchmarks, .. } = &mut config;
+        let Self { genesis, checkpoint, key, state_directory, benchmarks, .. } = &mut config;
         let key = key.as_mut().and_then(KeyLocation::get_path_mut);
-        for path in [genesis, state_directory].into_iter().chain(key).chain(benchmarks) {
+        for path in
+            [genesis, state_directory].into_iter().chain(checkpoint).chain(key).chain(benchmarks)
+        {
             *path = directory.join(&*path);
         }
         Ok(config)

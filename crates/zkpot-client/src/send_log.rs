@@ -17,7 +17,9 @@ use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_files::{
     Access, FileError, FileFormat, IfExists, describe_io, list_directory, write_atomically,
 };
-use zkpot_ledger::{Body, BodyKind, Header, InclusionProof, Round, Signer, Transaction};
+use zkpot_ledger::{
+    Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer, Transaction,
+};
 
 use crate::{Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, verify_admission};
 
@@ -66,20 +68,22 @@ impl<'a> SendLog<'a> {
     /// Stores `transaction`, sends it, and stores its receipt.
     ///
     /// The outcome also covers the attempts of earlier calls and processes: while one of those is
-    /// unanswered, a refusal is reported as unknown until the final record settles it.
+    /// unanswered, or its receipt cannot be verified, a refusal is reported as unknown until the final
+    /// record settles it.
     pub async fn send_transaction(
         &self,
         transaction: &Transaction,
         options: &SubmitOptions,
     ) -> Result<SubmitOutcome, SessionError> {
         let (key, header) = (self.session.get_key()?, transaction.get_header());
-        if let Some(proof) = self.find_receipt(header) {
+        if let Ok(Some(proof)) = self.find_receipt(header) {
             return Ok(SubmitOutcome::Saved(proof));
         }
-        let (expected, actual) = (key.get_public_key(), header.sender);
-        if actual != expected {
-            return Err(SessionError::WrongSender { expected, actual });
+        let timeout = options.timeout.unwrap_or(Duration::MAX);
+        if header.sender != key.get_public_key() {
+            return self.settle_other_sender(header, timeout).await;
         }
+        let was_closed = header.round < self.session.get_client().get_open_round();
         key.check_signatures()?;
         self.session.store_file(&self.get_path(header, TRANSACTION_EXTENSION), transaction)?;
         let nonce: u64 = rand::rng().random();
@@ -100,27 +104,68 @@ impl<'a> SendLog<'a> {
             SubmitOutcome::Refused(refusal) => Some(refusal.clone()),
             SubmitOutcome::Unreachable(_) => None,
         };
-        if self.is_unanswered(header)? {
-            let timeout = options.timeout.unwrap_or(Duration::MAX).saturating_sub(report.end_time);
+        // Validators answer a retired key without a look at the record.
+        let is_access_denied = refusal.as_ref().is_some_and(|e| e.code == ErrorCode::UnknownBank)
+            && self.is_participant(header.round, &header.sender);
+        if self.may_be_recorded(header)?
+            || (was_closed && is_access_denied && !report.is_settled_by_record)
+        {
+            let timeout = timeout.saturating_sub(report.end_time);
             return self.settle_other_attempts(header, refusal, timeout).await;
         }
-        // Another process stores its receipt before it removes its marker.
-        match self.find_receipt(header) {
-            Some(proof) => Ok(SubmitOutcome::Saved(proof)),
-            None => Ok(signing_result.map(|()| report.outcome)?),
-        }
+        Ok(signing_result.map(|()| report.outcome)?)
     }
 
-    /// Returns the outcome of a transaction that has an unanswered attempt of another call.
+    /// Returns the outcome of a transaction that the configured key cannot send. The participant's
+    /// previous key may have sent it.
+    async fn settle_other_sender(
+        &self,
+        header: &Header,
+        timeout: Duration,
+    ) -> Result<SubmitOutcome, SessionError> {
+        if self.may_be_recorded(header)? {
+            return self.settle_other_attempts(header, None, timeout).await;
+        }
+        let (expected, actual) = (self.session.get_key()?.get_public_key(), header.sender);
+        let may_precede_key = || !self.is_participant(header.round, &expected);
+        if header.round <= self.session.get_client().get_open_round() && may_precede_key() {
+            self.session.synchronize().await?;
+            if may_precede_key()
+                && let Some(proof) = self.settle_transaction(header).await?
+            {
+                return Ok(SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into())));
+            }
+        }
+        Err(SessionError::WrongSender { expected, actual })
+    }
+
+    fn is_participant(&self, round: Round, key: &PublicKey) -> bool {
+        self.session.get_client().get_configuration(round).is_participant(key)
+    }
+
+    /// Returns whether `header` has an unanswered attempt or a receipt file, valid or not.
+    fn may_be_recorded(&self, header: &Header) -> Result<bool, FileError> {
+        // Another process stores its receipt before it removes its marker.
+        Ok(self.is_unanswered(header)? || self.has_receipt_file(header)?)
+    }
+
+    /// Returns the outcome of a transaction that another call may have put in the record.
     async fn settle_other_attempts(
         &self,
         header: &Header,
         refusal: Option<ApiError>,
         timeout: Duration,
     ) -> Result<SubmitOutcome, SessionError> {
+        if let Ok(Some(proof)) = self.find_receipt(header) {
+            return Ok(SubmitOutcome::Saved(proof));
+        }
         match tokio::time::timeout(timeout, self.settle_transaction(header)).await {
             Ok(Ok(Some(proof))) => {
                 Ok(SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into())))
+            }
+            // A quorum has broken its promise, and the receipt is the evidence.
+            Ok(Ok(None)) if let Some(proof) = self.find_receipt(header)? => {
+                Ok(SubmitOutcome::Saved(proof))
             }
             Ok(Ok(None)) => Ok(SubmitOutcome::Refused(refusal.unwrap_or_else(|| {
                 ApiError::new(ErrorCode::Late, "the round is final without this transaction")
@@ -138,7 +183,9 @@ impl<'a> SendLog<'a> {
         let client = self.session.get_client();
         let proof = client.fetch_inclusion_proof(header.round, header.compute_id()).await?;
         let proof = proof.map(|proof| proof.into_inner());
-        if let Some(proof) = proof.clone().filter(|_| self.find_receipt(header).is_none()) {
+        if let Some(proof) = proof.clone()
+            && !matches!(self.find_receipt(header), Ok(Some(_)))
+        {
             self.store_receipt(header, &AdmissionProof::Inclusion(proof.into()))?;
         }
         self.remove_markers(header)?;
@@ -170,11 +217,25 @@ impl<'a> SendLog<'a> {
             .collect())
     }
 
-    /// Returns the stored receipt of `header`, if it verifies.
-    pub fn find_receipt(&self, header: &Header) -> Option<AdmissionProof> {
-        let StoredReceipt(proof) = StoredReceipt::read_file(&self.get_receipt_path(header)).ok()?;
-        let chain = self.session.get_client().get_chain();
-        (verify_admission(&chain, &proof).ok()? == header).then_some(proof)
+    /// Returns the stored receipt of `header`. One that is damaged or cannot be verified is an error.
+    pub fn find_receipt(&self, header: &Header) -> Result<Option<AdmissionProof>, SessionError> {
+        if !self.has_receipt_file(header)? {
+            return Ok(None);
+        }
+        let (path, round) = (self.get_receipt_path(header), header.round);
+        let StoredReceipt(proof) = StoredReceipt::read_file(&path)?;
+        let cause = match verify_admission(&self.session.get_client().get_chain(), &proof) {
+            Ok(actual) if actual == header => return Ok(Some(proof)),
+            Ok(_) => ChainError::HashMismatch { part: "transaction", round },
+            Err(cause) => cause,
+        };
+        Err(SessionError::UnverifiedReceipt { path, cause })
+    }
+
+    /// Returns whether a receipt of `header` was verified and stored, whatever the file holds now.
+    pub fn has_receipt_file(&self, header: &Header) -> Result<bool, FileError> {
+        let path = self.get_receipt_path(header);
+        fs::exists(&path).map_err(describe_io(&path))
     }
 
     /// Returns whether an attempt for `header` may have succeeded without a receipt arriving.

@@ -8,21 +8,24 @@
 //! chain-ID/                the same for a restored chain, except the benchmarks
 //! ```
 
+mod history_files;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists};
+use zkpot_files::{Access, FileError, FileFormat, IfExists, select_owned_path};
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, ConfigurationHistory, ConfigurationTransition,
+    BenchmarkDigest, ChainError, Configuration, ConfigurationChain, ConfigurationHistory, Ed25519,
     PublicKey, Round, Signer,
 };
 use zkpot_model::Benchmark;
 use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 
+use self::history_files::{load_history, store_history};
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
+use crate::record_hashes::RecordHashes;
 use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog};
 
 /// Rolling holdouts bring a benchmark in every round. Validators keep them all.
@@ -36,6 +39,15 @@ pub enum SessionError {
     NoKey,
     #[error("the transaction is signed by key {actual}, but the configured key is {expected}")]
     WrongSender { expected: PublicKey, actual: PublicKey },
+    #[error("{}: the `checkpoint` does not descend from the configured `genesis`", .0.display())]
+    ForeignCheckpoint(PathBuf),
+    #[error("{}: the stored receipt cannot be verified: {cause}", path.display())]
+    UnverifiedReceipt { path: PathBuf, cause: ChainError },
+    #[error(
+        "only {answer_count} of {validator_count} validators answered, so the known configuration \
+         may be outdated"
+    )]
+    NoQuorum { answer_count: usize, validator_count: usize },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -55,25 +67,6 @@ impl From<KeyError> for SessionError {
     }
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct StoredHistory(ConfigurationHistory);
-
-impl FileFormat for StoredHistory {
-    const NAME: &'static str = "configuration history";
-    const MAGIC: [u8; 8] = *b"ZKPOTTRN";
-    const VERSION: u32 = 2;
-    const MAX_LENGTH: u64 = 4 << 30;
-
-    /// Version 1 has whole configurations, whose approvals were not checked.
-    fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
-        let mut history = ConfigurationHistory::default();
-        for transition in borsh::from_slice::<Vec<ConfigurationTransition>>(content)? {
-            history.push_configuration(transition.configuration);
-        }
-        Ok(Self(history))
-    }
-}
-
 /// Identifies a history by its length and the first round whose approvals are unchecked.
 type HistoryRevision = (usize, Option<Round>);
 
@@ -85,6 +78,7 @@ fn get_revision(history: &ConfigurationHistory) -> HistoryRevision {
 #[derive(Debug)]
 pub struct Session {
     config: ClientConfig,
+    genesis: Arc<Configuration>,
     key: Option<MemberKey>,
     keyring: Keyring,
     client: Client,
@@ -125,22 +119,44 @@ impl Session {
         key: Option<MemberKey>,
         keyring: Keyring,
     ) -> Result<Self, SessionError> {
-        let trusted = Arc::new(Configuration::read_file(&config.genesis)?);
+        let genesis = Arc::new(Configuration::read_file(&config.genesis)?);
         let connector = ProxyConnector::new(config.proxy.as_ref(), &config.no_proxy);
-        let client = Client::new(trusted, None)
+        let client = Client::new(Arc::clone(&genesis), None)
             .with_identity(key.as_ref().map(MemberKey::create_identity).transpose()?)
             .with_connector(Arc::new(connector));
-        let session = Self { config, key, keyring, client, stored_revision: Mutex::default() };
-        session.client.links.attach_file(session.get_chain_path("records.zkh"));
-        // The file is a cache. What is damaged, or precedes a newer checkpoint, is left out.
-        if let Ok(StoredHistory(history)) =
-            StoredHistory::read_file(&session.get_transitions_path())
-            && session.client.restore_history(history).is_ok()
-        {
-            *session.lock_stored_revision() =
-                get_revision(session.client.get_chain().get_history());
-        }
+        let (chain_id, stored_revision) = (genesis.chain_id, Mutex::default());
+        let session = Self { config, genesis, key, keyring, client, stored_revision };
+        let is_foreign = |stored: RecordHashes| stored.chain_id != chain_id;
+        let path = select_owned_path(session.get_chain_path("records.zkh"), chain_id, is_foreign);
+        session.client.links.attach_file(path);
+        let chain = session.load_chain()?;
+        *session.lock_stored_revision() = get_revision(chain.get_history());
+        session.client.update_chain(|known| *known = chain);
         Ok(session)
+    }
+
+    /// Returns the stored chain. It starts at a configured checkpoint only if the stored changes do
+    /// not lead there.
+    fn load_chain(&self) -> Result<ConfigurationChain, SessionError> {
+        let load_from = |trusted| {
+            load_history(&self.get_transitions_path(), ConfigurationChain::new(trusted, &Ed25519))
+        };
+        let chain = load_from(Arc::clone(&self.genesis));
+        let Some(path) = &self.config.checkpoint else { return Ok(chain) };
+        let checkpoint = Configuration::read_file(path)?;
+        if chain.contains_configuration(checkpoint.get_hash()) {
+            return Ok(chain);
+        } else if checkpoint.chain_id != self.genesis.chain_id
+            || checkpoint.activation_round <= self.genesis.activation_round
+        {
+            return Err(SessionError::ForeignCheckpoint(path.clone()));
+        }
+        Ok(load_from(Arc::new(checkpoint)))
+    }
+
+    /// Returns the configuration in the file that `genesis` names, which may be a checkpoint.
+    pub fn get_genesis(&self) -> &Arc<Configuration> {
+        &self.genesis
     }
 
     /// Returns the client.
@@ -196,22 +212,46 @@ impl Session {
         if read.is_ok() {
             // This only stores the result. After a failure, each read of the ledger checks again.
             let _ = self.client.check_stored_approvals().await;
+            // Only reads of the rounds before the checkpoint need this, and they report its failure.
+            let _ = self.link_genesis().await;
         }
         self.store_transitions(None)?;
         Ok(read?)
     }
 
-    /// Stores the configuration changes that any request has learned since the last call, once
-    /// more than f validators or a verified receipt of `receipt_round` confirm the newest one.
+    /// Like [`Session::synchronize`], but fails unless a quorum answers. An answer that depends on the
+    /// newest configuration, and that no later request confirms, needs this.
+    pub async fn confirm_configuration(&self) -> Result<(), SessionError> {
+        let read @ QuorumRead { answer_count, validator_count, .. } = self.synchronize().await?;
+        let error = SessionError::NoQuorum { answer_count, validator_count };
+        read.has_quorum().then_some(()).ok_or(error)
+    }
+
+    /// Learns the changes from the genesis to the configured checkpoint, unless they are known.
+    pub async fn link_genesis(&self) -> Result<(), SessionError> {
+        if self.client.get_chain().get_trusted().get_hash() != self.genesis.get_hash() {
+            Box::pin(self.client.prepend_ancestor(&self.genesis)).await?;
+            self.store_transitions(None)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the configuration changes that any request has learned since the last call: all if more
+    /// than f validators confirm the newest one, and else those up to the round of a verified receipt.
     pub(crate) fn store_transitions(&self, receipt_round: Option<Round>) -> Result<(), FileError> {
         let (mut stored_revision, chain) = (self.lock_stored_revision(), self.client.get_chain());
-        let history = chain.get_history();
-        let has_receipt = receipt_round >= Some(chain.get_newest().activation_round);
-        if *stored_revision != get_revision(history)
-            && (has_receipt || self.client.is_chain_confirmed(&chain))
-        {
-            self.store_file(&self.get_transitions_path(), &StoredHistory(history.clone()))?;
-            *stored_revision = get_revision(history);
+        if *stored_revision == get_revision(chain.get_history()) {
+            return Ok(());
+        }
+        let mut history = chain.get_history().clone();
+        if !self.client.is_chain_confirmed(&chain) {
+            let rounds = history.iterate_hashes().map(|(round, _)| Some(round));
+            history.truncate(rounds.take_while(|round| *round <= receipt_round).count());
+        }
+        let revision = get_revision(&history);
+        if revision != *stored_revision && revision.0 >= stored_revision.0 {
+            store_history(&self.get_transitions_path(), history)?;
+            *stored_revision = revision;
         }
         Ok(())
     }

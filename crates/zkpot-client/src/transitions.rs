@@ -63,6 +63,30 @@ impl Client {
         Ok(changes)
     }
 
+    /// Makes the chain start at `ancestor`, with the approved changes from it to the trusted
+    /// configuration. They must end in that configuration's hash, so retired keys cannot forge them.
+    pub(crate) async fn prepend_ancestor(
+        &self,
+        ancestor: &Arc<Configuration>,
+    ) -> Result<(), ReadError> {
+        let checkpoint_hash = self.get_chain().get_trusted().get_hash();
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let client = Self::new(Arc::clone(ancestor), None);
+            client.follow_configurations(&endpoint, checkpoint_hash).await?;
+            let mut history = client.get_chain().get_history().clone();
+            let index = history.iterate_hashes().position(|(_, hash)| hash == checkpoint_hash);
+            let cause = "the changes since the genesis do not lead to the checkpoint";
+            history.truncate(index.ok_or_else(|| RequestError::from_invalid(cause))? + 1);
+            Ok(history)
+        };
+        let resource = "the changes before the checkpoint".to_owned();
+        let mut chain = ConfigurationChain::new(Arc::clone(ancestor), &Ed25519);
+        chain.restore_history(self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await?)?;
+        Ok(self.update_chain(|known| {
+            chain.extend_history(known.get_history().clone()).map(|()| *known = chain)
+        })?)
+    }
+
     /// Checks the approvals of the configurations that release 0.1 stored without that check.
     pub(crate) async fn check_stored_approvals(&self) -> Result<(), ReadError> {
         while let Some(round) = self.get_chain().get_history().find_unapproved_round() {

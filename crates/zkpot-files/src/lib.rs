@@ -5,6 +5,7 @@
 
 mod temporary;
 
+use std::fmt::Display;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -261,6 +262,29 @@ pub fn create_directory(path: &Path, access: Access) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(mode).create(path)?;
     let mut parents = absolute_path.ancestors().skip(1).take(missing_count);
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+/// Waits for the exclusive lock that guards changes of `path` among threads and processes. Dropping
+/// the result releases it.
+pub fn lock_path(path: &Path) -> Result<File, FileError> {
+    if let Some(directory) = path.parent().filter(|parent| !parent.as_os_str().is_empty()) {
+        create_directory(directory, Access::OwnerOnly).map_err(describe_io(directory))?;
+    }
+    let path = path.with_extension("lock");
+    let file = File::options().create(true).append(true).open(&path);
+    file.and_then(|file| file.lock().map(|()| file)).map_err(describe_io(&path))
+}
+
+/// Returns the path of the state file for the chain or configuration `owner`. That is `path`, unless
+/// its content `is_foreign`: another `genesis` in the configuration file must not replace it.
+pub fn select_owned_path<T: FileFormat>(
+    path: PathBuf,
+    owner: impl Display,
+    is_foreign: impl FnOnce(T) -> bool,
+) -> PathBuf {
+    let extension = path.extension().unwrap_or_default().display();
+    let owned_path = path.with_extension(format!("{owner:.16}.{extension}"));
+    if owned_path.exists() || T::read_file(&path).is_ok_and(is_foreign) { owned_path } else { path }
 }
 
 /// Fails if `path` exists, so that a command can refuse its output path before any long work.

@@ -87,6 +87,14 @@ impl ConfigurationChain {
         Ok(())
     }
 
+    /// Appends the descendants of the newest configuration in `history`, which the caller has verified
+    /// before.
+    pub fn extend_history(&mut self, history: ConfigurationHistory) -> Result<(), ChainError> {
+        let descendants = history.select_descendants(self.get_newest())?;
+        self.history.append_descendants(descendants);
+        Ok(())
+    }
+
     /// Returns whether `hash` is that of a known configuration.
     pub fn contains_configuration(&self, hash: ConfigurationHash) -> bool {
         self.trusted.get_hash() == hash

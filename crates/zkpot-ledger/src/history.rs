@@ -76,6 +76,11 @@ impl ConfigurationHistory {
         self.steps.iter().map(|step| (step.activation_round, step.hash))
     }
 
+    /// Returns the hash of the first configuration's parent, unless the history is empty.
+    pub fn get_root_hash(&self) -> Option<ConfigurationHash> {
+        self.steps.first()?.parent_hash
+    }
+
     /// Returns the activation round of the first configuration without an attached change.
     pub fn find_unapproved_round(&self) -> Option<Round> {
         self.steps.iter().find(|step| step.change.is_none()).map(|step| step.activation_round)
@@ -96,6 +101,11 @@ impl ConfigurationHistory {
             step.configuration = Some(newest);
         }
         Ok(self)
+    }
+
+    /// Appends `descendants`, a result of [`Self::select_descendants`] for the newest configuration.
+    pub(crate) fn append_descendants(&mut self, descendants: Self) {
+        self.steps.extend(descendants.steps);
     }
 
     pub(crate) fn get_newest(&self) -> Option<&Arc<Configuration>> {

@@ -165,14 +165,19 @@ impl StepContext {
         for transaction in &transactions {
             let header = transaction.get_header();
             let explanation = explain_result(client, header).await?;
-            if send_log.is_unanswered(header)? {
+            // This also replaces a damaged receipt with an inclusion proof.
+            if send_log.is_unanswered(header)? || send_log.find_receipt(header).is_err() {
                 send_log.settle_transaction(header).await?;
             }
-            events.push(match (explanation.status, send_log.find_receipt(header)) {
-                (Status::Absent, Some(_)) => Event::BrokenPromise(explanation),
-                (Status::Absent, None) => Event::Result(explanation.into_refused()),
+            let receipt = send_log.find_receipt(header);
+            events.push(match (explanation.status, &receipt) {
+                (Status::Absent, Ok(None)) => Event::Result(explanation.into_refused()),
+                (Status::Absent, _) => Event::BrokenPromise(explanation),
                 _ => Event::Result(explanation),
             });
+            if let Err(error) = receipt {
+                events.push(Event::from_error(round, Step::CheckInclusion, &error.into()));
+            }
         }
         client.close_idle_connections();
         if !transactions.is_empty()

@@ -1,0 +1,66 @@
+//! The files with the verified configuration changes. Each starts at one trusted configuration, so
+//! that the use of a checkpoint keeps the changes before it.
+
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_files::{
+    FileError, FileErrorKind, FileFormat, IfExists, list_directory, lock_path, select_owned_path,
+};
+use zkpot_ledger::{ConfigurationChain, ConfigurationHistory, ConfigurationTransition, Round};
+
+use crate::config::get_directory;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredHistory(ConfigurationHistory);
+
+impl FileFormat for StoredHistory {
+    const NAME: &'static str = "configuration history";
+    const MAGIC: [u8; 8] = *b"ZKPOTTRN";
+    const VERSION: u32 = 2;
+    const MAX_LENGTH: u64 = 4 << 30;
+
+    /// Version 1 has whole configurations, whose approvals were not checked.
+    fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
+        let mut history = ConfigurationHistory::default();
+        for transition in borsh::from_slice::<Vec<ConfigurationTransition>>(content)? {
+            history.push_configuration(transition.configuration);
+        }
+        Ok(Self(history))
+    }
+}
+
+/// Extends `chain` from its own file, and then from any other file beside `path` that continues it.
+/// A damaged file is left out, because validators supply its changes again.
+pub(super) fn load_history(path: &Path, mut chain: ConfigurationChain) -> ConfigurationChain {
+    let mut histories: Vec<_> = (list_directory(get_directory(path)).into_iter().flatten())
+        .filter(|other| other.extension() == path.extension())
+        .filter(|other| other.file_prefix() == path.file_prefix())
+        .filter_map(|other| Some(StoredHistory::read_file(&other).ok()?.0))
+        .collect();
+    let trusted_hash = Some(chain.get_trusted().get_hash());
+    histories.sort_by_key(|history| {
+        (history.get_root_hash() != trusted_hash, history.iterate_hashes().next())
+    });
+    for history in histories {
+        let _ = chain.extend_history(history);
+    }
+    chain
+}
+
+/// Stores `history`, unless another process has stored all of it.
+pub(super) fn store_history(path: &Path, history: ConfigurationHistory) -> Result<(), FileError> {
+    let Some(root_hash) = history.get_root_hash() else { return Ok(()) };
+    let _lock = lock_path(path)?;
+    let path = select_owned_path(path.to_owned(), root_hash, |StoredHistory(stored)| {
+        stored.get_root_hash().is_some_and(|hash| hash != root_hash)
+    });
+    let get_unapproved_round =
+        |history: &ConfigurationHistory| history.find_unapproved_round().unwrap_or(Round::MAX);
+    let is_stored = StoredHistory::read_file(&path).is_ok_and(|StoredHistory(stored)| {
+        let hashes = history.iterate_hashes();
+        stored.iterate_hashes().take(hashes.len()).eq(hashes)
+            && get_unapproved_round(&stored) >= get_unapproved_round(&history)
+    });
+    if is_stored { Ok(()) } else { StoredHistory(history).write_file(&path, IfExists::Replace) }
+}
