@@ -60,6 +60,11 @@ pub enum EvidenceError {
          export with --from-genesis"
     )]
     BeforeExport,
+    #[error(
+        "no record of the export has the trusted hash {0}, which may be that of an earlier round; \
+         give it as ROUND:HASH, or export with --from-genesis"
+    )]
+    NotInExport(RecordHash),
     #[error("the export ends before this round, for which a hash or receipt was given")]
     AfterExport,
     #[error(
@@ -210,8 +215,13 @@ impl Evidence {
         if let Some((&round, _)) = self.facts.first_key_value() {
             return Err(AuditError::new(round, EvidenceError::AfterExport));
         }
-        let unknown = self.hashes_without_round.first().copied().map(EvidenceError::UnknownRecord);
-        unknown.map_or(Ok(()), |error| Err(AuditError::new(round, error)))?;
+        if let Some(&hash) = self.hashes_without_round.first() {
+            let error = match source {
+                Source::Export(_) if start_round > 1 => EvidenceError::NotInExport(hash),
+                _ => EvidenceError::UnknownRecord(hash),
+            };
+            return Err(AuditError::new(round, error));
+        }
         let is_unconfirmed = self.first_unconfirmed_round.is_some_and(|r| r <= state.get_round());
         if is_unconfirmed && matches!(source, Source::Export(_)) {
             return Err(AuditError::new(state.get_round(), EvidenceError::RetiredKeys));

@@ -26,7 +26,9 @@ use zkpot_ledger::{BenchmarkDigest, Configuration, ConfigurationHash, Round};
 
 use crate::source::RoundData;
 use crate::start::{ExportedState, Start};
-use crate::{AuditError, AuditErrorKind, Source, StartPoint, compute_concurrent_round_count};
+use crate::{
+    AuditError, AuditErrorKind, Source, StartPoint, check_genesis, compute_concurrent_round_count,
+};
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
 const CONCURRENT_WRITE_COUNT: usize = 16;
@@ -161,16 +163,19 @@ impl ExportPlan {
 /// Returns the locked marker.
 fn prepare_directory(directory: &Path, plan: ExportPlan) -> Result<File, ExportError> {
     let marker_path = directory.join(MARKER_FILE);
-    let list_leftovers = || {
+    let list_leftovers = |is_resumed: bool| {
         let mut paths = list_directory(directory)?;
         let is_interrupted = paths.extract_if(.., |path| *path == marker_path).count() > 0;
         let is_leftover = |path: &PathBuf| {
-            is_interrupted && DATA_FILE_PREFIXES.iter().any(|prefix| has_prefix(path, prefix))
+            // With its manifest an export is complete, so only one that continues it may change it.
+            let is_manifest = || path.ends_with(MANIFEST_FILE) && Export::open(directory).is_ok();
+            let is_data = DATA_FILE_PREFIXES.iter().any(|prefix| has_prefix(path, prefix));
+            is_interrupted && (is_data || (is_resumed && is_manifest()))
         };
         let is_replaceable = paths.iter().all(is_leftover);
         is_replaceable.then_some(paths).ok_or_else(|| ExportError::NotEmpty(directory.to_owned()))
     };
-    list_leftovers()?;
+    list_leftovers(true)?;
     create_directory(directory, Access::OwnerOnly).map_err(describe_io(directory))?;
     let options = File::options().read(true).write(true).create(true).truncate(false).clone();
     let mut marker = options.open(&marker_path).map_err(describe_io(&marker_path))?;
@@ -182,8 +187,8 @@ fn prepare_directory(directory: &Path, plan: ExportPlan) -> Result<File, ExportE
     marker.read_to_end(&mut content).map_err(describe_io(&marker_path))?;
     let is_resumed = borsh::from_slice(&content).is_ok_and(|old| plan.continues_plan(&old));
     // The lock's previous holder may have written more files, or the manifest.
-    for path in list_leftovers()? {
-        if !is_resumed || has_prefix(&path, TEMPORARY_PREFIX) {
+    for path in list_leftovers(is_resumed)? {
+        if !is_resumed || has_prefix(&path, TEMPORARY_PREFIX) || path.ends_with(MANIFEST_FILE) {
             fs::remove_file(&path).map_err(describe_io(&path))?;
         }
     }
@@ -213,6 +218,7 @@ pub async fn export_rounds(
     start_point: StartPoint,
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
+    check_genesis(client.get_chain().get_trusted())?;
     let (first_round, last_round) = rounds.into_inner();
     let start = Start::fetch_before(client, first_round, start_point).await?;
     let state_round = start.as_ref().map_or(0, |start| start.state.get_round());

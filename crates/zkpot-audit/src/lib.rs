@@ -54,8 +54,13 @@ pub struct AuditError {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum AuditErrorKind {
-    #[error("an audit needs the genesis, but the trusted configuration is a checkpoint")]
+    #[error(
+        "audits and exports need the genesis, but `genesis` names a checkpoint; set `genesis` to the \
+         genesis file, and `checkpoint` to the checkpoint"
+    )]
     NotGenesis,
+    #[error("the hashes of earlier audits cannot be read; restore or move the file: {0}")]
+    UnreadableLog(FileError),
     #[error(transparent)]
     Read(#[from] ReadError),
     #[error(transparent)]
@@ -77,7 +82,7 @@ pub enum AuditErrorKind {
     #[error("the state has a configuration that no approved change leads to")]
     UnapprovedConfiguration,
     #[error(
-        "the previous record is not {expected}, with which an earlier audit ended; compare hashes \
+        "the record is not {expected}, with which an earlier audit ended; compare hashes \
          with other members, and move {} if that audit was of the wrong history",
         path.display()
     )]
@@ -112,10 +117,13 @@ impl AuditError {
     pub fn is_incomplete(&self) -> bool {
         match &self.kind {
             AuditErrorKind::Read(error) => !matches!(error, ReadError::Fork { .. }),
-            AuditErrorKind::MissingTransactions | AuditErrorKind::MissingRounds => true,
+            AuditErrorKind::MissingTransactions
+            | AuditErrorKind::MissingRounds
+            | AuditErrorKind::UnreadableLog(_) => true,
             AuditErrorKind::Evidence(error) => matches!(
                 error,
                 EvidenceError::BeforeExport
+                    | EvidenceError::NotInExport(_)
                     | EvidenceError::AfterExport
                     | EvidenceError::RetiredKeys
             ),
@@ -172,8 +180,12 @@ impl Audit {
         mut self,
         accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
     ) -> Result<(AuditSummary, LedgerState), AuditError> {
+        check_genesis(&self.genesis)?;
         let (path, genesis_hash) = (self.log_path.take(), self.genesis.get_hash());
-        let mut log = AuditLog::open(path, genesis_hash, &self.source, &self.rounds);
+        let mut log =
+            AuditLog::open(path, genesis_hash, &self.source, &self.rounds).map_err(|error| {
+                AuditError::new(*self.rounds.start(), AuditErrorKind::UnreadableLog(error))
+            })?;
         let result = self.replay_with_log(&mut log, accept_round).await;
         match &result {
             Ok((AuditSummary { first_round, last_round, record_hash, .. }, _)) => {
@@ -193,13 +205,11 @@ impl Audit {
         mut accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
     ) -> Result<(AuditSummary, LedgerState), AuditError> {
         let Self { genesis, source, rounds, mut evidence, start_point, .. } = self;
-        if genesis.parent_hash.is_some() {
-            return Err(AuditError::new(1, AuditErrorKind::NotGenesis));
-        }
         let start = source.load_start(&genesis, *rounds.start(), start_point).await?;
         evidence.check_start(&start)?;
         let Start { mut state, .. } = start;
         let start = RecordReference { round: state.get_round(), hash: state.get_record_hash() };
+        log.check_record(start)?;
         let round_count = compute_concurrent_round_count(state.get_configuration());
         let mut summary = AuditSummary {
             first_round: *rounds.start(),
@@ -241,6 +251,7 @@ impl Audit {
             let result = evidence.check_record(configuration, &record);
             result.map_err(|error| AuditError::new(round, error))?;
             (summary.last_round, summary.record_hash) = (round, record.header.compute_hash());
+            log.check_record(RecordReference { round, hash: summary.record_hash })?;
             if rounds.contains(&round) {
                 log.add_round(&record.header).map_err(|kind| AuditError::new(round, kind))?;
                 summary.add_record(&record);
@@ -248,9 +259,15 @@ impl Audit {
             accept_round(&summary, configuration, &record);
         }
         drop(checked_rounds);
+        log.check_other_rounds(&source, start.round, &state).await?;
         summary.trusted.record = evidence.check_other_rounds(&source, start.round, &state).await?;
         Ok((summary, state))
     }
+}
+
+/// Fails if `trusted` is a checkpoint.
+fn check_genesis(trusted: &Configuration) -> Result<(), AuditError> {
+    trusted.parent_hash.map_or(Ok(()), |_| Err(AuditError::new(1, AuditErrorKind::NotGenesis)))
 }
 
 /// Checks the transactions of `round`. The rounds of one benchmark share its `verifier`.

@@ -1,7 +1,7 @@
 //! An auditor's record of its own work: where passed audits ended, and how far unfinished ones got.
 //!
-//! The file is a cache. If it is damaged or cannot be written, an audit only repeats work, and reports
-//! no earlier audit.
+//! The hash of a passed audit is evidence against a second history, so it is never replaced. If the
+//! file cannot be written, an audit only repeats work.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,10 +9,13 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{Access, FileFormat, IfExists, create_directory};
-use zkpot_ledger::{ConfigurationHash, RecordHash, RecordHeader, Round};
+use zkpot_client::RecordReference;
+use zkpot_files::{FileError, FileFormat, IfExists, lock_path, select_owned_path};
+use zkpot_ledger::{ConfigurationHash, LedgerState, RecordHash, RecordHeader, Round};
 
-use crate::{AuditErrorKind, Source};
+use crate::checks::replay_round;
+use crate::source::read_round;
+use crate::{AuditError, AuditErrorKind, Source};
 
 /// The most work that a killed audit repeats.
 const WRITE_INTERVAL: Duration = Duration::from_secs(5);
@@ -40,8 +43,8 @@ pub(crate) struct AuditLog {
     path: Option<PathBuf>,
     genesis_hash: ConfigurationHash,
     key: AuditKey,
-    /// The entry of [`LogFile::passed`] for the round before the range.
-    previous_audit: Option<(RecordHash, Round)>,
+    /// [`LogFile::passed`] at the start of this audit.
+    passed: BTreeMap<Round, (RecordHash, Round)>,
     /// Where an earlier run of this audit stopped.
     resumed: Option<(Round, RecordHash)>,
     /// The progress that is not in the file yet.
@@ -55,7 +58,9 @@ impl AuditLog {
         genesis_hash: ConfigurationHash,
         source: &Source,
         rounds: &RangeInclusive<Round>,
-    ) -> Self {
+    ) -> Result<Self, FileError> {
+        let is_foreign = |file: LogFile| file.genesis_hash != genesis_hash;
+        let path = path.map(|path| select_owned_path(path, genesis_hash, is_foreign));
         let directory = match source {
             Source::Network(_) => PathBuf::new(),
             Source::Export(export) => export.get_absolute_path(),
@@ -64,15 +69,15 @@ impl AuditLog {
             path,
             genesis_hash,
             key: (*rounds.start(), directory.display().to_string()),
-            previous_audit: None,
+            passed: BTreeMap::new(),
             resumed: None,
             unwritten: None,
             write_time: None,
         };
-        let mut file = log.read_file();
-        log.previous_audit = file.passed.remove(&rounds.start().saturating_sub(1));
+        let mut file = log.read_file()?;
+        log.passed = file.passed;
         log.resumed = file.unfinished.remove(&log.key).filter(|(round, _)| rounds.contains(round));
-        log
+        Ok(log)
     }
 
     /// Returns the last round whose transactions an earlier run has checked. They count as checked
@@ -83,19 +88,63 @@ impl AuditLog {
 
     /// Returns the first round of the consecutive passed audits that end just before this one.
     pub fn get_audited_since_round(&self) -> Option<Round> {
-        self.previous_audit.map(|(_, first_round)| first_round)
+        self.passed.get(&self.key.0.saturating_sub(1)).map(|(_, first_round)| *first_round)
     }
 
-    /// Compares a round of the range, which has passed, with earlier audits, and notes the progress.
+    /// Fails if an earlier audit ended with another hash than `record`.
+    pub fn check_record(&self, record: RecordReference) -> Result<(), AuditError> {
+        match self.passed.get(&record.round) {
+            Some(&(expected, _)) if expected != record.hash => {
+                let path = self.path.clone().unwrap_or_default();
+                let kind = AuditErrorKind::ContradictsPassedAudit { expected, path };
+                Err(AuditError::new(record.round, kind))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Compares `source` with the nearest earlier audits that ended before `start_round` and after
+    /// `state`, as far as it has their rounds.
+    pub async fn check_other_rounds(
+        &self,
+        source: &Source,
+        start_round: Round,
+        state: &LedgerState,
+    ) -> Result<(), AuditError> {
+        let [earlier_round, later_round] = [
+            self.passed.range(..=start_round).next_back(),
+            self.passed.range(state.get_round()..).next(),
+        ]
+        .map(|entry| entry.map(|(round, _)| *round));
+        match source {
+            Source::Network(client) => {
+                for round in earlier_round.into_iter().chain(later_round) {
+                    let hash = client.fetch_record_hash(round).await;
+                    let hash = hash.map_err(|error| AuditError::new(round, error))?;
+                    self.check_record(RecordReference { round, hash })?;
+                }
+                Ok(())
+            }
+            Source::Export(export) => {
+                let last_round = later_round.filter(|round| round <= export.get_rounds().end());
+                let Some(last_round) = last_round else { return Ok(()) };
+                let mut state = state.clone();
+                for round in state.get_round() + 1..=last_round {
+                    let data = read_round(export.get_round_path(round), false).await;
+                    data.and_then(|data| replay_round(&mut state, data, false))
+                        .map_err(|kind| AuditError::new(round, kind))?;
+                }
+                self.check_record(RecordReference {
+                    round: last_round,
+                    hash: state.get_record_hash(),
+                })
+            }
+        }
+    }
+
+    /// Compares a round of the range, which has passed, with an interrupted run, and notes the progress.
     pub fn add_round(&mut self, header: &RecordHeader) -> Result<(), AuditErrorKind> {
         let (round, hash) = (header.round, header.compute_hash());
-        if let Some((expected, _)) = self.previous_audit
-            && round == self.key.0
-            && header.previous_hash != expected
-        {
-            let path = self.path.clone().unwrap_or_default();
-            return Err(AuditErrorKind::ContradictsPassedAudit { expected, path });
-        }
         match self.resumed {
             Some((resumed_round, expected)) if round == resumed_round && hash != expected => {
                 return Err(AuditErrorKind::ContradictsUnfinishedAudit { expected, actual: hash });
@@ -116,9 +165,10 @@ impl AuditLog {
         self.update_file(|file| {
             file.unfinished.remove(&self.key);
             let Some((round, hash)) = passed else { return };
-            let known = file.passed.get(&round).filter(|(known_hash, _)| *known_hash == hash);
-            let first_round = known.map_or(first_round, |(_, known)| first_round.min(*known));
-            file.passed.insert(round, (hash, first_round));
+            let known = file.passed.entry(round).or_insert((hash, first_round));
+            if known.0 == hash {
+                known.1 = first_round.min(known.1);
+            }
         });
     }
 
@@ -130,22 +180,27 @@ impl AuditLog {
         self.write_time = Some(Instant::now());
     }
 
-    fn read_file(&self) -> LogFile {
-        let stored = self.path.as_ref().and_then(|path| LogFile::read_file(path).ok());
-        stored.filter(|file| file.genesis_hash == self.genesis_hash).unwrap_or_else(|| LogFile {
-            genesis_hash: self.genesis_hash,
-            passed: BTreeMap::new(),
-            unfinished: BTreeMap::new(),
-        })
+    fn read_file(&self) -> Result<LogFile, FileError> {
+        match self.path.as_ref().filter(|path| path.exists()) {
+            Some(path) => LogFile::read_file(path),
+            None => Ok(LogFile {
+                genesis_hash: self.genesis_hash,
+                passed: BTreeMap::new(),
+                unfinished: BTreeMap::new(),
+            }),
+        }
     }
 
     /// Reads the file again first, because other audits may use it at the same time.
     fn update_file(&self, update: impl FnOnce(&mut LogFile)) {
-        let Some(path) = &self.path else { return };
-        let mut file = self.read_file();
-        update(&mut file);
-        let _ = path.parent().map(|directory| create_directory(directory, Access::OwnerOnly));
-        let _ = file.write_file(path, IfExists::Replace);
+        if let Some(path) = &self.path
+            && let Ok(_lock) = lock_path(path)
+            && let Ok(mut file) = self.read_file()
+            && file.genesis_hash == self.genesis_hash
+        {
+            update(&mut file);
+            let _ = file.write_file(path, IfExists::Replace);
+        }
     }
 }
 

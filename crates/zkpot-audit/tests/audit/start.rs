@@ -280,7 +280,10 @@ async fn an_interrupted_audit_resumes_with_the_same_totals_and_only_once() {
     write_history(&cluster, 1, 5);
     let error = run_audit(create()).await.unwrap_err();
     assert!(matches!(error.kind, AuditErrorKind::ContradictsUnfinishedAudit { .. }), "{error}");
-    assert_eq!(run_audit(create()).await.unwrap().trusted.resumed_round, None);
+    // The next run gets past the interrupted one's round, to the end of the passed audits.
+    let error = run_audit(create()).await.unwrap_err();
+    assert!(matches!(error.kind, AuditErrorKind::ContradictsPassedAudit { .. }), "{error}");
+    assert_eq!(error.round, ROUND_COUNT);
 }
 
 #[tokio::test]
@@ -320,4 +323,76 @@ async fn an_interrupted_export_downloads_only_the_remaining_rounds() {
     let source = Source::Export(export.await.unwrap());
     assert!(first_written.get() > Some(&12), "{first_written:?}");
     run_audit(Audit::new(Arc::clone(&cluster.genesis), source, rounds)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_passed_audit_exposes_a_rewritten_history_in_any_range() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let log_path = directory.path().join("audits.zka");
+    let run_logged = |audit| run_audit(Audit { log_path: Some(log_path.clone()), ..audit });
+    run_logged(create_audit(&cluster, 3..=4)).await.unwrap();
+    let expected = fs::read(&log_path).unwrap();
+    write_history(&cluster, 1, 5);
+    let offline = create_offline_audit(&cluster, &directory.path().join("export"), 1..=8).await;
+    for rounds in [1..=8, 3..=4, 4..=8, 1..=2, 7..=8] {
+        for audit in [create_audit(&cluster, rounds.clone()), Audit { rounds, ..offline.clone() }] {
+            let error = run_logged(audit).await.unwrap_err();
+            assert!(matches!(error.kind, AuditErrorKind::ContradictsPassedAudit { .. }), "{error}");
+            assert_eq!((error.round, &fs::read(&log_path).unwrap()), (4, &expected));
+        }
+    }
+
+    fs::write(&log_path, &expected[1..]).unwrap();
+    assert!(run_logged(offline).await.unwrap_err().is_incomplete());
+    assert_eq!(fs::read(&log_path).unwrap(), expected[1..]);
+}
+
+#[tokio::test]
+async fn a_checkpoint_or_another_genesis_erases_no_passed_audit() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let log_path = directory.path().join("audits.zka");
+    let run_logged = |audit| run_audit(Audit { log_path: Some(log_path.clone()), ..audit });
+    run_logged(create_audit(&cluster, 3..=4)).await.unwrap();
+    let expected = fs::read(&log_path).unwrap();
+    let genesis = Arc::clone(cluster.lock_ledger().states[20].get_configuration());
+    run_logged(Audit { genesis, ..create_audit(&cluster, 3..=4) }).await.unwrap_err();
+    let other_cluster = MockCluster::start(2).await;
+    other_cluster.lock_ledger().append_round(&[]);
+    run_logged(create_audit(&other_cluster, 1..=1)).await.unwrap();
+    assert_eq!(fs::read(&log_path).unwrap(), expected);
+}
+
+#[tokio::test]
+async fn refuses_an_export_from_a_checkpoint() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let checkpoint = Arc::clone(cluster.lock_ledger().states[20].get_configuration());
+    let client = zkpot_client::Client::new(checkpoint, None);
+    let result = export_rounds(&client, directory.path(), 45..=46, StartPoint::State, drop).await;
+    assert!(result.unwrap_err().to_string().contains("checkpoint"));
+    assert_eq!(list_file_names(directory.path()).len(), 0);
+}
+
+#[tokio::test]
+async fn a_trusted_hash_before_the_state_of_an_export_is_incomplete() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let mut audit = create_offline_audit(&cluster, directory.path(), 45..=46).await;
+    audit.evidence.add_record(TrustedRecord { round: None, hash: get_record(&cluster, 3).hash });
+    assert!(run_audit(audit).await.unwrap_err().is_incomplete());
+}
+
+#[tokio::test]
+async fn an_export_that_is_killed_after_its_manifest_resumes() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let (client, marker_path) =
+        (cluster.create_client(), directory.path().join("export.incomplete"));
+    let marker = std::sync::OnceLock::new();
+    let read_marker = |_| _ = marker.set(fs::read(&marker_path).unwrap());
+    export_rounds(&client, directory.path(), 45..=46, StartPoint::State, read_marker)
+        .await
+        .unwrap();
+    fs::write(&marker_path, marker.get().unwrap()).unwrap();
+    // The export is complete, so that of another range must not replace it.
+    export_rounds(&client, directory.path(), 44..=46, StartPoint::State, drop).await.unwrap_err();
+    run_audit(create_offline_audit(&cluster, directory.path(), 45..=47).await).await.unwrap();
+    assert!(!marker_path.exists());
 }

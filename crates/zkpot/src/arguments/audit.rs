@@ -55,6 +55,7 @@ impl AuditArguments {
     /// Asks the validators for the range.
     pub async fn fetch_range(&self, session: &Session) -> anyhow::Result<RangeInclusive<Round>> {
         session.synchronize().await?;
+        session.link_genesis().await?;
         self.range.resolve_range(session).await
     }
 
@@ -65,7 +66,7 @@ impl AuditArguments {
         for path in &self.receipts {
             evidence.add_receipt(StoredReceipt::read_file(path)?.0);
         }
-        let genesis = Arc::clone(client.get_chain().get_trusted());
+        let genesis = Arc::clone(session.get_genesis());
         let (rounds, source) = match self.export.as_deref().map(Export::open).transpose()? {
             Some(export) => (
                 self.range.resolve_exported_range(genesis.timing, &export)?,

@@ -32,6 +32,7 @@ pub struct RoundsArguments {
 impl RoundsArguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
+        session.link_genesis().await?;
         let rounds = self.range.resolve_range(&session).await?;
         let (first_round, last_round) = rounds.clone().into_inner();
         let (client, report_progress) = (session.get_client(), track_rounds(&rounds));
