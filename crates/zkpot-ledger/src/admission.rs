@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use zkpot_model::decode_bounded;
 
 use crate::claims::{UnverifiedVote, Vote};
 use crate::{
@@ -89,6 +90,7 @@ pub struct AdmissionCertificate {
     /// The transaction and the attempt.
     pub claim: Vote,
     /// The votes, in strictly ascending order of signer.
+    #[borsh(deserialize_with = "decode_bounded::<MAX_VALIDATOR_COUNT, _>")]
     pub signatures: Vec<VoteSignature>,
 }
 

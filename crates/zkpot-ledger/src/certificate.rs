@@ -3,10 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use zkpot_model::decode_bounded;
 
 use crate::{
-    CertificateError, Committee, ConfigurationHash, Domain, Round, Signature, SignatureScheme,
-    Tally, Threshold, ValidatorIndex, Verified,
+    CertificateError, Committee, ConfigurationHash, Domain, MAX_VALIDATOR_COUNT, Round, Signature,
+    SignatureScheme, Tally, Threshold, ValidatorIndex, Verified,
 };
 
 /// Something that a validator signs about one round.
@@ -50,6 +51,7 @@ pub struct Certificate<C> {
     /// The claim.
     pub claim: C,
     /// The signatures, in strictly ascending order of signer.
+    #[borsh(deserialize_with = "decode_bounded::<MAX_VALIDATOR_COUNT, _>")]
     pub signatures: Vec<ValidatorSignature>,
 }
 

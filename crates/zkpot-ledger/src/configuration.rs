@@ -20,7 +20,7 @@ pub const MAX_VALIDATOR_COUNT: usize = 256;
 /// The largest number of banks, former members included.
 pub const MAX_BANK_COUNT: usize = 65_536;
 
-const MAX_CURATOR_COUNT: u64 = 16;
+pub(crate) const MAX_CURATOR_COUNT: u64 = 16;
 /// Leaves room for later rewards, and for the sum over all banks.
 const MAX_OPENING_BALANCE: u128 = 1 << 110;
 const MAX_TEXT_LENGTH: usize = 255;
@@ -100,6 +100,12 @@ impl Configuration {
         self.bank_ids.contains_key(key) || self.iterate_non_bank_keys().any(|other| other == *key)
     }
 
+    /// Like [`Self::is_participant`], but the curator of a scheduled holdout does not count as such.
+    pub fn is_named_participant(&self, key: &PublicKey) -> bool {
+        self.bank_ids.contains_key(key)
+            || self.iterate_named_non_bank_keys().any(|other| other == *key)
+    }
+
     /// Returns the benchmark that this configuration schedules for `round`. If it has curators, a
     /// rolling holdout may replace that benchmark.
     pub fn get_benchmark(&self, round: Round) -> Option<ScheduledBenchmark> {
@@ -146,14 +152,18 @@ impl Configuration {
 }
 
 impl Settings {
-    fn iterate_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
+    fn iterate_named_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
         let validators = self.validators.iter().flat_map(|v| [v.public_key, v.operator_key]);
         let participants = self.auditors.iter().chain(&self.curators).map(|entry| entry.public_key);
+        validators.chain(participants)
+    }
+
+    fn iterate_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
         let curators = self.schedule.iter().filter_map(|entry| match entry.evaluation {
             Evaluation::Public => None,
             Evaluation::Holdout { curator, .. } => Some(curator),
         });
-        validators.chain(participants).chain(curators)
+        self.iterate_named_non_bank_keys().chain(curators)
     }
 
     /// Checks that `rules_version` is at least the version `required` for `feature`.

@@ -8,13 +8,14 @@ use std::sync::OnceLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use zkpot_model::decode_bounded;
 
 use crate::claims::Finalize;
 use crate::rules::{MarkedOption, decode_value};
 use crate::{
     BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue,
-    MerkleTree, Metric, RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId,
-    ValidatorIndex, Verified, compute_hash, merkle,
+    MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, MerkleTree, Metric, RecordHash, Round, RoundBenchmark,
+    ScheduledBenchmark, TransactionId, ValidatorIndex, Verified, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -79,7 +80,9 @@ impl Entry {
 #[derive(Default)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-pub struct Balances(pub Vec<u128>);
+pub struct Balances(
+    #[borsh(deserialize_with = "decode_bounded::<MAX_BANK_COUNT, _>")] pub Vec<u128>,
+);
 
 impl Balances {
     /// Returns the hash that a record commits to.
@@ -210,7 +213,7 @@ impl BorshDeserialize for RecordHeader {
             reward_pool: decode_value(reader)?,
             unallocated: decode_value(reader)?,
             balances_hash: decode_value(reader)?,
-            proposer_order: decode_value(reader)?,
+            proposer_order: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
             upcoming: is_extended.then(|| decode_value(reader)).transpose()?,
             commitments: has_commitments.then(|| decode_value(reader)).transpose()?,
         })

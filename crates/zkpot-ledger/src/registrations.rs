@@ -5,16 +5,18 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_model::decode_bounded;
 
 use crate::scoring::Headers;
 use crate::{
-    BankId, Body, Configuration, Digest, Domain, HeaderError, Registration, TransactionId,
-    compute_hash,
+    BankId, Body, Configuration, Digest, Domain, HeaderError, MAX_BANK_COUNT, Registration,
+    TransactionId, compute_hash,
 };
 
 /// Each bank's current registration, with the id of the transaction that made it.
 #[derive(Clone, Debug, Default, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Registrations {
+    #[borsh(deserialize_with = "decode_bounded::<MAX_BANK_COUNT, _>")]
     by_bank: BTreeMap<BankId, (TransactionId, Registration)>,
     #[borsh(skip)]
     cached_hash: OnceLock<Digest>,

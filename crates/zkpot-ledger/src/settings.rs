@@ -6,12 +6,15 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_model::ModelShape;
+use zkpot_files::FileFormat;
+use zkpot_model::{ModelShape, decode_bounded};
 
+use crate::configuration::MAX_CURATOR_COUNT;
 use crate::rules::{MarkedOption, decode_value, reject_encoding};
 use crate::{
-    ChainId, ConfigurationHash, Digest, HeaderError, Predecessor, PublicKey, RewardRule, Round,
-    ScheduledBenchmark, ScheduledSchema, Timing,
+    ChainId, Configuration, ConfigurationHash, Digest, HeaderError, MAX_BANK_COUNT,
+    MAX_VALIDATOR_COUNT, Predecessor, PublicKey, RewardRule, Round, ScheduledBenchmark,
+    ScheduledSchema, Timing,
 };
 
 const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
@@ -94,7 +97,7 @@ impl fmt::Display for ModelLimit {
     }
 }
 
-/// The content of a [`Configuration`](crate::Configuration), not yet validated.
+/// The content of a [`Configuration`], not yet validated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Settings {
     /// The ledger's identity, which every proof is bound to.
@@ -224,14 +227,16 @@ impl BorshSerialize for Settings {
 
 impl BorshDeserialize for Settings {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        // This bounds the auditors and the schedules, whose counts have no limit of their own.
+        let reader = &mut io::Read::take(reader, Configuration::MAX_LENGTH);
         let (chain_id, MarkedOption { is_extended, value: parent_hash }) = decode_value(reader)?;
         let mut settings = Self {
             chain_id,
             parent_hash,
             activation_round: decode_value(reader)?,
             timing: decode_value(reader)?,
-            validators: decode_value(reader)?,
-            banks: decode_value(reader)?,
+            validators: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
+            banks: decode_bounded::<MAX_BANK_COUNT, _>(reader)?,
             auditors: decode_value(reader)?,
             schema_digest: decode_value(reader)?,
             schedule: decode_value(reader)?,
@@ -250,8 +255,8 @@ impl BorshDeserialize for Settings {
             return Ok(settings);
         }
         (settings.rules_version, settings.model_limit) = decode_value(reader)?;
-        let mut next_byte: u8;
-        (settings.curators, next_byte) = decode_value(reader)?;
+        settings.curators = decode_bounded::<{ MAX_CURATOR_COUNT as usize }, _>(reader)?;
+        let mut next_byte: u8 = decode_value(reader)?;
         if next_byte == SETTLEMENT_INTERVAL_MARKER {
             settings.settlement_interval_seconds = Some(decode_value(reader)?);
             next_byte = decode_value(reader)?;

@@ -1,13 +1,16 @@
 //! The labelled rows on which models are scored.
 
+use std::fmt;
+use std::io::{self, Read};
 use std::slice::ChunksExact;
 use std::sync::OnceLock;
-use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 use zkpot_files::{FileErrorKind, FileFormat};
 
+use crate::decoding::{decode_count, decode_list};
+use crate::schema::{SCHEMA_DOMAIN, visit_columns};
 use crate::{
     FeatureSchema, InputOptions, MAX_FORMAT_1_FEATURE_COUNT, MAX_ROW_COUNT, NetworkInputs, to_code,
     to_decoding_error,
@@ -128,10 +131,7 @@ impl Benchmark {
 
     /// Hashes the rows in blocks, because a copy of a large benchmark would double its memory.
     fn compute_digest(&self) -> [u8; 32] {
-        let mut hasher = Sha256::new_with_prefix(b"zkpot/benchmark/v1");
-        hasher.update(self.schema.get_digest());
-        hasher.update(self.salt);
-        hasher.update((self.get_row_count() as u32).to_le_bytes());
+        let mut hasher = start_digest(self.schema.get_digest(), self.salt, self.get_row_count());
         let hash_values = |hasher: &mut Sha256, values: &[i16]| {
             for block in values.chunks(1 << 12) {
                 hasher.update(Vec::from_iter(block.iter().flat_map(|value| value.to_le_bytes())));
@@ -141,6 +141,26 @@ impl Benchmark {
         hasher.update(self.labels.iter().map(|&label| u8::from(label)).collect::<Vec<_>>());
         hash_values(&mut hasher, &self.fractions);
         hasher.finalize().into()
+    }
+
+    /// Returns the digest of the benchmark whose Borsh encoding `reader` has, in constant memory. It
+    /// validates no value, so only a comparison with a trusted digest shows that the rows are valid.
+    pub fn compute_encoded_digest(reader: &mut impl Read) -> io::Result<[u8; 32]> {
+        let (mut hasher, mut feature_count) = (Sha256::new_with_prefix(SCHEMA_DOMAIN), 0);
+        let (version, _) =
+            visit_columns(&mut HashingReader(reader, &mut hasher), |_| feature_count += 1)?;
+        let salt = BorshDeserialize::deserialize_reader(reader)?;
+        let value_count = decode_count(reader, MAX_ROW_COUNT * feature_count)?;
+        let row_count = value_count / feature_count;
+        let mut hasher = start_digest(hasher.finalize().into(), salt, row_count);
+        HashingReader(reader, &mut hasher).skip_bytes(value_count * size_of::<i16>())?;
+        let label_count = decode_count(reader, row_count)?;
+        HashingReader(reader, &mut hasher).skip_bytes(label_count)?;
+        if version > 1 {
+            let fraction_count = decode_count(reader, value_count)?;
+            HashingReader(reader, &mut hasher).skip_bytes(fraction_count * size_of::<i16>())?;
+        }
+        Ok(hasher.finalize().into())
     }
 
     /// Returns the digest of the schema, the salt and the rows.
@@ -215,6 +235,34 @@ impl Benchmark {
     }
 }
 
+/// Returns the state of a benchmark's digest before its rows.
+fn start_digest(schema_digest: [u8; 32], salt: [u8; 32], row_count: usize) -> Sha256 {
+    Sha256::new_with_prefix(b"zkpot/benchmark/v1")
+        .chain_update(schema_digest)
+        .chain_update(salt)
+        .chain_update((row_count as u32).to_le_bytes())
+}
+
+/// Hashes the bytes that are read through it.
+struct HashingReader<'a, R>(&'a mut R, &'a mut Sha256);
+
+impl<R: Read> HashingReader<'_, R> {
+    fn skip_bytes(self, length: usize) -> io::Result<()> {
+        let actual = io::copy(&mut self.take(length as u64), &mut io::sink())?;
+        if actual < length as u64 {
+            let message = format!("expected {length} bytes of rows, found {actual}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(())
+    }
+}
+
+impl<R: Read> Read for HashingReader<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|&length| self.1.update(&buffer[..length]))
+    }
+}
+
 /// Keeps a benchmark from being created that no validator could read.
 fn check_file_length(schema: &FeatureSchema, row_count: usize) -> Result<(), BenchmarkError> {
     /// The header, the salt, the three lengths and the checksum.
@@ -247,9 +295,15 @@ impl BorshSerialize for Benchmark {
 impl BorshDeserialize for Benchmark {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let schema = FeatureSchema::deserialize_reader(reader)?;
-        let (salt, features, labels) = BorshDeserialize::deserialize_reader(reader)?;
-        let is_format_1 = schema.get_format_version() == 1;
-        let fractions = if is_format_1 { Vec::new() } else { Vec::deserialize_reader(reader)? };
+        let salt = BorshDeserialize::deserialize_reader(reader)?;
+        let feature_count = schema.get_feature_count();
+        let features = decode_list(reader, MAX_ROW_COUNT * feature_count, i16::deserialize_reader)?;
+        let labels = decode_list(reader, features.len() / feature_count, bool::deserialize_reader)?;
+        let fraction_count = labels.len() * schema.get_fraction_count();
+        let fractions = match schema.get_format_version() {
+            1 => Vec::new(),
+            _ => decode_list(reader, fraction_count, i16::deserialize_reader)?,
+        };
         Self::with_fractions(schema, salt, features, labels, fractions).map_err(to_decoding_error)
     }
 }

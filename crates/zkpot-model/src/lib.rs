@@ -5,6 +5,7 @@
 
 mod architecture;
 mod benchmark;
+mod decoding;
 mod family;
 mod forest;
 mod inputs;
@@ -15,6 +16,7 @@ mod statement;
 
 pub use architecture::{Architecture, ArchitectureError, LayerShape};
 pub use benchmark::{Benchmark, BenchmarkError};
+pub use decoding::decode_bounded;
 pub use family::{Model, PrivateModel};
 pub use forest::{
     Forest, ForestError, ForestShape, ForestShapeError, MARGIN_BITS, Node, Predicate, Slot, Split,

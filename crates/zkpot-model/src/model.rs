@@ -5,8 +5,10 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::decoding::decode_list;
 use crate::{
-    Architecture, ArchitectureError, Benchmark, ConfusionMatrix, LayerShape, to_decoding_error,
+    Architecture, ArchitectureError, Benchmark, ConfusionMatrix, LayerShape,
+    MAX_HIDDEN_LAYER_COUNT, to_decoding_error,
 };
 
 /// The number of rows whose inputs are computed at a time.
@@ -166,16 +168,15 @@ impl BorshSerialize for IntegerModel {
 
 impl BorshDeserialize for IntegerModel {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (architecture, layer_count) = <(Architecture, u32)>::deserialize_reader(reader)?;
-        let layers = (0..layer_count).map(|_| {
+        let architecture = Architecture::deserialize_reader(reader)?;
+        let layers = decode_list(reader, MAX_HIDDEN_LAYER_COUNT + 1, |reader| {
             let weights = if architecture.get_input_options().is_wide {
                 Vec::deserialize_reader(reader)?
             } else {
                 Vec::<i8>::deserialize_reader(reader)?.into_iter().map(i16::from).collect()
             };
             Ok(IntegerLayer { weights, biases: Vec::deserialize_reader(reader)? })
-        });
-        let layers = layers.collect::<io::Result<_>>()?;
+        })?;
         Self::new(architecture, layers).map_err(to_decoding_error)
     }
 }

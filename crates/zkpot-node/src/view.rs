@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use zkpot_consensus::Status;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Balances, BenchmarkDigest, Configuration, ConfigurationHash, LedgerState,
-    PublicKey, Round, Validator,
+    ACTIVATION_DELAY, Balances, BenchmarkDigest, Configuration, ConfigurationHash, Evaluation,
+    LedgerState, PublicKey, Round, Validator,
 };
 
 /// The part that changes about once per round.
@@ -95,9 +95,17 @@ impl LedgerView {
         newest.get_benchmark(round).filter(|_| !newest.has_curators()).map(|entry| entry.digest)
     }
 
-    /// Returns whether `key` is in the configuration of one of the open rounds.
+    /// Returns whether `key` is in the configuration of one of the open rounds. The curator of a
+    /// scheduled holdout counts only until another benchmark replaces that, although its entry stays.
     pub fn is_participant(&self, key: &PublicKey) -> bool {
-        self.get_configurations().iter().any(|configuration| configuration.is_participant(key))
+        let (configurations, next_round) = (self.get_configurations(), self.ledger.get_round() + 1);
+        let current = self.ledger.get_benchmark(next_round).map(|benchmark| benchmark.scheduled);
+        let entries = configurations.iter().flat_map(|configuration| &configuration.schedule);
+        let pending = entries.filter(|entry| entry.first_round > next_round);
+        configurations.iter().any(|configuration| configuration.is_named_participant(key))
+            || pending.chain(&current).any(|entry| {
+                matches!(entry.evaluation, Evaluation::Holdout { curator, .. } if curator == *key)
+            })
     }
 
     /// Returns the entry of the validator that holds `key` in one of the open rounds.

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_model::decode_bounded;
 
 use crate::record::compute_entries_root;
 use crate::registrations::{Registrations, apply_registrations};
@@ -16,10 +17,15 @@ use crate::schedule::ACTIVATION_DELAY;
 use crate::scoring::{Headers, Ranking};
 use crate::{
     Balances, BankId, Body, ChangeResult, Committee, Configuration, Digest, Entry, Header,
-    HeaderCommitments, HeaderError, HoldoutQueue, MetricValue, Outcome, RankedBanks, Record,
-    RecordHash, RecordHeader, Registration, Round, RoundBenchmark, RoundContext, SignatureScheme,
-    TransactionId, UnsupportedRules, UpcomingBenchmarks, ValidatorIndex,
+    HeaderCommitments, HeaderError, HoldoutQueue, MAX_VALIDATOR_COUNT, MetricValue, Outcome,
+    RankedBanks, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
+    RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
+    ValidatorIndex,
 };
+
+/// The most cut-off rounds, or feature schemas, in a decoded state. Each has a table of registrations,
+/// which takes ten times the memory of its encoding if it is empty.
+const MAX_TABLE_COUNT: usize = 1 << 16;
 
 /// Why a record cannot follow a state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,11 +60,13 @@ pub struct LedgerState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct StateExtension {
     /// The record hash of each round in `cutoff_registrations` that had rules version 2.
+    #[borsh(deserialize_with = "decode_bounded::<MAX_TABLE_COUNT, _>")]
     cutoff_record_hashes: BTreeMap<Round, RecordHash>,
     holdouts: HoldoutQueue,
     /// `holdouts` one round earlier, which decides the releases that the next round admits.
     previous_holdouts: HoldoutQueue,
     /// The registrations for feature schemas that have been scheduled, by schema digest.
+    #[borsh(deserialize_with = "decode_bounded::<MAX_TABLE_COUNT, _>")]
     advance_registrations: BTreeMap<Digest, Arc<Registrations>>,
 }
 
@@ -354,10 +362,10 @@ impl BorshDeserialize for LedgerState {
             record_hash: decode_value(reader)?,
             configuration: decode_value(reader)?,
             scheduled_configuration: decode_value(reader)?,
-            proposer_order: decode_value(reader)?,
+            proposer_order: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
             balances: decode_value(reader)?,
             registrations: decode_value(reader)?,
-            cutoff_registrations: decode_value(reader)?,
+            cutoff_registrations: decode_bounded::<MAX_TABLE_COUNT, _>(reader)?,
             extension: StateExtension::default(),
         };
         if state.configuration.has_version_2_rules() {

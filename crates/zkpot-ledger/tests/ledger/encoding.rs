@@ -1,12 +1,15 @@
 //! Hashes and text encodings that other programs depend on.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
 use zkpot_files::FileFormat;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{
-    Attempt, Body, Claim, Digest, Domain, Edit, FinalRecord, Nonce, RecordError, Registration,
-    SecretKey, Signer, Transaction, compute_hash,
+    AdmissionCertificate, Attempt, Balances, Body, Certificate, Claim, Digest, Domain, Edit,
+    FinalRecord, LedgerState, Nonce, RecordError, Registration, SecretKey, Settings, Signer,
+    Transaction, compute_hash,
 };
+use zkpot_model::Benchmark;
 
 use crate::support::TestLedger;
 
@@ -78,4 +81,43 @@ fn a_record_with_extra_entries_is_refused_before_any_entry_is_examined() {
     inadmissible_entry.header.round += 1;
     record.entries.push(inadmissible_entry);
     assert_eq!(state.apply_record(&record), Err(RecordError::Mismatch { round: 1 }));
+}
+
+/// Asserts that a `T` which starts with `prefix` and `count` is refused before any element is read.
+#[track_caller]
+fn assert_count_refused<T: BorshDeserialize>(prefix: impl BorshSerialize, count: u32) {
+    let encoding = borsh::to_vec(&(prefix, count)).unwrap();
+    let message = borsh::from_slice::<T>(&encoding).err().unwrap().to_string();
+    assert!(message.contains(&format!("found {count}")), "{message}");
+}
+
+#[test]
+fn a_benchmark_with_a_count_past_its_limit_is_refused_before_the_elements() {
+    let column = (0u32, 1u32, "a", 0.0, 1.0);
+    assert_count_refused::<Benchmark>(1u32, 257);
+    assert_count_refused::<Benchmark>((0u32, 1u32), 257);
+    assert_count_refused::<Benchmark>((column, 1u8), 1_025);
+    assert_count_refused::<Benchmark>((column, 2u8), 512);
+    assert_count_refused::<Benchmark>((column, 2u8, 1u32), 257);
+    let columns = vec![("a", 0.0, 1.0)];
+    assert_count_refused::<Benchmark>(&columns, 257);
+    let preamble = (&columns, "label", [0u8; 32]);
+    assert_count_refused::<Benchmark>(preamble, (1 << 20) + 1);
+    assert_count_refused::<Benchmark>((preamble, vec![0i16]), 2);
+}
+
+#[test]
+fn ledger_data_with_a_count_past_its_limit_is_refused_before_the_elements() {
+    // The fields before the validators.
+    let identity = [0u8; 57];
+    assert_count_refused::<Settings>(identity, 257);
+    assert_count_refused::<Settings>((identity, 0u32), 65_537);
+    assert_count_refused::<Balances>((), 65_537);
+    assert_count_refused::<Certificate<Ack>>([0u8; 72], 257);
+    assert_count_refused::<AdmissionCertificate>([0u8; 104], 257);
+    let genesis = TestLedger::new(4, 1).consortium.build_genesis();
+    let state = ([0u8; 40], &genesis, 0u8);
+    assert_count_refused::<LedgerState>(state, 257);
+    assert_count_refused::<LedgerState>((state, [0u32; 2]), 65_537);
+    assert_count_refused::<LedgerState>((state, [0u32; 3]), 65_537);
 }

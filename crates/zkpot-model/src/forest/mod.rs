@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::shape::{ForestShape, ForestShapeError};
 pub use self::slots::{Predicate, Slot};
 pub use self::tree::{Node, Tree, TreeError};
-use crate::{MISSING_CODE, OTHER_CATEGORY_CODE, to_code, to_decoding_error};
+use crate::{MISSING_CODE, OTHER_CATEGORY_CODE, decode_bounded, to_code, to_decoding_error};
 
 /// The magnitude of every margin of a [`Forest`] is below `2^MARGIN_BITS`.
 pub const MARGIN_BITS: u32 = 28;
@@ -162,8 +162,9 @@ impl BorshSerialize for Forest {
 
 impl BorshDeserialize for Forest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (feature_count, trees, bias): (u16, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        let feature_count = u16::deserialize_reader(reader)?;
+        let trees = decode_bounded::<{ shape::MAX_TREE_COUNT }, _>(reader)?;
+        let bias = BorshDeserialize::deserialize_reader(reader)?;
         Self::new(feature_count.into(), trees, bias).map_err(to_decoding_error)
     }
 }

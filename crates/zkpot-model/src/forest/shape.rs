@@ -14,6 +14,7 @@ const TREE_COUNT_CLASSES: RangeInclusive<u16> = 16..=8192;
 const LEAF_COUNT_CLASSES: RangeInclusive<u16> = 16..=256;
 const SLOT_COUNT_CLASSES: RangeInclusive<u16> = 8..=256;
 const DEPTH_CLASSES: RangeInclusive<u16> = 8..=64;
+pub(super) const MAX_TREE_COUNT: usize = *TREE_COUNT_CLASSES.end() as usize;
 /// The most leaves, and the most slots, of all padded trees together.
 const MAX_TOTAL_COUNT: usize = 1 << 19;
 

@@ -2,10 +2,12 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MAX_NAME_LENGTH, SchemaError};
+use super::{MAX_NAME_LENGTH, SchemaError, decode_name};
+use crate::decoding::decode_list;
 use crate::{
     Knot, Knots, MAX_CATEGORY_COUNT, MAX_FEATURE_MAGNITUDE, MISSING_CODE, OTHER_CATEGORY_CODE,
     to_code, to_feature,
@@ -24,13 +26,18 @@ pub enum ColumnEncoding {
         has_fractions: bool,
     },
     /// The distinct categories, in the order of their codes.
-    Categorical(Vec<String>),
+    Categorical(#[borsh(deserialize_with = "decode_categories")] Vec<String>),
+}
+
+fn decode_categories(reader: &mut impl io::Read) -> io::Result<Vec<String>> {
+    decode_list(reader, MAX_CATEGORY_COUNT, decode_name)
 }
 
 /// The name and encoding of one feature.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct FeatureColumn {
     /// The column's name in a data file's header.
+    #[borsh(deserialize_with = "decode_name")]
     pub name: String,
     /// The raw value that a network reads as 0.
     pub centre: f64,

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{MISSING_CODE, to_decoding_error};
+use crate::{MISSING_CODE, decode_bounded, to_decoding_error};
 
 /// The number of steps into which a fraction divides one code.
 const FRACTION_SCALE: f64 = (1 << 15) as f64;
@@ -93,7 +93,7 @@ impl Knots {
 
 impl BorshDeserialize for Knots {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::new(Vec::deserialize_reader(reader)?).map_err(to_decoding_error)
+        Self::new(decode_bounded::<{ Self::MAX_COUNT }, _>(reader)?).map_err(to_decoding_error)
     }
 }
 

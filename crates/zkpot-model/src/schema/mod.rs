@@ -16,12 +16,17 @@ pub use self::code::{
 pub use self::column::{ColumnEncoding, FeatureColumn, normalize_category};
 pub use self::knots::{Knot, Knots, KnotsError};
 use crate::inputs::CellFunction;
-use crate::{MAX_FEATURE_COUNT, MAX_FORMAT_1_FEATURE_COUNT, compute_digest, to_decoding_error};
+use crate::{
+    MAX_FEATURE_COUNT, MAX_FORMAT_1_FEATURE_COUNT, compute_digest, decode_bounded,
+    to_decoding_error,
+};
 
 /// The largest length in bytes of the name of a column or a category.
 pub const MAX_NAME_LENGTH: usize = 256;
 /// Format 2 has this value where format 1 has its feature count.
 const FORMAT_2_MARKER: u32 = 0;
+/// Precedes a schema's encoding in its digest.
+pub(crate) const SCHEMA_DOMAIN: &[u8] = b"zkpot/schema/v1";
 
 /// An invalid [`FeatureSchema`].
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -92,7 +97,7 @@ impl FeatureSchema {
         let input_tables = columns.iter().map(|_| InputTables::default()).collect();
         let mut schema =
             Self { columns: columns.into(), label_name, digest: [0; 32], input_tables };
-        schema.digest = compute_digest(b"zkpot/schema/v1", &schema);
+        schema.digest = compute_digest(SCHEMA_DOMAIN, &schema);
         Ok(schema)
     }
 
@@ -145,23 +150,40 @@ impl BorshSerialize for FeatureSchema {
     }
 }
 
+fn decode_name(reader: &mut impl io::Read) -> io::Result<String> {
+    decode_bounded::<MAX_NAME_LENGTH, _>(reader)
+}
+
+/// Passes each column of an encoded schema to `visit_column`, and returns the format version and the
+/// label's name. It validates only the counts.
+pub(crate) fn visit_columns(
+    reader: &mut impl io::Read,
+    mut visit_column: impl FnMut(FeatureColumn),
+) -> io::Result<(u32, String)> {
+    let (version, feature_count) = match u32::deserialize_reader(reader)? {
+        FORMAT_2_MARKER => (2, u32::deserialize_reader(reader)? as usize),
+        feature_count => (1, feature_count as usize),
+    };
+    if !(1..=MAX_FEATURE_COUNT).contains(&feature_count) {
+        return Err(to_decoding_error(SchemaError::FeatureCount { actual: feature_count }));
+    }
+    for _ in 0..feature_count {
+        visit_column(if version == 1 {
+            let name = decode_name(reader)?;
+            let (centre, step) = BorshDeserialize::deserialize_reader(reader)?;
+            FeatureColumn::new_linear(name, centre, step)
+        } else {
+            FeatureColumn::deserialize_reader(reader)?
+        });
+    }
+    Ok((version, decode_name(reader)?))
+}
+
 impl BorshDeserialize for FeatureSchema {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (actual, feature_count) = match u32::deserialize_reader(reader)? {
-            FORMAT_2_MARKER => (2, u32::deserialize_reader(reader)? as usize),
-            feature_count => (1, feature_count as usize),
-        };
-        if feature_count > MAX_FEATURE_COUNT {
-            return Err(to_decoding_error(SchemaError::FeatureCount { actual: feature_count }));
-        }
-        let columns = (0..feature_count).map(|_| match actual {
-            1 => <(String, f64, f64)>::deserialize_reader(reader)
-                .map(|(name, centre, step)| FeatureColumn::new_linear(name, centre, step)),
-            _ => FeatureColumn::deserialize_reader(reader),
-        });
-        let columns = columns.collect::<io::Result<_>>()?;
-        let schema =
-            Self::new(columns, String::deserialize_reader(reader)?).map_err(to_decoding_error)?;
+        let mut columns = Vec::new();
+        let (actual, label_name) = visit_columns(reader, |column| columns.push(column))?;
+        let schema = Self::new(columns, label_name).map_err(to_decoding_error)?;
         match schema.get_format_version() {
             expected if expected == actual => Ok(schema),
             expected => Err(to_decoding_error(SchemaError::FormatVersion { expected, actual })),

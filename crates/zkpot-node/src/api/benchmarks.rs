@@ -13,18 +13,17 @@ use parking_lot::Mutex;
 use tempfile::TempPath;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
-use tokio::sync::OnceCell;
 use tokio_util::io::ReaderStream;
 use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, Manifest, paths};
 use zkpot_files::ChecksumStream;
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, PublicKey, ScheduledBenchmark,
+    BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, ScheduledBenchmark,
     SignatureScheme,
 };
 use zkpot_model::Benchmark;
 
 use super::downloads::{FRAME_LENGTH, Part};
-use super::request::{PathParameters, QueryParameters};
+use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
 use super::upload::{receive_upload, refuse_write};
@@ -41,10 +40,13 @@ const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The manifests of the benchmarks that were last asked for. The most recent one is last.
 #[derive(Default)]
-pub(super) struct ManifestCache(Mutex<Vec<(BenchmarkDigest, Arc<OnceCell<Manifest>>)>>);
+pub(super) struct ManifestCache(Mutex<Vec<(BenchmarkDigest, ManifestEntry)>>);
+
+/// It is locked while the manifest is computed.
+type ManifestEntry = Arc<tokio::sync::Mutex<Option<Manifest>>>;
 
 impl ManifestCache {
-    fn get_entry(&self, digest: BenchmarkDigest) -> Arc<OnceCell<Manifest>> {
+    fn get_entry(&self, digest: BenchmarkDigest) -> ManifestEntry {
         let mut entries = self.0.lock();
         let cached = entries.extract_if(.., |entry| entry.0 == digest).next();
         let entry = cached.map(|(_, entry)| entry).unwrap_or_default();
@@ -154,20 +156,27 @@ pub(super) async fn get_benchmark_manifest(
     PathParameters(digest): PathParameters<BenchmarkDigest>,
     responder: Responder,
 ) -> ApiResult<Response> {
-    let compute = async || {
-        let (file, length) = api.open_benchmark(&client, digest).await?;
-        let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
-        api.run_read(&client, move |api| {
-            let result = Manifest::from_reader(file, length);
-            let result = result.inspect_err(|error| report_damage(api, digest, error));
-            api.check_read(result.map_err(StorageError::Io))
-        })
-        .await
-    };
     // Requests for unknown digests must not evict an entry.
     let is_stored = api.benchmarks.contains_benchmark(digest);
     let entry = if is_stored { api.manifest_cache.get_entry(digest) } else { Arc::default() };
-    Ok(responder.build_response(entry.get_or_try_init(compute).await?))
+    loop {
+        if let Some(manifest) = &*entry.lock().await {
+            return Ok(responder.build_response(manifest));
+        }
+        let ((file, length), entry) =
+            (api.open_benchmark(&client, digest).await?, Arc::clone(&entry));
+        let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
+        // Only a running read locks the entry, so that no client waits in the queue of another.
+        api.run_read(&client, move |api| {
+            if let Ok(manifest @ None) = entry.try_lock().as_deref_mut() {
+                let result = Manifest::from_reader(file, length);
+                let result = result.inspect_err(|error| report_damage(api, digest, error));
+                *manifest = Some(api.check_read(result.map_err(StorageError::Io))?);
+            }
+            Ok(())
+        })
+        .await?;
+    }
 }
 
 /// A file whose last read fails if its checksum does not match.
@@ -230,11 +239,12 @@ pub(super) async fn put_benchmark(
         Some(Evaluation::Holdout { curator, .. }) => curator == key,
         _ => configuration.is_curator(&key),
     };
-    let has_reservation = |key: &PublicKey| is_curator(*key) || configuration.is_operator(key);
-    let budget = api.upload_budgets.get_budget(client.public_key.filter(has_reservation));
+    let has_reservation =
+        client.public_key.is_some_and(|key| is_curator(key) || configuration.is_operator(&key));
+    let budgets = api.upload_budgets.get_budgets(client.public_key, has_reservation);
     let import = async {
-        let mut file = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
-        let blocks = receive_upload(body, &mut file, budget).await?;
+        let mut file: File = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
+        let blocks = receive_upload(body, &mut file, &budgets).await?;
         let round = api.get_reported_round()? + 1;
         let select_schema = move |benchmark: &Benchmark| match entry {
             Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
@@ -243,15 +253,22 @@ pub(super) async fn put_benchmark(
                 check_schema_benchmark(benchmark, configuration.get_schema_digest(round), next)
             }
         };
-        let result = api
-            .benchmarks
-            .import_upload(
-                digest,
-                move |benchmark| select_schema(benchmark).map(Some),
-                file.into_std().await,
-            )
-            .await;
-        drop(blocks);
+        // An empty body only asks whether the benchmark is stored.
+        if file.stream_position().await.map_err(refuse_write)? == 0 {
+            return Err(refuse_malformed("the body is empty, expected a benchmark file"));
+        }
+        let (store, file) = (Arc::clone(&api.benchmarks), file.into_std().await);
+        let mut guards = Vec::new();
+        for budget in &budgets {
+            guards.push(Arc::clone(&budget.import_lock).lock_owned().await);
+        }
+        // The task holds the budgets until the import ends, even if the client disconnects.
+        let task = tokio::spawn(async move {
+            let _resources = (budgets, blocks, guards);
+            let select_schema = move |benchmark: &Benchmark| select_schema(benchmark).map(Some);
+            store.import_upload(digest, select_schema, file).await
+        });
+        let result = task.await.unwrap_or(Err(ImportError::WriteFailed));
         result.map_err(|error| {
             let code = match error {
                 ImportError::Malformed(_) => ErrorCode::MalformedRequest,

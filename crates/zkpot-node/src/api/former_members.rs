@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use zkpot_api::{ErrorCode, FormerMember, FormerMembers};
 use zkpot_ledger::{FinalHeader, PublicKey, Round, Settings};
 
-use super::response::ApiResult;
+use super::response::{ApiResult, Failure};
 use super::server::Client;
 use super::{Api, ApiState};
 
@@ -25,15 +25,43 @@ pub(super) async fn require_present_or_former_member(
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    if let Err(refusal) = api.check_member(&client, ErrorCode::Unauthorized) {
-        let Some(key) = client.public_key else { return Err(refusal.into()) };
-        let member = api.run_read(&client, move |api| api.find_former_member(&key)).await?;
-        request.extensions_mut().insert(member.ok_or(refusal)?);
+    if let Some(member) = api.check_present_or_former_member(&client).await? {
+        request.extensions_mut().insert(member);
+        // Its connections share one quota, like those of a member.
+        let quota = client.public_key.map_or(client.quota, |key| api.member_quotas.get_quota(key));
+        request.extensions_mut().insert(Client { quota, ..client });
     }
     Ok(next.run(request).await)
 }
 
+/// Refuses a `former_member` the entries of a `round` after its last one.
+pub(super) fn check_round_access(
+    former_member: Option<FormerMember>,
+    round: Round,
+) -> ApiResult<()> {
+    match former_member {
+        Some(FormerMember { last_round, .. }) if round > last_round => {
+            let message = format!("the bank's membership ended with round {last_round}");
+            Err(Failure::new(ErrorCode::Unauthorized, message))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Api {
+    /// Returns `None` if `client` is a member, and fails unless it is at least a former one.
+    pub(super) async fn check_present_or_former_member(
+        self: &Arc<Self>,
+        client: &Client,
+    ) -> ApiResult<Option<FormerMember>> {
+        let Err(refusal) = self.check_member(client, ErrorCode::Unauthorized) else {
+            return Ok(None);
+        };
+        let Some(key) = client.public_key else { return Err(refusal.into()) };
+        let member = self.run_read(client, move |api| api.find_former_member(&key)).await?;
+        Ok(Some(member.ok_or(refusal)?))
+    }
+
     /// It blocks.
     fn find_former_member(self: &Arc<Self>, key: &PublicKey) -> ApiResult<Option<FormerMember>> {
         let (cached_round, members) = &mut *self.former_members.0.lock();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Extension, FromRequestParts, State};
+use axum::extract::{FromRequestParts, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
@@ -21,6 +21,7 @@ use zkpot_ledger::{
 };
 
 use super::downloads::Part;
+use super::former_members::check_round_access;
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::server::Client;
@@ -132,17 +133,42 @@ pub(super) struct TransactionPath {
     pub id: TransactionId,
 }
 
-/// The round of a [`RoundPath`], once it is reported within the time of the [`WaitQuery`].
+/// The round of a [`ReportedHeaderRound`], if the client may also read its entries.
 pub(super) struct ReportedRound(pub Round);
 
 impl FromRequestParts<Arc<Api>> for ReportedRound {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
+        let ReportedHeaderRound { round, former_member } =
+            ReportedHeaderRound::from_request_parts(parts, api).await?;
+        check_round_access(former_member, round).map(|()| Self(round))
+    }
+}
+
+/// The round of a [`RoundPath`], once it is reported within the time of the [`WaitQuery`].
+pub(super) struct ReportedHeaderRound {
+    round: Round,
+    /// `None` if the client is a member.
+    former_member: Option<FormerMember>,
+}
+
+impl FromRequestParts<Arc<Api>> for ReportedHeaderRound {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> ApiResult<Self> {
         let PathParameters(RoundPath { round }) =
             PathParameters::from_request_parts(parts, api).await?;
         let QueryParameters(query) = QueryParameters::from_request_parts(parts, api).await?;
-        api.resolve_round(&round, query).await.map(Self)
+        let first_open_round = api.view.ledger.borrow().ledger.get_round() + 1;
+        let round = api.resolve_round(&round, query).await?;
+        let mut former_member = parts.extensions.get().copied();
+        // The check before the wait says nothing about the members of a later round.
+        if round > first_open_round {
+            let client = Client::from_request_parts(parts, api).await?;
+            former_member = api.check_present_or_former_member(&client).await?;
+        }
+        Ok(Self { round, former_member })
     }
 }
 
@@ -196,17 +222,10 @@ pub(super) async fn list_headers(
 pub(super) async fn get_record(
     State(api): ApiState,
     client: Client,
-    former_member: Option<Extension<FormerMember>>,
     ReportedRound(round): ReportedRound,
     responder: Responder,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    if let Some(Extension(FormerMember { last_round, .. })) = former_member
-        && round > last_round
-    {
-        let message = format!("the bank's membership ended with round {last_round}");
-        return Err(Failure::new(ErrorCode::Unauthorized, message));
-    }
     let quota = Arc::clone(&client.quota);
     api.run_read(&client, move |api| {
         let ((record, is_cached), encoding) = (api.load_record(round)?, responder.encoding);
@@ -258,7 +277,7 @@ pub(super) async fn get_record_manifest(
 pub(super) async fn get_header(
     State(api): ApiState,
     client: Client,
-    ReportedRound(round): ReportedRound,
+    ReportedHeaderRound { round, .. }: ReportedHeaderRound,
     responder: Responder,
 ) -> ApiResult<Response> {
     api.run_read(&client, move |api| Ok(responder.build_response(&api.load_header(round)?))).await

@@ -30,7 +30,7 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -271,17 +271,34 @@ impl Api {
         client: &Client,
         read: impl FnOnce(&Arc<Self>) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let is_background = client.socket.moved_to_background.is_cancelled();
-        let slots = if is_background { &self.background_read_slots } else { &self.read_slots };
-        let slot = Arc::clone(slots).acquire_owned().await;
+        let (runtime, slots) = self.acquire_read_slots(client).await;
         let (api, quota) = (Arc::clone(self), Arc::clone(&client.quota));
-        let task = tokio::task::spawn_blocking(move || {
-            let (_slot, start_time) = (slot, Instant::now());
+        let task = runtime.spawn_blocking(move || {
+            let (_slots, start_time) = (slots, Instant::now());
             let result = read(&api);
             quota.charge_read(start_time.elapsed());
             result
         });
         task.await.map_err(|error| Failure::new(ErrorCode::Internal, error))?
+    }
+
+    /// Waits until `client` may read, and returns the runtime of the read with the slots that it holds.
+    ///
+    /// A client has at most one read in each shared queue, so those serve the clients in round-robin
+    /// order. Its quota is checked once its previous read has been charged.
+    async fn acquire_read_slots(&self, client: &Client) -> (Handle, [OwnedSemaphorePermit; 2]) {
+        let acquire_slot = async |slots: &Arc<Semaphore>| {
+            Arc::clone(slots).acquire_owned().await.expect("the semaphore is never closed")
+        };
+        if !client.socket.moved_to_background.is_cancelled() {
+            let client_slot = acquire_slot(&client.quota.read_slot).await;
+            if client.quota.has_read_time() {
+                return (Handle::current(), [client_slot, acquire_slot(&self.read_slots).await]);
+            }
+        }
+        let client_slot = acquire_slot(&client.quota.background_read_slot).await;
+        let shared_slot = acquire_slot(&self.background_read_slots).await;
+        (self.background_runtime.clone(), [client_slot, shared_slot])
     }
 
     /// Logs a failed read of the store. The remedy is for the operator, not the client.

@@ -21,6 +21,8 @@ const VOTE_REQUEST_RATE: Rate = Rate { per_second: 32, burst: 128 };
 const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
 /// The time of a read counts this many times against [`REQUEST_RATE`]: a twentieth of a core.
 const READ_TIME_FACTOR: u32 = 20;
+/// The limit on the unpaid cost of a client's reads, since a stalled disk makes any read long.
+const MAX_READ_DEFICIT: Duration = Duration::from_secs(20);
 /// The most requests of one client between the API and the replica.
 const MAX_QUEUED_REQUEST_COUNT: usize = 4;
 /// The most pruned rounds and holdouts that are being restored for one client.
@@ -49,6 +51,10 @@ pub(crate) struct Quota {
     vote_requests: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
+    /// The cost of the reads alone. Its deficit can exceed the capacity of [`REQUEST_RATE`].
+    reads: Mutex<TokenBucket>,
+    pub(super) read_slot: Arc<Semaphore>,
+    pub(super) background_read_slot: Arc<Semaphore>,
     last_invalid_signature: Mutex<Option<Instant>>,
     queue_slots: Arc<Semaphore>,
     restore_slots: Arc<Semaphore>,
@@ -63,6 +69,9 @@ impl Default for Quota {
             vote_requests: Mutex::default(),
             connections: Mutex::default(),
             requests: Mutex::default(),
+            reads: Mutex::default(),
+            read_slot: Arc::new(Semaphore::new(1)),
+            background_read_slot: Arc::new(Semaphore::new(1)),
             last_invalid_signature: Mutex::default(),
             queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
             restore_slots: Arc::new(Semaphore::new(MAX_RESTORE_COUNT)),
@@ -92,6 +101,12 @@ impl Quota {
     pub fn charge_read(&self, duration: Duration) {
         let (cost, capacity) = (duration * READ_TIME_FACTOR, REQUEST_RATE.get_capacity());
         self.requests.lock().charge_cost(cost, capacity, self.origin.elapsed());
+        self.reads.lock().charge_cost(cost, MAX_READ_DEFICIT, self.origin.elapsed());
+    }
+
+    /// Returns whether the next read may run in the foreground.
+    pub fn has_read_time(&self) -> bool {
+        self.reads.lock().get_deficit(self.origin.elapsed()) < REQUEST_RATE.get_capacity()
     }
 
     /// Refuses a vote request that is past the rate.
@@ -154,5 +169,14 @@ mod tests {
         let allowed_count = (0..REQUEST_RATE.burst).filter(|_| quota.charge_request()).count();
         assert!(allowed_count < REQUEST_RATE.burst as usize);
         crate::tests::wait_until(|| quota.charge_request());
+    }
+
+    #[test]
+    fn a_long_read_keeps_later_reads_in_the_background_after_requests_are_allowed_again() {
+        let quota = Quota::default();
+        assert!(quota.has_read_time());
+        quota.charge_read(Duration::from_secs(1));
+        crate::tests::wait_until(|| quota.charge_request());
+        assert!(!quota.has_read_time());
     }
 }

@@ -2,13 +2,14 @@
 
 use axum::extract::{Extension, State};
 use axum::response::Response;
-use zkpot_api::{ApiError, ErrorCode, FormerMember, PageQuery, paths};
+use zkpot_api::{ApiError, FormerMember, PageQuery, paths};
 use zkpot_ledger::{BankId, BankResult};
 
 use super::ApiState;
+use super::former_members::check_round_access;
 use super::ledger::refuse_round;
 use super::request::{PathParameters, QueryParameters};
-use super::response::{ApiResult, Failure, Responder};
+use super::response::{ApiResult, Responder};
 use super::server::Client;
 
 /// A page ends once the records that it has read have this many entries, or about 64 MB.
@@ -32,12 +33,7 @@ pub(super) async fn list_bank_results(
 ) -> ApiResult<Response> {
     let (reported_round, ledger) = (api.get_reported_round()?, api.view.get_ledger_view().ledger);
     let rounds = query.select_rounds(reported_round);
-    if let Some(Extension(FormerMember { last_round, .. })) = former_member
-        && *rounds.end() > last_round
-    {
-        let message = format!("the bank's membership ended with round {last_round}");
-        return Err(Failure::new(ErrorCode::Unauthorized, message));
-    }
+    check_round_access(former_member.map(|member| member.0), *rounds.end())?;
     let bank_count = ledger.get_newest_configuration().banks.len();
     api.run_read(&client, move |api| {
         let (mut results, mut entry_count) = (Vec::new(), 0);

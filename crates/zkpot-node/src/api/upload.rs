@@ -1,8 +1,8 @@
 //! Receives benchmark uploads into temporary files.
 //!
 //! A round without its benchmark is empty, so no upload evicts another. Uploads share a budget of
-//! disk space, which counts the bytes that have arrived. A member can exhaust that budget with
-//! wrong files, so the curator and each operator have one upload outside it.
+//! disk space, which counts the bytes that have arrived. One key can use a quarter of it. Four members
+//! can exhaust it with wrong files, so the curator and each operator have one upload outside it.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -27,44 +27,68 @@ const BLOCK_LENGTH: usize = 1 << 20;
 const MAX_BLOCK_COUNT: usize = MAX_LENGTH.div_ceil(BLOCK_LENGTH);
 const SHARED_BLOCK_COUNT: usize = 4 * MAX_BLOCK_COUNT;
 
-/// The blocks that uploads may occupy.
+/// The resources that a group of uploads shares.
+pub(super) struct UploadBudget {
+    blocks: Arc<Semaphore>,
+    /// Held while one of the received files is checked and stored.
+    pub import_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl UploadBudget {
+    fn new(block_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            blocks: Arc::new(Semaphore::new(block_count)),
+            import_lock: Arc::default(),
+        })
+    }
+}
+
 pub(super) struct UploadBudgets {
-    shared: Arc<Semaphore>,
-    reserved: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
+    shared: Arc<UploadBudget>,
+    by_key: Mutex<HashMap<PublicKey, Weak<UploadBudget>>>,
 }
 
 impl Default for UploadBudgets {
     fn default() -> Self {
-        Self { shared: Arc::new(Semaphore::new(SHARED_BLOCK_COUNT)), reserved: Mutex::default() }
+        Self { shared: UploadBudget::new(SHARED_BLOCK_COUNT), by_key: Mutex::default() }
     }
 }
 
 impl UploadBudgets {
-    /// Returns the budget that is reserved for `key`, or without a key the shared one.
-    pub fn get_budget(&self, key: Option<PublicKey>) -> Arc<Semaphore> {
-        let Some(key) = key else { return Arc::clone(&self.shared) };
-        let mut reserved = self.reserved.lock();
-        reserved.retain(|_, budget| budget.strong_count() > 0);
-        reserved.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let budget = Arc::new(Semaphore::new(MAX_BLOCK_COUNT));
-            reserved.insert(key, Arc::downgrade(&budget));
+    /// Returns the budget of `key`, if there is one, and then the shared one unless `has_reservation`.
+    pub fn get_budgets(
+        &self,
+        key: Option<PublicKey>,
+        has_reservation: bool,
+    ) -> Vec<Arc<UploadBudget>> {
+        let shared = (!has_reservation).then(|| Arc::clone(&self.shared));
+        key.map(|key| self.get_budget(key)).into_iter().chain(shared).collect()
+    }
+
+    fn get_budget(&self, key: PublicKey) -> Arc<UploadBudget> {
+        let mut by_key = self.by_key.lock();
+        by_key.retain(|_, budget| budget.strong_count() > 0);
+        by_key.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let budget = UploadBudget::new(MAX_BLOCK_COUNT);
+            by_key.insert(key, Arc::downgrade(&budget));
             budget
         })
     }
 }
 
-/// Writes `body` to `file`, and returns the blocks of `budget` that it occupies.
+/// Writes `body` to `file`, and returns the blocks that it occupies in each of the `budgets`.
 pub(super) async fn receive_upload(
     body: Body,
     file: &mut tokio::fs::File,
-    budget: Arc<Semaphore>,
-) -> ApiResult<Vec<OwnedSemaphorePermit>> {
+    budgets: &[Arc<UploadBudget>],
+) -> ApiResult<Vec<Vec<OwnedSemaphorePermit>>> {
     if body.size_hint().lower() > Benchmark::MAX_LENGTH {
         return Err(refuse_length(MAX_LENGTH).into());
     }
     let acquire_block = || {
         let message = "too many benchmark uploads are in progress";
-        let block = Arc::clone(&budget).try_acquire_owned();
+        let permits = budgets.iter().map(|budget| Arc::clone(&budget.blocks).try_acquire_owned());
+        let block: Result<Vec<_>, _> = permits.collect();
         block.map_err(|_| Failure::new(ErrorCode::Overloaded, message))
     };
     let (mut blocks, mut chunks) = (vec![acquire_block()?], body.into_data_stream());
@@ -98,15 +122,17 @@ mod tests {
     #[tokio::test]
     async fn a_reserved_budget_accepts_an_upload_while_the_shared_one_is_exhausted() {
         let budgets = UploadBudgets::default();
-        let _blocks = budgets.shared.acquire_many(SHARED_BLOCK_COUNT as u32 - 1).await.unwrap();
-        let upload_two_blocks = async |key| {
+        let _blocks =
+            budgets.shared.blocks.acquire_many(SHARED_BLOCK_COUNT as u32 - 1).await.unwrap();
+        let upload_two_blocks = async |key: Option<PublicKey>| {
             let mut file = tokio::fs::File::from_std(tempfile::tempfile().unwrap());
             let body = Body::from(vec![0; BLOCK_LENGTH + 1]);
-            let result = receive_upload(body, &mut file, budgets.get_budget(key)).await;
+            let result =
+                receive_upload(body, &mut file, &budgets.get_budgets(key, key.is_some())).await;
             result.map(|blocks| blocks.len()).map_err(|failure| failure.0.code)
         };
         assert_eq!(upload_two_blocks(None).await, Err(ErrorCode::Overloaded));
         assert_eq!(upload_two_blocks(Some(PublicKey([1; 32]))).await, Ok(2));
-        assert_eq!(budgets.shared.available_permits(), 1);
+        assert_eq!(budgets.shared.blocks.available_permits(), 1);
     }
 }

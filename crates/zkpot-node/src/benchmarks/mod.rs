@@ -23,7 +23,7 @@ use zkpot_proof::Verifier;
 
 use self::cache::VerifierCache;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
-use self::reading::{decode_benchmark, verify_checksum};
+use self::reading::{compute_file_digest, decode_benchmark, verify_checksum};
 pub(crate) use self::schemas::check_schema_benchmark;
 use crate::inbox::Inbox;
 use crate::supervisor::Supervisor;
@@ -144,12 +144,21 @@ impl BenchmarkStore {
 
     /// Stores the benchmark in `file` if it has the `expected` digest, and the schema that
     /// `select_schema` returns for it, or else that of its round.
+    ///
+    /// A file with another digest is refused before it is decoded, and without waiting for other imports.
     pub async fn import_upload(
         self: &Arc<Self>,
         expected: BenchmarkDigest,
         select_schema: impl FnOnce(&Benchmark) -> Result<Option<Digest>, ImportError> + Send + 'static,
         file: fs::File,
     ) -> Result<(), ImportError> {
+        let check_digest = move || match compute_file_digest(&file) {
+            Ok(actual) if actual == expected => Ok(file),
+            Ok(actual) => Err(ImportError::WrongDigest { expected, actual }),
+            Err(error) => Err(ImportError::Malformed(error)),
+        };
+        let check = tokio::task::spawn_blocking(check_digest);
+        let file = check.await.unwrap_or(Err(ImportError::WriteFailed))?;
         let (store, guard) = (Arc::clone(self), Arc::clone(&self.upload_lock).lock_owned().await);
         let import = tokio::task::spawn_blocking(move || {
             let _guard = guard;
@@ -391,10 +400,12 @@ impl BenchmarkStore {
 
 #[cfg(test)]
 mod tests {
+    use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
+
     use super::*;
     use crate::SystemClock;
     use crate::inbox::Clock;
-    use crate::tests::wait_until;
+    use crate::tests::{TIMEOUT, wait_until};
     use crate::workers::testing::{build_job, create_context};
     use crate::workers::{WorkerPool, WorkerSettings};
 
@@ -443,5 +454,22 @@ mod tests {
         workers.start_verification(job.clone());
         wait_until(|| store.inventory.borrow().required.contains(&job.benchmark_digest));
         workers.stop_threads();
+    }
+
+    #[tokio::test]
+    async fn refuses_a_wrong_file_without_the_lock_that_valid_imports_wait_for() {
+        let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
+        let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(SystemClock)));
+        let store = BenchmarkStore::open(directory.path().into(), inbox, &supervisor);
+        let store = Arc::new(store.unwrap());
+        let _guard = store.upload_lock.lock().await;
+        let other_file = generate_benchmark(3, 2, ValueDistribution::Uniform, 1).encode_file();
+        for (bytes, expected) in [(Vec::new(), "benchmark file"), (other_file, "expected 0101")] {
+            let mut file = store.create_upload_file().unwrap();
+            file.write_all(&bytes).unwrap();
+            let import = store.import_upload(BenchmarkDigest([1; 32]), |_| Ok(None), file);
+            let error = tokio::time::timeout(TIMEOUT, import).await.unwrap().unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
     }
 }

@@ -5,9 +5,11 @@ use std::io::{self, BufReader, Read, Seek};
 
 use borsh::BorshDeserialize;
 use zkpot_files::{CHECKSUM_LENGTH, ChecksumStream, FileErrorKind, FileFormat};
+use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::Benchmark;
 
 const BUFFER_LENGTH: usize = 1 << 16;
+const WRONG_FORMAT: FileErrorKind = FileErrorKind::WrongFormat { expected: Benchmark::NAME };
 
 /// Returns the length of `file`, if its checksum is right.
 pub(super) fn verify_checksum(mut file: &File) -> io::Result<u64> {
@@ -24,11 +26,22 @@ pub(super) fn verify_checksum(mut file: &File) -> io::Result<u64> {
 }
 
 /// Accepts the same files as [`FileFormat::decode_file`], in half the memory.
-pub(super) fn decode_benchmark(mut file: &File) -> Result<Benchmark, FileErrorKind> {
-    let wrong_format = FileErrorKind::WrongFormat { expected: Benchmark::NAME };
+pub(super) fn decode_benchmark(file: &File) -> Result<Benchmark, FileErrorKind> {
+    let (version, mut content) = open_content(file)?;
+    let benchmark: Benchmark = borsh::from_reader(&mut content)?;
+    (benchmark.get_version() == version).then_some(benchmark).ok_or(WRONG_FORMAT)
+}
+
+/// Returns the digest that the benchmark in `file` has if it is valid, in constant memory.
+pub(super) fn compute_file_digest(file: &File) -> Result<BenchmarkDigest, FileErrorKind> {
+    Ok(Benchmark::compute_encoded_digest(&mut open_content(file)?.1)?.into())
+}
+
+/// Checks the header and the checksum of `file`, and returns its format version and its content.
+fn open_content(mut file: &File) -> Result<(u32, impl Read), FileErrorKind> {
     file.rewind()?;
     let Ok((Benchmark::MAGIC, version)) = <([u8; 8], u32)>::deserialize_reader(&mut file) else {
-        return Err(wrong_format);
+        return Err(WRONG_FORMAT);
     };
     if !(1..=Benchmark::VERSION).contains(&version) {
         let supported = Benchmark::VERSION;
@@ -39,9 +52,7 @@ pub(super) fn decode_benchmark(mut file: &File) -> Result<Benchmark, FileErrorKi
         .map_err(|error| error.downcast().unwrap_or_else(FileErrorKind::from))?;
     file.seek(io::SeekFrom::Start(content_offset))?;
     let content = file.take(length.saturating_sub(content_offset + CHECKSUM_LENGTH as u64));
-    let benchmark: Benchmark =
-        borsh::from_reader(&mut BufReader::with_capacity(BUFFER_LENGTH, content))?;
-    (benchmark.get_version() == version).then_some(benchmark).ok_or(wrong_format)
+    Ok((version, BufReader::with_capacity(BUFFER_LENGTH, content)))
 }
 
 #[cfg(test)]
@@ -73,6 +84,9 @@ mod tests {
                 let mut file = tempfile::tempfile().unwrap();
                 file.write_all(&input).unwrap();
                 assert_eq!(decode_benchmark(&file).ok(), Benchmark::decode_file(&input).ok());
+                if let Ok(decoded) = Benchmark::decode_file(&input) {
+                    assert_eq!(compute_file_digest(&file).unwrap().0, decoded.get_digest());
+                }
             }
         }
     }

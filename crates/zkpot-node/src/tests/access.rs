@@ -7,6 +7,7 @@ use zkpot_client::{Endpoint, RequestError, RoundSelector};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{Edit, NEWEST_RULES_VERSION, Signer, Validator};
 
+use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
 use crate::{ApiAccess, PeerAddress};
 
@@ -167,4 +168,28 @@ fn stops_at_the_activation_of_rules_that_it_lacks_and_at_every_later_start() {
         assert!(message.contains("round 3") && message.contains("newer release"), "{message}");
         cluster.start_node(0);
     }
+}
+
+#[test]
+fn a_removed_banks_long_polls_return_no_record_after_its_last_round() {
+    let cluster = start_with_access(ApiAccess::Members);
+    let edit = Edit::RemoveBank { name: "bank-1".into() };
+    cluster.submit_to(0, &cluster.sign_change(1, vec![edit])).unwrap();
+    let endpoint = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
+    let poll_record = async |round| {
+        let result = endpoint.fetch_record(RoundSelector::Number(round), TIMEOUT).await;
+        result.map(drop).map_err(|error| error.get_code())
+    };
+    let close_rounds = async {
+        // These round trips let the polls arrive first.
+        for _ in 0..20 {
+            endpoint.fetch_gateway_status().await.unwrap();
+        }
+        cluster.pass_deadline(3);
+    };
+    let poll_header = endpoint.fetch_header(RoundSelector::Number(3), TIMEOUT);
+    let polls = async { tokio::join!(poll_record(2), poll_record(3), poll_header, close_rounds) };
+    let (last_record, later_record, later_header, ()) = cluster.runtime.block_on(polls);
+    assert_eq!((last_record, later_record), (Ok(()), Err(Some(ErrorCode::Unauthorized))));
+    assert_eq!(later_header.unwrap().header.round, 3);
 }

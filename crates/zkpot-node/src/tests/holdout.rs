@@ -190,3 +190,17 @@ fn shows_in_the_metrics_that_the_open_round_has_no_benchmark() {
     cluster.pass_deadline(1);
     wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_has_benchmark 1\n"));
 }
+
+#[test]
+fn the_curator_of_a_scheduled_holdout_loses_its_access_once_that_is_replaced() {
+    let HoldoutCluster { mut cluster, curator, .. } = HoldoutCluster::new(1, 64);
+    let schedule = &mut cluster.consortium.settings.schedule;
+    schedule.push(ScheduledBenchmark { first_round: 5, ..schedule[0] });
+    cluster.start_nodes([0]);
+    let endpoint = cluster.connect_as(0, Some(&curator));
+    for round in 1..=4 {
+        cluster.runtime.block_on(endpoint.fetch_status()).unwrap();
+        cluster.finalize_round(round);
+    }
+    assert_eq!(cluster.expect_code(endpoint.fetch_status()), ErrorCode::Unauthorized);
+}

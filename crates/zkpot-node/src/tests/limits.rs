@@ -206,3 +206,34 @@ fn bounds_the_memory_of_complete_requests_that_wait_for_the_replica() {
     streams.iter_mut().for_each(|stream| drop(stream.write_all(&request)));
     wait_until(|| streams.iter().filter(|stream| is_open(stream)).count() <= 2 * 64);
 }
+
+/// The file that the slow reads open is a named pipe, so they last until the test closes it.
+#[cfg(target_os = "linux")]
+#[test]
+fn serves_a_banks_reads_while_many_slow_reads_of_another_bank_are_pending() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.start_nodes([0]);
+    cluster.finalize_round(1);
+    let digest = zkpot_ledger::Digest([7; 32]);
+    let path = cluster.configs[0].data_directory.join(format!("benchmarks/schemas/{digest}"));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let pipe = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    let endpoints = [(); 8].map(|()| cluster.connect_to(0));
+    let other_bank = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
+    let result = cluster.runtime.block_on(async {
+        let slow_reads = join_all(endpoints.iter().map(|e| e.find_schema_benchmark(digest)));
+        let read_headers = async {
+            for _ in 0..50 {
+                other_bank.fetch_header(RoundSelector::Latest, Default::default()).await?;
+            }
+            Ok::<_, zkpot_client::RequestError>(())
+        };
+        tokio::select! {
+            _ = slow_reads => None,
+            result = read_headers => Some(result),
+        }
+    });
+    std::fs::remove_file(path).unwrap();
+    drop(pipe);
+    assert_eq!(result, Some(Ok(())));
+}
