@@ -189,14 +189,20 @@ impl Census {
     /// Returns whether so many members hold their shard of one encoding of `period` that it would
     /// survive f lying validators and half as many lost disks.
     pub fn is_secured(&self, period: Period) -> bool {
+        self.count_assigned_holders(period)
+            .into_values()
+            .any(|count| count >= self.get_required_holder_count())
+    }
+
+    /// Returns the number of holders that secures a period.
+    pub fn get_required_holder_count(&self) -> usize {
         let code = self.get_code();
-        let required_count =
-            code.get_data_count() + get_required_spare_count(code.get_shard_count());
-        self.count_assigned_holders(period).into_values().any(|count| count >= required_count)
+        code.get_data_count() + get_required_spare_count(code.get_shard_count())
     }
 
     /// The only rule of deletion. Returns whether this validator may delete every copy of `period`
-    /// except its assigned shards: it is a member, it holds them, and the period is secured.
+    /// except its assigned shards: it is a member, it holds them, and the period is secured. The
+    /// caller must then read back the shards of [`Self::iterate_assigned_holders`].
     pub fn permits_deletion(&self, period: Period, keeps_everything: bool) -> bool {
         self.find_own_index().is_some()
             && self.list_missing_shards(period, keeps_everything).is_empty()
@@ -249,20 +255,30 @@ impl Census {
         best.map_or(without_shards, |(_, margin)| margin)
     }
 
-    /// Counts, by manifest hash, the members that hold the shard with their own index.
+    /// Iterates over the members that hold the shard with their own index, each with that shard and
+    /// the hash of its manifest.
     ///
     /// A member that knows another configuration does not count. Two validators with different
     /// committees could otherwise each delete the shard that the other relies on.
-    fn count_assigned_holders(&self, period: Period) -> BTreeMap<Digest, usize> {
-        let (mut counts, configuration_hash) = (BTreeMap::new(), self.configuration.get_hash());
-        for (index, member) in (0..).zip(&self.configuration.validators) {
+    pub fn iterate_assigned_holders(
+        &self,
+        period: Period,
+    ) -> impl Iterator<Item = (PublicKey, ShardId, Digest)> {
+        let (code, configuration_hash) = (self.get_code(), self.configuration.get_hash());
+        (0..).zip(&self.configuration.validators).filter_map(move |(index, member)| {
             let inventory = self.inventories.get(&member.public_key);
-            if inventory.is_some_and(|inventory| inventory.configuration_hash == configuration_hash)
-                && let Some(holding) = (self.get_holdings(&member.public_key, period).iter())
-                    .find(|entry| entry.code == self.get_code() && entry.indexes.contains(&index))
-            {
-                *counts.entry(holding.manifest_hash).or_default() += 1;
-            }
+            inventory.filter(|inventory| inventory.configuration_hash == configuration_hash)?;
+            let holding = (self.get_holdings(&member.public_key, period).iter())
+                .find(|entry| entry.code == code && entry.indexes.contains(&index))?;
+            Some((member.public_key, ShardId { period, code, index }, holding.manifest_hash))
+        })
+    }
+
+    /// Counts those members by manifest hash.
+    fn count_assigned_holders(&self, period: Period) -> BTreeMap<Digest, usize> {
+        let mut counts = BTreeMap::new();
+        for (.., manifest_hash) in self.iterate_assigned_holders(period) {
+            *counts.entry(manifest_hash).or_default() += 1;
         }
         counts
     }

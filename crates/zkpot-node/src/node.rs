@@ -109,7 +109,7 @@ impl Node {
         zkpot_proof::run_self_test()?;
         let credentials = Credentials::read_files(config, &environment)?;
         let directory = credentials.open_directory(config)?;
-        let files = decorate_files(directory.open_store_files()?);
+        let files = decorate_files(directory.open_store_files(&credentials.secret_key)?);
         let writer = StoreWriter::open(files, Arc::clone(&credentials.genesis))?;
         // Clients have their own threads, so a flood of requests delays no peer's message.
         let runtimes = vec![
@@ -249,7 +249,7 @@ impl Node {
             Arc::new(start_archive(settings, config, storage.create_repair_writer(), supervisor)?);
         let settings = ApiSettings {
             archive: Arc::clone(&archive),
-            states,
+            states: Arc::clone(&states),
             access,
             trusted_proxies: config.trusted_proxies.clone(),
             uplink_mbit_s: config.get_uplink_mbit_s(),
@@ -282,6 +282,7 @@ impl Node {
             store: Arc::clone(&store),
             writer: storage.create_repair_writer(),
             archive,
+            states,
             identity_file: self.directory.get_identity_file(),
             benchmarks: Arc::clone(&benchmarks),
             transport: transport.clone(),

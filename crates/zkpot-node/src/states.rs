@@ -6,11 +6,11 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{FileError, FileFormat, IfExists};
+use zkpot_files::{Access, FileError, FileFormat, IfExists, create_directory};
 use zkpot_ledger::{Digest, LedgerState, RecordError, RecordHash, Round};
 
 use crate::NodeError;
@@ -44,6 +44,8 @@ enum DerivationError {
     File(#[from] FileError),
     #[error(transparent)]
     Record(#[from] RecordError),
+    #[error("cannot create the directory: {0}")]
+    Directory(#[from] std::io::Error),
 }
 
 pub(crate) struct PeriodStates {
@@ -51,17 +53,24 @@ pub(crate) struct PeriodStates {
     store: Arc<Store>,
     /// Whether a file was removed since the thread last looked for the first missing one.
     has_removed_file: AtomicBool,
+    /// The round up to which the thread has written or found every file.
+    derived_round: AtomicU64,
 }
 
 impl PeriodStates {
     pub fn new(directory: PathBuf, store: Arc<Store>) -> Self {
-        Self { directory, store, has_removed_file: false.into() }
+        Self { directory, store, has_removed_file: false.into(), derived_round: 0.into() }
     }
 
-    /// Returns the state after `round`, if it is stored. A damaged file is removed, and derived again.
+    /// Returns the state after `round`, if it is stored. A damaged or deleted file is derived again.
     pub fn read_state(&self, round: Round) -> Option<StateFile> {
         let path = self.get_path(round);
-        path.exists().then_some(())?;
+        self.store.get_genesis().get_periods().is_last_round(round).then_some(())?;
+        let is_derived = (1..=self.derived_round.load(Ordering::SeqCst)).contains(&round);
+        if !path.exists() {
+            self.has_removed_file.fetch_or(is_derived, Ordering::SeqCst);
+            return None;
+        }
         let discard_file = |error: &FileError| {
             tracing::error!(%error, "a stored state is damaged; deriving it again");
             self.remove_file(round);
@@ -108,6 +117,7 @@ impl PeriodStates {
             *state = self.load_base_state();
             return Ok(if state.is_some() { Duration::ZERO } else { POLL_INTERVAL });
         };
+        self.derived_round.store(current.get_round(), Ordering::SeqCst);
         let (round, periods) = (current.get_round() + 1, self.store.get_genesis().get_periods());
         // A failed read has told the repairer of the damage.
         let Ok(Some(final_record)) = self.store.read_record(round) else {
@@ -121,6 +131,7 @@ impl PeriodStates {
                 hash: current.compute_hash(),
                 encoding,
             };
+            create_directory(&self.directory, Access::OwnerOnly)?;
             file.write_file(&self.get_path(round), IfExists::Replace)?;
             if self.get_path(round + periods.get_round_count()).exists() {
                 *state = None;

@@ -128,7 +128,7 @@ impl MessageDecorator for Adversary {
     }
 }
 
-/// Every adversary claims its shards, so that the others prune. None then supplies them.
+/// Every adversary claims its shards, and none supplies them.
 impl ArchiveDecorator for Adversary {
     fn decorate_reply(
         &self,

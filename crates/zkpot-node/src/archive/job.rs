@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use zkpot_api::HistoryStatus;
@@ -13,9 +14,10 @@ use zkpot_ledger::{
     get_required_spare_count,
 };
 
+use super::readback::ReadbackState;
 use super::retired::ValidatorHistory;
 use super::{Archive, Pacer};
-use crate::repair::is_deadline_near;
+use crate::repair::find_deadline_pause;
 use crate::storage::{PACK_NAME, PruningHost, Repair, RepairWriter, report_damage};
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
@@ -47,7 +49,8 @@ impl From<StorageError> for StepError {
 pub(super) struct Job {
     archive: Arc<Archive>,
     writer: RepairWriter,
-    keeps_everything: bool,
+    pub(super) keeps_everything: bool,
+    pub(super) readback_state: ReadbackState,
     /// How many rounds after its end a period may be pruned.
     retention_round_count: Round,
     scrub_interval: Duration,
@@ -87,6 +90,7 @@ pub(super) fn start_job(
     let mut job = Job {
         writer,
         keeps_everything: config.retention == Retention::Full,
+        readback_state: ReadbackState::default(),
         retention_round_count: retention_ms.div_ceil(genesis.timing.round_duration_ms),
         scrub_interval,
         disk_pacer: Pacer::new(DISK_BYTES_PER_SECOND),
@@ -111,13 +115,19 @@ impl Job {
     fn run_until_stopped(&mut self) -> StepError {
         let (mut last_progress, mut interval) = (None, POLL_INTERVAL);
         let (mut next_pass_time, mut pause) = (Instant::now(), Duration::ZERO);
+        let mut last_damage_count = 0;
         while self.mailbox.sleep_for(pause).is_some() {
             pause = POLL_INTERVAL;
             let Some(progress) = self.read_progress() else { continue };
             let damaged_packs = self.store.get_packs().take_damaged_periods();
-            if !damaged_packs.is_subset(&self.damaged_packs)
-                || last_progress.as_ref() != Some(&progress)
-            {
+            let damage_count = self.shards.get_damage_count();
+            let has_new_damage = damage_count
+                > std::mem::replace(&mut last_damage_count, damage_count)
+                || !damaged_packs.is_subset(&self.damaged_packs);
+            if self.is_scrub_requested.swap(false, Ordering::SeqCst) || has_new_damage {
+                self.next_scrub_time = Instant::now();
+            }
+            if has_new_damage || last_progress.as_ref() != Some(&progress) {
                 (next_pass_time, interval) = (Instant::now(), POLL_INTERVAL);
             }
             self.damaged_packs.extend(damaged_packs);
@@ -157,7 +167,8 @@ impl Job {
         let census = self.take_census(Arc::clone(&progress.configuration));
         let pruned_count =
             census.count_pruned_periods(progress.expired_count).min(progress.complete_count);
-        if pruned_count > progress.backfilled_count {
+        // After the loss of its log, the replica is behind the rounds that the store has pruned.
+        if self.get_last_round(pruned_count) > self.view.get_status().backfilled_round {
             self.inbox.send_event(Event::HistoryPruned(self.get_last_round(pruned_count)));
         }
         let retired =
@@ -245,8 +256,16 @@ impl Job {
     fn remove_obsolete_shards(&self, census: &Census) -> Result<bool, StepError> {
         let mut shards = self.shards.list_all();
         shards.retain(|id| census.is_obsolete(*id, self.keeps_everything));
-        shards.iter().try_for_each(|id| self.shards.remove_file(*id))?;
-        Ok(!shards.is_empty())
+        let (start_time, mut has_removed) = (Instant::now(), false);
+        for ids in Vec::from_iter(shards).chunk_by(|left, right| left.period == right.period) {
+            if start_time.elapsed() < MAX_PASS_DURATION
+                && self.confirm_deletion(census, ids[0].period)
+            {
+                ids.iter().try_for_each(|id| self.shards.remove_file(*id))?;
+                has_removed = true;
+            }
+        }
+        Ok(has_removed)
     }
 
     fn prune_expired_periods(
@@ -255,9 +274,11 @@ impl Job {
         progress: &Progress,
         packs: &BTreeSet<Period>,
     ) -> Result<bool, StepError> {
-        let old_count = self.get_pruned_period_count();
+        let (old_count, start_time) = (self.get_pruned_period_count(), Instant::now());
         let is_prunable = |period: &Period| {
-            packs.contains(period) && census.permits_deletion(*period, self.keeps_everything)
+            packs.contains(period)
+                && start_time.elapsed() < MAX_PASS_DURATION
+                && self.confirm_pruning(census, *period)
         };
         let max_added_count = self.periods.count_complete(MAX_PERIOD_ROUND_COUNT.into());
         let candidates = old_count..progress.expired_count.min(progress.backfilled_count);
@@ -353,7 +374,8 @@ impl Job {
             self.unscrubbed_shards.rotate_left(middle);
         }
         let Some(id) = self.unscrubbed_shards.pop() else { return false };
-        self.shards.verify_shard(id, |length| self.pace_work(length).ok()).is_some()
+        self.shards.verify_shard(id, |length| self.pace_work(length).ok());
+        true
     }
 
     /// Limits the rate after `length` bytes of work, and waits while banks are likely to submit.
@@ -361,10 +383,10 @@ impl Job {
         let mut pause = self.disk_pacer.reserve_bytes(length);
         loop {
             self.mailbox.sleep_for(pause).ok_or(StepError::Stopped)?;
-            if !is_deadline_near(&self.store, &self.inbox) {
+            let Some(remaining) = find_deadline_pause(&self.store, &self.inbox) else {
                 return Ok(());
-            }
-            pause = POLL_INTERVAL;
+            };
+            pause = POLL_INTERVAL.min(remaining);
         }
     }
 }

@@ -6,6 +6,7 @@
 mod job;
 mod mailbox;
 mod packing;
+mod readback;
 mod reader;
 mod reconstruction;
 mod requests;
@@ -15,6 +16,7 @@ mod shard_files;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -68,6 +70,7 @@ struct Archive {
     cache: ReconstructionCache,
     /// Held while a reader has a holdout in memory, which can take over a gigabyte.
     holdout_lock: Mutex<()>,
+    is_scrub_requested: AtomicBool,
     status: Mutex<Option<HistoryStatus>>,
 }
 
@@ -86,6 +89,7 @@ pub(crate) fn start_archive(
         download_pacer: Pacer::for_link(config.get_uplink_mbit_s()),
         cache: ReconstructionCache::default(),
         holdout_lock: Mutex::default(),
+        is_scrub_requested: false.into(),
         status: Mutex::default(),
         settings,
     });

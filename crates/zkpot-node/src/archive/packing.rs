@@ -110,7 +110,10 @@ impl Archive {
         let deadline = Instant::now() + BENCHMARK_TIMEOUT;
         while !self.benchmarks.contains_benchmark(entry.digest) {
             self.benchmarks.require_benchmark(entry.digest);
-            self.mailbox.sleep_for(POLL_INTERVAL).filter(|()| Instant::now() < deadline)?;
+            self.mailbox.sleep_for(POLL_INTERVAL)?;
+            if Instant::now() >= deadline {
+                return self.repair_holdout(entry.digest);
+            }
         }
         Some(())
     }
@@ -138,12 +141,17 @@ impl Archive {
         let read_header = |round| Some(self.store.read_header(round).ok()??.header);
         let rounds = self.periods.get_rounds(period);
         let (last_round, last_hash) = self.store.get_last_record();
-        let (known_round, mut hash) = (*rounds.end()..last_round)
-            .find_map(|round| Some((round, read_header(round)?.compute_hash())))
-            .unwrap_or((last_round, last_hash));
+        let mut known_hashes = self.cache.record_hashes.lock();
+        let find_hash = |round| {
+            let stored = || read_header(round).map(|header| header.compute_hash());
+            Some((round, known_hashes.get(&round).copied().or_else(stored)?))
+        };
+        let (known_round, mut hash) =
+            (*rounds.end()..last_round).find_map(find_hash).unwrap_or((last_round, last_hash));
         let mut hashes = Vec::new();
         for round in (*rounds.start()..=known_round).rev() {
             hashes.extend(rounds.contains(&round).then_some(hash));
+            known_hashes.extend(self.periods.is_last_round(round).then_some((round, hash)));
             let fetch_header = || Some(self.fetch_round(round, hash)?.record.record.header);
             hash = read_header(round).or_else(fetch_header)?.previous_hash;
         }

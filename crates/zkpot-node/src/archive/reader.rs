@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Once, mpsc};
 
 use bytes::Bytes;
@@ -118,13 +119,19 @@ impl ArchiveReader {
         restored.map(|(transactions, _)| transactions)
     }
 
-    /// Likewise decodes the holdout `digest`, on which `round` has a proof, and stores it again.
-    pub fn repair_holdout(&self, round: Round, digest: BenchmarkDigest) -> Option<()> {
-        let (_guard, period) =
-            (self.archive.holdout_lock.lock(), self.archive.periods.find_period(round));
-        let blob = self.has_pack(round).then(|| Blob::describe_holdout(digest))?;
-        let bytes = self.archive.reconstruct_blob(period, &blob)?;
-        self.archive.benchmarks.import_bytes(digest, None, &bytes).ok()
+    /// Likewise decodes the benchmark `digest`, if it is a packed round's holdout, and stores it again.
+    pub fn repair_holdout(&self, digest: BenchmarkDigest) -> Option<()> {
+        self.archive.repair_holdout(digest)
+    }
+
+    /// Starts a scrub of the shards, because other data is damaged.
+    pub fn request_scrub(&self) {
+        self.archive.is_scrub_requested.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns how often a shard has been found damaged.
+    pub fn get_damage_count(&self) -> u64 {
+        self.archive.shards.get_damage_count()
     }
 
     async fn restore_value(
@@ -196,6 +203,13 @@ fn use_entry(cache: &mut Vec<(BlobId, SharedValue)>, blob_id: BlobId) -> Option<
 }
 
 impl Archive {
+    pub(super) fn repair_holdout(&self, digest: BenchmarkDigest) -> Option<()> {
+        let round = self.store.get_packs().find_holdout(digest).ok()??;
+        let (_guard, period) = (self.holdout_lock.lock(), self.periods.find_period(round));
+        let bytes = self.reconstruct_blob(period, &Blob::describe_holdout(digest))?;
+        self.benchmarks.import_bytes(digest, None, &bytes).ok()
+    }
+
     fn decode_transactions(&self, round: Round) -> Option<(RestoredTransactions, usize)> {
         let packed = self.store.read_packed_round(round).ok()??;
         let entries = &packed.record.record.entries;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use zkpot_archive::{Blob, Census, Encoding, Manifest, ShardId, Stripe};
-use zkpot_ledger::{Configuration, Digest, Period, PublicKey};
+use zkpot_ledger::{Configuration, Digest, Period, PublicKey, RecordHash, Round};
 
 use super::{Archive, ArchiveRequest};
 
@@ -32,6 +32,8 @@ pub(super) struct ReconstructionCache {
     timeout_counts: Mutex<BTreeMap<Period, i32>>,
     /// The configuration of the last round that was fetched.
     pub configuration: Mutex<Option<Arc<Configuration>>>,
+    /// The hash of the last record of each period that the repair of a pack has passed.
+    pub record_hashes: Mutex<BTreeMap<Round, RecordHash>>,
 }
 
 impl ReconstructionCache {

@@ -114,6 +114,17 @@ impl Archive {
     /// accepts them. The peers that have answered fastest are asked first.
     pub(super) fn fetch_values<T>(
         &self,
+        candidates: Vec<(PublicKey, ArchiveRequest)>,
+        count: usize,
+        decode_reply: impl Fn(ArchiveRequest, Bytes) -> Option<T>,
+    ) -> Option<Vec<T>> {
+        self.fetch_timed_values(&self.response_times, candidates, count, decode_reply)
+    }
+
+    /// Like [`Self::fetch_values`], but it uses and updates `response_times`.
+    pub(super) fn fetch_timed_values<T>(
+        &self,
+        response_times: &ResponseTimes,
         mut candidates: Vec<(PublicKey, ArchiveRequest)>,
         count: usize,
         decode_reply: impl Fn(ArchiveRequest, Bytes) -> Option<T>,
@@ -125,12 +136,12 @@ impl Archive {
             let (timely, late): (Vec<_>, Vec<_>) = (open.requests.values())
                 .filter(|sent| !values.contains_key(&sent.request))
                 .partition(|sent| sent.sent_at.elapsed() < HEDGE_DELAY);
-            late.iter().for_each(|sent| self.response_times.record_time(sent.peer, REPLY_TIMEOUT));
+            late.iter().for_each(|sent| response_times.record_time(sent.peer, REPLY_TIMEOUT));
             let expected: BTreeSet<_> =
                 timely.iter().map(|sent| &sent.request).chain(values.keys()).collect();
             let next_index = (0..candidates.len())
                 .filter(|&index| expected.len() < count && !expected.contains(&candidates[index].1))
-                .min_by_key(|&index| self.response_times.get_time(&candidates[index].0));
+                .min_by_key(|&index| response_times.get_time(&candidates[index].0));
             if let Some((peer, request)) = next_index.map(|index| candidates.swap_remove(index)) {
                 if let ArchiveRequest::Piece(_, _, length) = request {
                     self.mailbox.sleep_for(self.download_pacer.reserve_bytes(length.into()))?;
@@ -156,7 +167,7 @@ impl Archive {
                 }
                 None => {}
             }
-            self.response_times.record_time(sent.peer, response_time);
+            response_times.record_time(sent.peer, response_time);
         }
         Some(values.into_values().collect())
     }

@@ -56,7 +56,7 @@ impl Archive {
             ArchiveRequest::Inventory(nonce) => borsh::to_vec(&self.sign_inventory(nonce)).ok(),
             ArchiveRequest::Manifest(id) => self.shards.read_manifest_bytes(id),
             ArchiveRequest::Piece(id, offset, length) => {
-                self.shards.read_piece(id, offset, length as usize)
+                self.shards.read_checked_piece(id, offset, length as usize)
             }
             // Without a pack, the reply would cost a read of all of the round's proofs.
             ArchiveRequest::Round(round) if !self.has_pack(round) => None,

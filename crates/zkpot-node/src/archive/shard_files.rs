@@ -2,8 +2,9 @@
 //!
 //! A file has the shard's pieces, the manifest, the manifest's length as a `u64`, and its hash.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use zkpot_archive::{Code, MAX_PIECE_LENGTH, Manifest, ShardId};
@@ -14,11 +15,15 @@ use crate::metrics::Metrics;
 use crate::storage::{DiskFile, ShardWriter, Store};
 
 const TRAILER_LENGTH: u64 = (size_of::<u64>() + size_of::<Digest>()) as u64;
+const CACHED_MANIFEST_COUNT: usize = 4;
 
 pub(super) struct ShardFiles {
     store: Arc<Store>,
     metrics: Arc<Metrics>,
     state: Mutex<State>,
+    /// The manifests of the last pieces that peers have asked for, by hash.
+    manifests: Mutex<VecDeque<(Digest, Arc<Manifest>)>>,
+    damage_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -39,7 +44,13 @@ struct ShardFile {
 
 impl ShardFiles {
     pub fn new(store: Arc<Store>, metrics: Arc<Metrics>) -> Self {
-        Self { store, metrics, state: Mutex::default() }
+        let (state, manifests, damage_count) = Default::default();
+        Self { store, metrics, state, manifests, damage_count }
+    }
+
+    /// Returns how often a shard has been found damaged.
+    pub fn get_damage_count(&self) -> u64 {
+        self.damage_count.load(Ordering::SeqCst)
     }
 
     /// Returns every shard that has a file. A directory that cannot be listed has none.
@@ -66,18 +77,37 @@ impl ShardFiles {
         read_bytes(&*file, offset, Some(length).filter(|length| *length <= MAX_PIECE_LENGTH)?)
     }
 
-    /// Returns the unverified encoding of the manifest.
-    pub fn read_manifest_bytes(&self, id: ShardId) -> Option<Vec<u8>> {
-        let ShardFile { file, manifest_offset, manifest_length, .. } = self.open_file(id)?;
-        read_bytes(&*file, manifest_offset, manifest_length as usize)
+    /// Like [`Self::read_piece`], but it reports a piece that contradicts the file's manifest.
+    pub fn read_checked_piece(&self, id: ShardId, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let file = self.open_file(id);
+        let Some((manifest, file)) =
+            file.and_then(|file| Some((self.load_manifest(id, &file)?, file)))
+        else {
+            return self.read_piece(id, offset, length);
+        };
+        let (stripe, ..) =
+            manifest.iterate_stripes().find(|entry| (entry.1, entry.2) == (offset, length))?;
+        let piece = read_bytes(&*file.file, offset, length);
+        let piece = piece.filter(|piece| stripe.is_piece(id.index, piece));
+        if piece.is_none() {
+            self.report_damage(id);
+        }
+        piece
     }
 
-    /// Reads a whole file, and reports it if it is damaged. `pause_after` gets the length of each
-    /// read, and returns `None` to interrupt.
-    pub fn verify_shard(&self, id: ShardId, pause_after: impl Fn(u64) -> Option<()>) -> Option<()> {
-        let manifest = self.open_file(id).and_then(|file| {
-            Manifest::decode(&self.read_manifest_bytes(id)?, id.period, id.code, file.manifest_hash)
-        });
+    /// Returns the unverified encoding of the manifest.
+    pub fn read_manifest_bytes(&self, id: ShardId) -> Option<Vec<u8>> {
+        self.open_file(id)?.read_manifest_bytes()
+    }
+
+    /// Reads a whole file. Returns its manifest if it is intact, and otherwise reports it.
+    /// `pause_after` gets the length of each read, and returns `None` to interrupt.
+    pub fn verify_shard(
+        &self,
+        id: ShardId,
+        pause_after: impl Fn(u64) -> Option<()>,
+    ) -> Option<Manifest> {
+        let manifest = self.open_file(id).and_then(|file| file.read_manifest(id));
         let mut is_intact = manifest.is_some();
         for (stripe, offset, length) in manifest.iter().flat_map(Manifest::iterate_stripes) {
             let piece = self.read_piece(id, offset, length);
@@ -87,7 +117,7 @@ impl ShardFiles {
         if !is_intact {
             self.report_damage(id);
         }
-        Some(())
+        manifest.filter(|_| is_intact)
     }
 
     /// Leaves the shard out of the inventories, so that it is written again.
@@ -95,6 +125,7 @@ impl ShardFiles {
         if self.list_all().contains(&id) && self.state.lock().unreliable.insert(id) {
             tracing::error!(period = id.period, file = format_name(id), "a shard is damaged");
             self.metrics.storage_read_errors.inc();
+            self.damage_count.fetch_add(1, Ordering::SeqCst);
         }
     }
 
@@ -121,6 +152,21 @@ impl ShardFiles {
         self.store.get_packs().remove_file(id.period, &format_name(id))
     }
 
+    /// Returns the manifest of `file`, or reports it.
+    fn load_manifest(&self, id: ShardId, file: &ShardFile) -> Option<Arc<Manifest>> {
+        let mut manifests = self.manifests.lock();
+        if let Some((_, cached)) = manifests.iter().find(|(hash, _)| *hash == file.manifest_hash) {
+            return Some(Arc::clone(cached));
+        }
+        let Some(manifest) = file.read_manifest(id).map(Arc::new) else {
+            self.report_damage(id);
+            return None;
+        };
+        manifests.push_front((file.manifest_hash, Arc::clone(&manifest)));
+        manifests.truncate(CACHED_MANIFEST_COUNT);
+        Some(manifest)
+    }
+
     fn open_file(&self, id: ShardId) -> Option<ShardFile> {
         let file = self.store.get_packs().open_shard_file(id.period, &format_name(id)).ok()??;
         let trailer_offset = file.get_length().ok()?.checked_sub(TRAILER_LENGTH)?;
@@ -128,6 +174,16 @@ impl ShardFiles {
         let (manifest_length, manifest_hash) = borsh::from_slice(&trailer).ok()?;
         let manifest_offset = trailer_offset.checked_sub(manifest_length)?;
         Some(ShardFile { file, manifest_offset, manifest_length, manifest_hash })
+    }
+}
+
+impl ShardFile {
+    fn read_manifest_bytes(&self) -> Option<Vec<u8>> {
+        read_bytes(&*self.file, self.manifest_offset, self.manifest_length as usize)
+    }
+
+    fn read_manifest(&self, id: ShardId) -> Option<Manifest> {
+        Manifest::decode(&self.read_manifest_bytes()?, id.period, id.code, self.manifest_hash)
     }
 }
 

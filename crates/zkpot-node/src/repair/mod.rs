@@ -18,6 +18,7 @@ use crate::archive::ArchiveReader;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::states::PeriodStates;
 use crate::storage::{IdentityFile, Repair, RepairWriter, Store, report_damage};
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
@@ -41,6 +42,7 @@ pub(crate) struct RepairSettings {
     pub store: Arc<Store>,
     pub writer: RepairWriter,
     pub archive: Arc<ArchiveReader>,
+    pub states: Arc<PeriodStates>,
     pub identity_file: IdentityFile,
     pub benchmarks: Arc<BenchmarkStore>,
     pub transport: Transport,
@@ -72,6 +74,8 @@ struct Repairer {
     /// The hashes of damaged records.
     record_hashes: BTreeMap<Round, RecordHash>,
     request_count: usize,
+    /// The last result of [`ArchiveReader::get_damage_count`].
+    shard_damage_count: u64,
 }
 
 /// Starts the thread, which runs until [`RepairMailbox::request_stop`].
@@ -92,6 +96,7 @@ pub(crate) fn start_repairer(
         has_checkpoint: false,
         record_hashes: BTreeMap::new(),
         request_count: 0,
+        shard_damage_count: 0,
         settings,
     };
     supervisor.spawn_thread("storage-repair", move || {
@@ -117,6 +122,7 @@ impl Repairer {
             self.metrics.repairs.inc();
             tracing::info!("rebuilt the index");
             self.workers.retry_confirmations();
+            self.archive.request_scrub();
             self.start_scrub();
         }
         let damaged_rounds = self.store.take_damaged_rounds();
@@ -124,13 +130,18 @@ impl Repairer {
             self.suspected_rounds.extend(damaged_rounds);
             self.retry = (Instant::now(), POLL_INTERVAL);
             self.next_head_time = Instant::now();
+            self.archive.request_scrub();
+            self.start_scrub();
+        }
+        let damage_count = self.archive.get_damage_count();
+        if damage_count > std::mem::replace(&mut self.shard_damage_count, damage_count) {
             self.start_scrub();
         }
         if Instant::now() >= self.retry.0 {
             self.repair_suspected_rounds();
         }
-        if is_deadline_near(&self.store, &self.inbox) {
-            return Ok(POLL_INTERVAL);
+        if let Some(pause) = find_deadline_pause(&self.store, &self.inbox) {
+            return Ok(POLL_INTERVAL.min(pause));
         }
         if Instant::now() >= self.next_head_time {
             self.repair_head()?;
@@ -188,7 +199,7 @@ impl Repairer {
         self.retry = (Instant::now() + interval, MAX_RETRY_INTERVAL.min(2 * interval));
     }
 
-    /// Repairs `round` and checks its benchmark. Returns the bytes read, unless damage remains.
+    /// Repairs `round` and checks its benchmark and state. Returns the bytes read, unless damage remains.
     fn check_round(&mut self, round: Round) -> Option<u64> {
         if !self.store.has_record(round) {
             // The replica is fetching it.
@@ -199,6 +210,8 @@ impl Repairer {
             false => self.repair_round(round)?,
         };
         self.store.record_repair(round);
+        let state = self.states.read_state(round);
+        let length = length + state.map_or(0, |file| file.encoding.len() as u64);
         let has_proof = record.entries.iter().any(|entry| entry.header.get_submission().is_some());
         let digest = record.header.benchmark.map(|benchmark| benchmark.digest);
         let is_public = record.header.benchmark.is_some_and(|b| b.get_cutoff_round().is_none());
@@ -213,8 +226,9 @@ impl Repairer {
             return Some(length);
         };
         let benchmark_length = self.benchmarks.verify_file(digest).or_else(|| {
-            // Peers with a shorter retention time have only shards.
-            (!is_public).then(|| self.archive.repair_holdout(round, digest))??;
+            // Peers with a shorter retention time have only shards. A public benchmark has them too
+            // if it was a holdout in another round.
+            self.archive.repair_holdout(digest)?;
             self.metrics.repairs.inc();
             Some(0)
         })?;
@@ -259,12 +273,18 @@ impl Repairer {
     }
 }
 
-/// Returns whether banks are likely to submit now, so that background work should wait.
-pub(crate) fn is_deadline_near(store: &Store, inbox: &Inbox) -> bool {
+/// Returns how long background work should wait, if banks are likely to submit now.
+pub(crate) fn find_deadline_pause(store: &Store, inbox: &Inbox) -> Option<Duration> {
     let timing = store.get_genesis().timing;
     let deadline_ms = timing.get_deadline_ms(store.get_last_record().0 + 1);
     let time_ms = inbox.get_clock().get_timestamp().wall_ms;
-    time_ms.abs_diff(deadline_ms) < timing.round_duration_ms / DEADLINE_MARGIN_DIVISOR
+    compute_pause(time_ms, deadline_ms, timing.round_duration_ms)
+}
+
+fn compute_pause(time_ms: u64, deadline_ms: u64, round_duration_ms: u64) -> Option<Duration> {
+    let margin_ms = round_duration_ms / DEADLINE_MARGIN_DIVISOR;
+    (time_ms.abs_diff(deadline_ms) < margin_ms)
+        .then(|| Duration::from_millis(deadline_ms + margin_ms - time_ms))
 }
 
 impl std::ops::Deref for Repairer {
@@ -272,5 +292,23 @@ impl std::ops::Deref for Repairer {
 
     fn deref(&self) -> &RepairSettings {
         &self.settings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_ends_between_the_margins_of_two_deadlines() {
+        for time_ms in 901..1_100 {
+            let pause = POLL_INTERVAL.min(compute_pause(time_ms, 1_000, 1_000).unwrap());
+            for deadline_ms in [1_000, 2_000] {
+                assert_eq!(
+                    compute_pause(time_ms + pause.as_millis() as u64, deadline_ms, 1_000),
+                    None
+                );
+            }
+        }
     }
 }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileFormat, IfExists, create_directory};
-use zkpot_ledger::{ConfigurationHash, PublicKey};
+use zkpot_ledger::{ConfigurationHash, PublicKey, SecretKey};
 
 use super::StorageError;
 use super::disk::{DiskFile, SegmentedFile, open_file};
+use super::frame_tag::FrameKey;
 use super::origin::{ORIGIN_FILE, Origin, OriginFile};
 use super::packs::DiskDirectory;
 
@@ -38,6 +39,7 @@ impl FileFormat for DirectoryIdentity {
 #[derive(Clone, Debug)]
 pub(crate) struct StoreFiles {
     pub log: Arc<dyn DiskFile>,
+    pub frame_key: FrameKey,
     pub watermark: Arc<dyn DiskFile>,
     pub index: Arc<dyn DiskFile>,
     pub packs: Arc<dyn DiskDirectory>,
@@ -82,9 +84,10 @@ impl DataDirectory {
         Ok(Self { path: path.to_owned(), identity: expected, _locks: [directory_lock, file_lock] })
     }
 
-    pub fn open_store_files(&self) -> Result<StoreFiles, StorageError> {
+    pub fn open_store_files(&self, secret_key: &SecretKey) -> Result<StoreFiles, StorageError> {
         Ok(StoreFiles {
             log: Arc::new(SegmentedFile::open(self.path.join(LOG_DIRECTORY), SEGMENT_LENGTH)?),
+            frame_key: FrameKey::new(secret_key),
             watermark: Arc::new(open_file(&self.path.join(WATERMARK_FILE))?),
             index: Arc::new(open_file(&self.path.join("index.redb"))?),
             packs: Arc::new(self.path.join(PACK_DIRECTORY)),

@@ -1,7 +1,8 @@
 //! The append-only log that holds all stored data. A commit is one write and one `fdatasync`.
 //!
 //! A commit is a frame: the payload's length (`u64`), a CRC-32 of the frame's offset and payload
-//! (`u32`), and the payload, which is a sequence of Borsh-encoded keys and byte strings.
+//! (`u32`), and the payload, which is a sequence of Borsh-encoded keys and byte strings. The first of
+//! these items is the frame's [tag](super::frame_tag).
 //!
 //! An invalid frame is either a write that a crash interrupted, which must be discarded, or damage
 //! to an acknowledged commit, which must be repaired. The *watermark* file tells them apart. It
@@ -15,7 +16,6 @@
 //! them changes no metadata, so its `fdatasync` takes a third of the time.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,12 +23,11 @@ use zkpot_ledger::{Round, TransactionId};
 
 use super::StorageError;
 use super::disk::DiskFile;
+use super::frame_reader::{FrameReader, report_gap};
+use super::frame_tag::{FrameKey, TAG_LENGTH, TAG_PREFIX};
 
-const FRAME_HEADER_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
+pub(super) const FRAME_HEADER_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
 pub(super) const WATERMARK_LENGTH: usize = size_of::<u64>() + size_of::<u32>();
-const MAX_ITEM_HEADER_LENGTH: usize = 1 + size_of::<(Round, TransactionId)>() + size_of::<u32>();
-/// The bytes that the search for a frame reads at once, and skips if they are unreadable.
-const SEARCH_CHUNK_LENGTH: u64 = 64 << 10;
 
 /// Identifies a value. The variants are part of the storage format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -41,7 +40,7 @@ pub(super) enum Key {
     Transaction(Round, TransactionId),
     /// A `FinalRecord`.
     Record(Round),
-    /// A `FinalHeader`, so that a list of rounds reads no entries.
+    /// A `FinalHeader`, so that a list of rounds reads no entries. Round 0 is the frame's tag.
     Header(Round),
     /// A `ConfigurationTransition`, by activation round.
     Transition(Round),
@@ -89,19 +88,19 @@ pub(super) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("stored types have a total Borsh encoding")
 }
 
-/// One commit: the encoded items after room for the header.
+/// One commit: the encoded items after room for the header and the tag.
 pub(super) struct Frame(Vec<u8>);
 
 impl Frame {
     pub fn new() -> Self {
-        Self(vec![0; FRAME_HEADER_LENGTH])
+        Self(vec![0; FRAME_HEADER_LENGTH + TAG_LENGTH])
     }
 
     pub fn add_item(&mut self, key: Key, value: &[u8]) {
         (key, value).serialize(&mut self.0).expect("a value is shorter than 4 GiB");
     }
 
-    /// Returns the items of a frame that starts at `offset`.
+    /// Returns the items of a frame that starts at `offset`, without its tag.
     pub fn parse_items(&self, offset: u64) -> Result<Vec<Item<'_>>, StorageError> {
         let mut items = Vec::new();
         let mut remainder = &self.0[FRAME_HEADER_LENGTH..];
@@ -112,7 +111,9 @@ impl Frame {
             let value = remainder.split_off(..length as usize).ok_or_else(|| {
                 StorageError::describe_damage(value_offset, "a value exceeds its frame")
             })?;
-            items.push(Item { key, location: Location::new(value_offset, key, value), value });
+            if key != Key::Header(0) {
+                items.push(Item { key, location: Location::new(value_offset, key, value), value });
+            }
         }
         Ok(items)
     }
@@ -127,7 +128,12 @@ impl Frame {
     }
 
     /// Returns the frame at `offset`, or `None` if no valid one fits before `file_length`.
-    fn read(file: &dyn DiskFile, offset: u64, file_length: u64) -> io::Result<Option<Self>> {
+    pub fn read(
+        file: &dyn DiskFile,
+        key: &FrameKey,
+        offset: u64,
+        file_length: u64,
+    ) -> io::Result<Option<Self>> {
         let Some(max_length) = file_length.checked_sub(offset + FRAME_HEADER_LENGTH as u64) else {
             return Ok(None);
         };
@@ -139,85 +145,14 @@ impl Frame {
         }
         let mut frame = Self(vec![0; FRAME_HEADER_LENGTH + payload_length as usize]);
         file.read_at(offset, &mut frame.0)?;
-        Ok((frame.compute_header(offset) == header).then_some(frame))
+        let payload = &frame.0[FRAME_HEADER_LENGTH..];
+        let has_wrong_tag = payload.starts_with(&TAG_PREFIX)
+            && !payload.starts_with(&key.compute_tag(offset, payload_length));
+        Ok((!has_wrong_tag && frame.compute_header(offset) == header).then_some(frame))
     }
 }
 
-/// Passes each valid frame in `range` to `visit_frame` with its offset. Returns whether the range
-/// has no other bytes.
-pub(super) fn read_frames(
-    file: &dyn DiskFile,
-    Range { start: mut offset, end }: Range<u64>,
-    mut visit_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
-) -> Result<bool, StorageError> {
-    let mut is_intact = true;
-    while offset < end {
-        let next = read_next_frame(file, offset..end)?;
-        let next_offset = next.as_ref().map_or(end, |(next_offset, _)| *next_offset);
-        if next_offset > offset {
-            tracing::error!(offset, length = next_offset - offset, "skipping damage in the log");
-            is_intact = false;
-        }
-        let Some((_, frame)) = next else { break };
-        visit_frame(next_offset, &frame)?;
-        offset = next_offset + frame.get_length();
-    }
-    Ok(is_intact)
-}
-
-/// Returns the first valid frame in `range`, with its offset.
-pub(super) fn read_next_frame(
-    file: &dyn DiskFile,
-    Range { start, end }: Range<u64>,
-) -> io::Result<Option<(u64, Frame)>> {
-    if let Some(frame) = ignore_damage(Frame::read(file, start, end))? {
-        return Ok(Some((start, frame)));
-    }
-    find_frame(file, start + 1..end)
-}
-
-/// Tries every offset in `range`.
-fn find_frame(
-    file: &dyn DiskFile,
-    Range { start, end }: Range<u64>,
-) -> io::Result<Option<(u64, Frame)>> {
-    for chunk_offset in (start..end).step_by(SEARCH_CHUNK_LENGTH as usize) {
-        // The chunks overlap, so that every length field is within one of them.
-        let length = (end - chunk_offset).min(SEARCH_CHUNK_LENGTH + size_of::<u64>() as u64 - 1);
-        let mut chunk = vec![0; length as usize];
-        if ignore_damage(file.read_at(chunk_offset, &mut chunk).map(Some))?.is_none() {
-            continue;
-        }
-        for (offset, field) in (chunk_offset..).zip(chunk.array_windows()) {
-            let (payload_offset, length) =
-                (offset + FRAME_HEADER_LENGTH as u64, u64::from_le_bytes(*field));
-            if (1..=end.saturating_sub(payload_offset)).contains(&length)
-                && is_item_sequence(file, payload_offset..payload_offset + length)
-                && let Some(frame) = ignore_damage(Frame::read(file, offset, end))?
-            {
-                return Ok(Some((offset, frame)));
-            }
-        }
-    }
-    Ok(None)
-}
-
-/// Returns whether items fill `range` exactly. It reads no value, which a checksum would.
-fn is_item_sequence(file: &dyn DiskFile, Range { start: mut offset, end }: Range<u64>) -> bool {
-    while offset < end {
-        let mut header = vec![0; (end - offset).min(MAX_ITEM_HEADER_LENGTH as u64) as usize];
-        let result = file.read_at(offset, &mut header);
-        let mut remainder = &header[..];
-        let Ok((_, length @ 1..)) = result.and_then(|()| <(Key, u32)>::deserialize(&mut remainder))
-        else {
-            return false;
-        };
-        offset += (header.len() - remainder.len()) as u64 + u64::from(length);
-    }
-    offset == end
-}
-
-fn ignore_damage<T>(result: io::Result<Option<T>>) -> io::Result<Option<T>> {
+pub(super) fn ignore_damage<T>(result: io::Result<Option<T>>) -> io::Result<Option<T>> {
     result.or_else(|error| if is_missing_data(&error) { Ok(None) } else { Err(error) })
 }
 
@@ -246,6 +181,7 @@ pub(super) fn is_missing_data(error: &io::Error) -> bool {
 /// The end of the log.
 pub(super) struct LogWriter {
     file: Arc<dyn DiskFile>,
+    key: FrameKey,
     watermark_file: Arc<dyn DiskFile>,
     length: u64,
     reserve_length: u64,
@@ -256,25 +192,37 @@ impl LogWriter {
     /// durable, and discards an interrupted write. Also returns whether no damage was skipped.
     pub fn recover(
         file: Arc<dyn DiskFile>,
+        key: &FrameKey,
         watermark_file: Arc<dyn DiskFile>,
         start_offset: u64,
         mut replay_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
     ) -> Result<(Self, bool), StorageError> {
         let length = read_watermark(&*watermark_file)?.max(start_offset);
-        let mut writer = Self { file, watermark_file, length, reserve_length: 0 };
+        let mut writer = Self { file, key: key.clone(), watermark_file, length, reserve_length: 0 };
         let (file, file_length) = (Arc::clone(&writer.file), writer.file.get_length()?);
         if file_length < length {
             writer.restore_length()?;
         }
-        let is_intact = read_frames(&*file, start_offset..length, &mut replay_frame)?;
-        while let Some(frame) = Frame::read(&*file, writer.length, file_length)? {
+        let mut reader = FrameReader::new(&*file, key, |_| true);
+        let mut is_intact = reader.read_frames(start_offset..length, &mut replay_frame)?;
+        while let Some((offset, frame)) = reader.read_next_frame(writer.length..file_length)? {
+            // A frame is written only once all earlier ones are durable, whatever the watermark is.
+            if offset > writer.length {
+                report_gap(writer.length..offset);
+                is_intact = false;
+            }
             // After a failed fsync, Linux keeps the pages readable but no longer dirty.
-            file.write_at(writer.length, &frame.0)?;
+            file.write_at(offset, &frame.0)?;
             file.sync()?;
-            replay_frame(writer.length, &frame)?;
-            writer.length += frame.get_length();
+            replay_frame(offset, &frame)?;
+            writer.length = offset + frame.get_length();
         }
-        if writer.length < file_length {
+        if !reader.is_readable(writer.length..file_length)? {
+            // The watermark may be too low, so these bytes may have held acknowledged commits.
+            report_gap(writer.length..file_length);
+            (writer.length, is_intact) = (file_length, false);
+            file.sync()?;
+        } else if writer.length < file_length {
             let mut header = [0; FRAME_HEADER_LENGTH];
             if file.read_at(writer.length, &mut header).is_err() || header != [0; _] {
                 tracing::warn!(offset = writer.length, "discarding an interrupted log write");
@@ -294,6 +242,9 @@ impl LogWriter {
             return Err(io::Error::other("a commit exceeds 4 GiB").into());
         }
         self.check_length()?;
+        let payload = &mut frame.0[FRAME_HEADER_LENGTH..];
+        let tag = self.key.compute_tag(offset, payload.len() as u64);
+        payload[..TAG_LENGTH].copy_from_slice(&tag);
         let header = frame.compute_header(offset);
         frame.0[..FRAME_HEADER_LENGTH].copy_from_slice(&header);
         self.file.write_at(offset, &frame.0)?;
@@ -358,13 +309,12 @@ impl LogWriter {
     }
 }
 
-/// Returns 0 if the file was lost or torn, as it may be in a power loss.
+/// Returns 0 if the file is unreadable, or was lost or torn, as it may be in a power loss.
 fn read_watermark(file: &dyn DiskFile) -> io::Result<u64> {
     let mut bytes = [0; WATERMARK_LENGTH];
-    if file.get_length()? < WATERMARK_LENGTH as u64 {
+    if ignore_damage(file.read_at(0, &mut bytes).map(Some))?.is_none() {
         return Ok(0);
     }
-    file.read_at(0, &mut bytes)?;
     let (length, checksum): (u64, u32) = borsh::from_slice(&bytes)?;
     Ok(if checksum == compute_checksum(&length, &[]) { length } else { 0 })
 }

@@ -7,6 +7,8 @@
 mod directory;
 mod disk;
 mod error;
+mod frame_reader;
+mod frame_tag;
 mod index;
 mod log;
 mod origin;
@@ -34,8 +36,10 @@ use zkpot_ledger::{
 pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, IdentityFile, StoreFiles};
 pub(crate) use self::disk::DiskFile;
 pub use self::error::StorageError;
+use self::frame_reader::FrameReader;
+use self::frame_tag::FrameKey;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
-use self::log::{Key, Location, read_frames, read_value};
+use self::log::{Key, Location, read_value};
 pub(crate) use self::origin::{Origin, OriginFile};
 pub(crate) use self::packs::{PACK_NAME, PackedRound, Packs, ShardWriter};
 pub(crate) use self::pruning::PruningHost;
@@ -46,6 +50,7 @@ pub(crate) use self::writer::{Repair, StoreWriter};
 /// The readable side of the storage. It shows every completed commit.
 pub(crate) struct Store {
     log: Arc<dyn DiskFile>,
+    frame_key: FrameKey,
     packs: Arc<Packs>,
     pruning_state: Mutex<PruningState>,
     genesis: Arc<Configuration>,
@@ -251,7 +256,7 @@ impl Store {
         };
         let is_intact = self.log.get_length()? >= range.end
             && journal.into_iter().all(is_intact)
-            && read_frames(&*self.log, range, |_, _| Ok(()))?;
+            && self.create_frame_reader(|_| true).read_frames(range, |_, _| Ok(()))?;
         if !is_intact {
             self.record_open_damage();
         }
@@ -276,6 +281,13 @@ impl Store {
     fn record_open_damage(&self) {
         let (round, _) = self.get_last_record();
         self.damaged_rounds.lock().extend(round + 1..=round + ACTIVATION_DELAY);
+    }
+
+    fn create_frame_reader<'a>(
+        &'a self,
+        pause_after: impl FnMut(u64) -> bool + 'a,
+    ) -> FrameReader<'a> {
+        FrameReader::new(&*self.log, &self.frame_key, pause_after)
     }
 
     fn get_index(&self) -> Arc<Index> {

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_ledger::{BenchmarkDigest, Period, Round};
+use zkpot_ledger::{BenchmarkDigest, FinalHeader, Period, Round, Settings};
 
 use super::index::{Index, Kind};
-use super::log::{Key, encode_value, read_next_frame, read_value};
+use super::log::{Key, encode_value, read_value};
 use super::packs::{Packs, find_proved_holdout};
 use super::{StorageError, Store};
 
@@ -123,7 +123,10 @@ impl Store {
     ) -> Result<u64, StorageError> {
         let (mut offset, mut end) =
             (self.pruning_state.lock().current.log_offset, self.get_log_length());
-        while let Some((frame_offset, frame)) = read_next_frame(&*self.log, offset..end)? {
+        loop {
+            let pause_after_read = |length| host.pause_after(length);
+            let next = self.create_frame_reader(pause_after_read).read_next_frame(offset..end)?;
+            let Some((frame_offset, frame)) = next else { break };
             if frame_offset > offset {
                 // A damaged frame can have intact values, which only the index can find.
                 end = end.min(self.find_first_needed_value(last_round)?);
@@ -204,8 +207,23 @@ impl Store {
         Ok(())
     }
 
-    /// Returns the holdouts that have a proof after `freed_round` and up to `pruned_round`, and that
-    /// no later round has a proof on or may use.
+    /// Returns the digests that any configuration has scheduled as public benchmarks.
+    fn list_public_benchmarks(&self) -> Result<BTreeSet<BenchmarkDigest>, StorageError> {
+        let mut digests = BTreeSet::new();
+        let mut add_schedule = |settings: &Settings| {
+            let public =
+                settings.schedule.iter().filter(|entry| entry.get_cutoff_round().is_none());
+            digests.extend(public.map(|entry| entry.digest));
+        };
+        add_schedule(&self.genesis);
+        for round in self.get_activation_rounds() {
+            add_schedule(&self.read_transition::<(FinalHeader, Settings)>(round)?.1);
+        }
+        Ok(digests)
+    }
+
+    /// Returns the holdouts that have a proof after `freed_round` and up to `pruned_round`, that no
+    /// later round has a proof on or may use, and that are no round's public benchmark.
     fn list_unused_holdouts(
         &self,
         freed_round: Round,
@@ -229,6 +247,7 @@ impl Store {
         for entry in scheduled {
             digests.remove(&entry.digest);
         }
+        digests = &digests - &self.list_public_benchmarks()?;
         for round in pruned_round + 1..next_round {
             if digests.is_empty() {
                 break;

@@ -13,8 +13,9 @@ use zkpot_consensus::{HistoryCoverage, ReportingState};
 use zkpot_ledger::{ACTIVATION_DELAY, Configuration, FinalRecord, LedgerState, Record, Round};
 
 use super::disk::DiskFile;
+use super::frame_tag::FrameKey;
 use super::index::{Index, IndexChanges, Kind, Snapshot, decode_coverage};
-use super::log::{Frame, Item, Key, read_frames};
+use super::log::{Frame, Item, Key};
 use super::packs::Packs;
 use super::pruning::PruningState;
 use super::{Head, StorageError, Store, decode_value};
@@ -51,6 +52,7 @@ impl Store {
     /// Returns the store at the snapshot of `index`.
     pub(super) fn open(
         log: &Arc<dyn DiskFile>,
+        frame_key: &FrameKey,
         packs: &Arc<Packs>,
         genesis: &Arc<Configuration>,
         index: Index,
@@ -74,6 +76,7 @@ impl Store {
         };
         Ok(Self {
             log: Arc::clone(log),
+            frame_key: frame_key.clone(),
             packs: Arc::clone(packs),
             pruning_state: pruning_state.into(),
             genesis: Arc::clone(genesis),
@@ -90,9 +93,17 @@ impl Store {
         let _guard = self.index_lock.lock();
         let index = Index::create(self.get_index().get_file())?;
         let pruning_state = *self.pruning_state.lock();
-        let rebuilt = Self::open(&self.log, &self.packs, &self.genesis, index, pruning_state)?;
+        let rebuilt = Self::open(
+            &self.log,
+            &self.frame_key,
+            &self.packs,
+            &self.genesis,
+            index,
+            pruning_state,
+        )?;
         let range = pruning_state.current.log_offset..self.head.lock().indexed_length;
-        read_frames(&*self.log, range, |offset, frame| match may_continue() {
+        let mut reader = self.create_frame_reader(|_| may_continue());
+        reader.read_frames(range, |offset, frame| match may_continue() {
             true => rebuilt.replay_frame(offset, frame),
             false => Err(io::Error::from(io::ErrorKind::Interrupted).into()),
         })?;

@@ -44,7 +44,8 @@ impl StoreWriter {
         let packs = Arc::new(Packs::open(Arc::clone(&files.packs), genesis.get_periods())?);
         let replay = |index| {
             let pruning_state = PruningState::load(&packs, &index)?;
-            let store = Store::open(&files.log, &packs, &genesis, index, pruning_state)?;
+            let store =
+                Store::open(&files.log, &files.frame_key, &packs, &genesis, index, pruning_state)?;
             Self::replay_log(&files, store)
         };
         match Index::open(Arc::clone(&files.index)).and_then(replay) {
@@ -59,10 +60,13 @@ impl StoreWriter {
     fn replay_log(files: &StoreFiles, store: Store) -> Result<Self, StorageError> {
         let (log, watermark) = (Arc::clone(&files.log), Arc::clone(&files.watermark));
         let indexed_length = store.head.lock().indexed_length;
-        let (log, is_intact) =
-            LogWriter::recover(log, watermark, indexed_length, |offset, frame| {
-                store.replay_frame(offset, frame)
-            })?;
+        let (log, is_intact) = LogWriter::recover(
+            log,
+            &files.frame_key,
+            watermark,
+            indexed_length,
+            |offset, frame| store.replay_frame(offset, frame),
+        )?;
         if !is_intact {
             log.sync_watermark()?;
             store.record_open_damage();

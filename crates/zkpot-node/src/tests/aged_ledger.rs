@@ -81,7 +81,8 @@ pub(super) fn append_history(
         let directory =
             DataDirectory::open(&cluster.configs[index].data_directory, identity).unwrap();
         directory.get_origin_file().write_origin(Origin::Original, 0).unwrap();
-        StoreWriter::open(directory.open_store_files().unwrap(), genesis.clone()).unwrap()
+        let files = directory.open_store_files(&cluster.consortium.validator_keys[index]);
+        StoreWriter::open(files.unwrap(), genesis.clone()).unwrap()
     };
     let mut writers: Vec<_> = (0..holder_count).map(open_writer).collect();
     let (mut hashes, mut writes) = (Vec::new(), Vec::new());

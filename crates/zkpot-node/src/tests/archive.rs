@@ -1,5 +1,6 @@
 //! Old proofs and holdouts as shards: pruning, reads, repair and changes of the committee.
 
+mod damage;
 mod liars;
 mod operations;
 mod retention;

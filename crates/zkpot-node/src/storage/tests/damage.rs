@@ -5,7 +5,7 @@ use zkpot_ledger::Round;
 
 use super::build_disk;
 use super::scenario::Scenario;
-use super::simulated_disk::{INDEX, LOG, SimulatedDisk};
+use super::simulated_disk::{INDEX, LOG, SimulatedDisk, WATERMARK};
 use crate::storage::{Repair, StorageError, StoreWriter};
 
 /// Returns the offset of the frame of each batch, and the length of the log.
@@ -161,4 +161,31 @@ fn rebuilds_the_index_between_commits() {
         assert_eq!(scenario.read_content(store).unwrap(), expected);
         assert_eq!(scenario.recover_content(&disk.copy_after_power_loss()).unwrap(), expected);
     }
+}
+
+#[test]
+fn starts_with_an_unreadable_sector_in_the_watermark_or_after_the_last_frame() {
+    let scenario = Scenario::new(2);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    for file in [WATERMARK, LOG] {
+        let disk = build_disk(&scenario, 0);
+        let offset = if file == LOG { disk.get_content(LOG).len() } else { 0 };
+        disk.edit_file(LOG, |bytes| bytes.extend([0; 512]));
+        disk.0.lock().files[file].unreadable_offset = Some(offset as u64);
+        let writer = scenario.open_writer(&disk).unwrap();
+        let _writer = writer.commit_repair(Repair::ReplayCheckpoint).unwrap();
+        assert_eq!(scenario.recover_content(&disk.copy_after_crash()).unwrap(), expected);
+    }
+}
+
+#[test]
+fn keeps_the_commits_after_damage_without_the_watermark() {
+    let scenario = Scenario::new(2);
+    let disk = build_disk(&scenario, 0);
+    disk.edit_file(LOG, |bytes| bytes[..100].fill(0));
+    let expected = scenario.recover_content(&disk.copy_after_crash()).unwrap();
+    disk.edit_file(WATERMARK, Vec::clear);
+    let writer = scenario.open_writer(&disk).unwrap();
+    assert!(!writer.get_store().take_damaged_rounds().is_empty());
+    assert_eq!(scenario.read_content(writer.get_store()).unwrap(), expected);
 }

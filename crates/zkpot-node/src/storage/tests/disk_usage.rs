@@ -65,8 +65,9 @@ impl Validator {
         let public_key = self.consortium.validator_keys[0].get_public_key();
         let identity = DirectoryIdentity { genesis_hash: genesis.get_hash(), public_key };
         let start = Instant::now();
-        let files =
-            DataDirectory::open(self.directory.path(), identity).unwrap().open_store_files();
+        let files = DataDirectory::open(self.directory.path(), identity)
+            .unwrap()
+            .open_store_files(&zkpot_ledger::SecretKey::from_seed([1; 32]));
         self.writer = Some(StoreWriter::open(files.unwrap(), genesis).unwrap());
         start.elapsed()
     }

@@ -5,6 +5,7 @@ mod archive;
 mod damage;
 mod directory;
 mod disk_usage;
+mod forgery;
 mod origin;
 mod packs;
 mod pruning;

@@ -16,7 +16,7 @@ const STEP_DELAY: Duration = Duration::from_millis(20);
 /// Opens `data` like a start, extends its log like a commit, and returns the detected origin.
 fn start_and_commit(parent: &Path) -> Origin {
     let directory = DataDirectory::open(&parent.join("data"), IDENTITY).unwrap();
-    let log = directory.open_store_files().unwrap().log;
+    let log = directory.open_store_files(&zkpot_ledger::SecretKey::from_seed([1; 32])).unwrap().log;
     let length = log.get_length().unwrap();
     let origin = directory.get_origin_file().detect_origin(length).unwrap();
     log.write_at(length, &[1]).unwrap();

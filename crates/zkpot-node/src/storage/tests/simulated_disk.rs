@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::storage::StoreFiles;
 use crate::storage::disk::DiskFile;
+use crate::storage::frame_tag::FrameKey;
 use crate::storage::packs::DiskDirectory;
 
 pub const EIO: i32 = 5;
@@ -25,6 +26,8 @@ pub struct FileState {
     pub durable: Vec<u8>,
     /// The byte ranges that the next successful sync copies from `cached` to `durable`.
     dirty_ranges: Vec<(usize, usize)>,
+    /// Every read of this byte fails with `EIO`.
+    pub unreadable_offset: Option<u64>,
 }
 
 /// Names with their new file indexes. `None` removes a name.
@@ -105,7 +108,14 @@ impl SimulatedDisk {
     pub fn get_files(&self) -> StoreFiles {
         let open = |index| Arc::new(SimulatedFile { disk: self.clone(), index });
         let packs = Arc::new(self.clone());
-        StoreFiles { log: open(LOG), watermark: open(WATERMARK), index: open(INDEX), packs }
+        let frame_key = FrameKey::new(&zkpot_ledger::SecretKey::from_seed([1; 32]));
+        StoreFiles {
+            log: open(LOG),
+            frame_key,
+            watermark: open(WATERMARK),
+            index: open(INDEX),
+            packs,
+        }
     }
 
     /// Returns the disk as the next process finds it if this one is killed now.
@@ -244,6 +254,10 @@ impl DiskFile for SimulatedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.0.lock();
         state.read_byte_count += buffer.len();
+        let range = offset..offset + buffer.len() as u64;
+        if state.files[self.index].unreadable_offset.is_some_and(|other| range.contains(&other)) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let bytes = state.files[self.index].cached.get(offset as usize..).unwrap_or_default();
         buffer.copy_from_slice(bytes.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -273,17 +287,21 @@ impl DiskFile for SimulatedFile {
     /// As on Linux, a failed sync forgets that the bytes are dirty, so no later sync stores them.
     fn sync(&self) -> io::Result<()> {
         let is_reserve = self.is_only_reserve_dirty();
-        self.run_operation(is_reserve, |FileState { cached, durable, dirty_ranges }, is_failing| {
-            let ranges = std::mem::take(dirty_ranges);
-            if !is_failing {
-                durable.resize(cached.len(), 0);
-                for range in ranges.into_iter().map(|(start, end)| start..end.min(cached.len())) {
-                    if !range.is_empty() {
-                        durable[range.clone()].copy_from_slice(&cached[range]);
+        self.run_operation(
+            is_reserve,
+            |FileState { cached, durable, dirty_ranges, .. }, is_failing| {
+                let ranges = std::mem::take(dirty_ranges);
+                if !is_failing {
+                    durable.resize(cached.len(), 0);
+                    for range in ranges.into_iter().map(|(start, end)| start..end.min(cached.len()))
+                    {
+                        if !range.is_empty() {
+                            durable[range.clone()].copy_from_slice(&cached[range]);
+                        }
                     }
                 }
-            }
-        })
+            },
+        )
     }
 
     /// The worst case: the bytes are gone at once, whatever else is not durable.

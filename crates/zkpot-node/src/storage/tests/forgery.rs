@@ -1,0 +1,158 @@
+//! Stored proofs whose bytes imitate frames, in damaged logs with and without frame tags.
+
+use zkpot_consensus::Write;
+use zkpot_ledger::TransactionId;
+use zkpot_ledger::testing::TestConsortium;
+
+use super::build_disk;
+use super::scenario::{Content, Scenario};
+use super::simulated_disk::{LOG, SimulatedDisk, WATERMARK};
+use crate::storage::log::{Key, compute_checksum, encode_value};
+
+const HEADER_LENGTH: usize = 12;
+/// The index of the batch that stores the proof.
+const PROOF_BATCH: usize = 4;
+const PROOF_BYTE: u8 = 0xaa;
+
+/// Returns two rounds, with a proof of `proof_length` bytes that no record lists.
+fn create_scenario(proof_length: usize) -> Scenario {
+    let (mut scenario, proof) = (Scenario::new(2), vec![PROOF_BYTE; proof_length]);
+    let transaction = TestConsortium::new(1, 1, 3).sign_submission(0, 2, 50, proof.into());
+    let write = Write::Transaction(2, transaction.get_header().compute_id(), transaction);
+    scenario.batches.insert(PROOF_BATCH, vec![write]);
+    scenario
+}
+
+/// Returns the payload of each frame of `scenario`, as this release or an earlier one writes it.
+fn list_payloads(scenario: &Scenario, has_tags: bool) -> Vec<Vec<u8>> {
+    let (log, mut payloads) = (build_disk(scenario, 0).get_content(LOG), Vec::new());
+    let mut remainder = &log[..];
+    while let Some(header) = remainder.split_off(..HEADER_LENGTH) {
+        let (length, _): (u64, u32) = borsh::from_slice(header).unwrap();
+        let payload = remainder.split_off(..length as usize).unwrap();
+        let tagged = payload.strip_prefix(&encode_value(&(Key::Header(0), 16_u32))[..]);
+        payloads.push(tagged.filter(|_| !has_tags).map_or(payload, |tagged| &tagged[16..]).into());
+    }
+    payloads
+}
+
+fn encode_frame(offset: usize, payload: &[u8]) -> Vec<u8> {
+    let header = (payload.len() as u64, compute_checksum(&(offset as u64), payload));
+    [&encode_value(&header), payload].concat()
+}
+
+fn find_frame_offset(payloads: &[Vec<u8>], index: usize) -> usize {
+    payloads[..index].iter().map(|payload| HEADER_LENGTH + payload.len()).sum()
+}
+
+/// Overwrites the proof from its second byte on with the result of `build_bytes` for that offset.
+/// Returns the offset of the proof.
+fn edit_proof(payloads: &mut [Vec<u8>], build_bytes: impl FnOnce(usize) -> Vec<u8>) -> usize {
+    let index = payloads[PROOF_BATCH].windows(8).position(|w| w == [PROOF_BYTE; 8]).unwrap();
+    let offset = find_frame_offset(payloads, PROOF_BATCH) + HEADER_LENGTH + index;
+    let bytes = build_bytes(offset + 1);
+    payloads[PROOF_BATCH][index + 1..][..bytes.len()].copy_from_slice(&bytes);
+    offset
+}
+
+fn write_disk(payloads: &[Vec<u8>]) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    disk.edit_file(LOG, |log| payloads.iter().for_each(|p| log.extend(encode_frame(log.len(), p))));
+    let length = disk.get_content(LOG).len() as u64;
+    let watermark = encode_value(&(length, compute_checksum(&length, &[])));
+    disk.edit_file(WATERMARK, |bytes| *bytes = watermark);
+    disk
+}
+
+fn recover_after_flip(scenario: &Scenario, payloads: &[Vec<u8>], bit_index: usize) -> Content {
+    let disk = write_disk(payloads);
+    disk.edit_file(LOG, |bytes| bytes[bit_index / 8] ^= 1 << (bit_index % 8));
+    let writer = scenario.open_writer(&disk).unwrap();
+    assert!(!writer.get_store().take_damaged_rounds().is_empty());
+    assert!(writer.get_store().read_transition::<u8>(3).is_err());
+    scenario.read_content(writer.get_store()).unwrap()
+}
+
+#[test]
+fn replays_no_item_of_any_kind_from_a_damaged_proof() {
+    let scenario = create_scenario(256);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let keys = [
+        Key::Journal(3),
+        Key::ReportingState,
+        Key::Transaction(3, TransactionId([7; 32])),
+        Key::Record(1),
+        Key::Header(1),
+        Key::Transition(3),
+        Key::ReplayCheckpoint,
+        Key::AdoptedState,
+        Key::SkippedRound,
+    ];
+    let forged_tags = [Vec::new(), encode_value(&(Key::Header(0), vec![1_u8; 16]))];
+    for (has_tags, key) in [true, false].into_iter().flat_map(|has| keys.map(|key| (has, key))) {
+        for forged_tag in &forged_tags {
+            let mut payloads = list_payloads(&scenario, has_tags);
+            let forged = [&forged_tag[..], &encode_value(&(key, vec![0xff_u8]))].concat();
+            let offset = edit_proof(&mut payloads, |offset| encode_frame(offset, &forged));
+            assert_eq!(recover_after_flip(&scenario, &payloads, 8 * offset), expected, "{key:?}");
+        }
+    }
+}
+
+#[test]
+fn replays_no_frame_to_which_a_damaged_length_points() {
+    let scenario = create_scenario(1_500);
+    let expected = [PROOF_BATCH, scenario.batches.len()].map(|n| scenario.compute_expected(n));
+    for has_tags in [true, false] {
+        let mut payloads = list_payloads(&scenario, has_tags);
+        let [start, end] = [0, 1].map(|index| find_frame_offset(&payloads, PROOF_BATCH + index));
+        // Without this bit of its length, the frame ends at the forged one.
+        assert_ne!(payloads[PROOF_BATCH].len() & 1_024, 0);
+        let forged = encode_frame(end - 1_024, &encode_value(&(Key::Header(1), vec![0xff_u8])));
+        let proof_offset = edit_proof(&mut payloads, |offset| {
+            [vec![PROOF_BYTE; end - 1_024 - offset], forged].concat()
+        });
+        for bit_index in 8 * start..8 * proof_offset.min(start + 90) {
+            let actual = recover_after_flip(&scenario, &payloads, bit_index);
+            assert!(expected[usize::from(has_tags)..].contains(&actual), "bit {bit_index}");
+        }
+    }
+}
+
+#[test]
+fn continues_a_log_without_tags_and_finds_the_tagged_frames_after_damage() {
+    let scenario = create_scenario(256);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let payloads = list_payloads(&scenario, false);
+    let disk = write_disk(&payloads[..=PROOF_BATCH]);
+    let _writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), PROOF_BATCH + 1..);
+    assert_eq!(scenario.recover_content(&disk.copy_after_crash()).unwrap(), expected);
+    let offset = find_frame_offset(&payloads, PROOF_BATCH);
+    disk.edit_file(LOG, |bytes| bytes[offset..offset + 100].fill(0));
+    assert_eq!(scenario.recover_content(&disk.copy_after_crash()).unwrap(), expected);
+}
+
+#[test]
+fn reads_a_damaged_proof_a_constant_number_of_times() {
+    const ITEM_COUNT: u64 = 2_000;
+    const ITEM_LENGTH: u64 = 17;
+    let scenario = create_scenario((ITEM_COUNT * ITEM_LENGTH) as usize + 1);
+    // Each value is the header of a frame that spans the remaining items, less one byte.
+    let encode_item = |count: u64| {
+        let header = encode_value(&((count * ITEM_LENGTH).saturating_sub(1), u32::MAX));
+        encode_value(&(Key::ReportingState, header))
+    };
+    for has_tags in [true, false] {
+        let mut payloads = list_payloads(&scenario, has_tags);
+        let offset =
+            edit_proof(&mut payloads, |_| (0..ITEM_COUNT).rev().flat_map(encode_item).collect());
+        let [intact_count, damaged_count] = [0, 1].map(|mask| {
+            let disk = write_disk(&payloads);
+            disk.edit_file(LOG, |bytes| bytes[offset] ^= mask);
+            let _writer = scenario.open_writer(&disk).unwrap();
+            disk.0.lock().read_byte_count
+        });
+        let log_length = find_frame_offset(&payloads, payloads.len());
+        assert!(damaged_count < intact_count + 4 * log_length, "{damaged_count} bytes");
+    }
+}

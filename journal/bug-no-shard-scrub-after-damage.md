@@ -1,0 +1,13 @@
+# Damage started no scrub of the shards
+
+**Found by** an independent, model-run test of storage on release 0.3.
+
+**Symptom.** Reads found a damaged pack and shard, but two other damaged shards counted towards the margin until the daily scrub.
+
+**Cause.** Rounds and shards have separate scrubs, and only a timer started that of the shards. A failed read of a shard for a peer was ignored.
+
+**Fix.** New damage of either kind starts both scrubs, and a damaged shard starts a census at once. A validator checks each piece that it serves.
+
+**Test.** `damage_starts_a_scrub_of_all_shards`.
+
+**Cost.** One more read of all shards after damage, at 32 MiB/s.
