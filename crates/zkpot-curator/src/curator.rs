@@ -9,10 +9,11 @@ use std::time::Duration;
 use zkpot_client::{Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{
     ACTIVATION_DELAY, AnnouncedHoldout, Announcement, BenchmarkDigest, Body, HeaderError,
-    HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release, Round, Signer, Transaction,
+    HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, RecordHeader, Release, Round, Signer, Transaction,
 };
 
 use crate::demand::{Activity, Demand};
+use crate::ledger_scan::LedgerScan;
 use crate::publication::Publisher;
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event, Intake};
@@ -28,6 +29,12 @@ pub struct Curator {
     publisher: Publisher,
     /// The latest round that is known to be final.
     final_round: Round,
+    /// The header of `final_round`.
+    final_header: Option<RecordHeader>,
+    /// Benchmarks that only earlier rounds name are not downloaded.
+    first_compared_round: Round,
+    /// The value of `final_round` when the history last had all benchmarks of the ledger.
+    scanned_round: Option<Round>,
     /// This curator's holdouts in the record of `final_round`.
     queue: HoldoutQueue,
     /// Those of all curators that are still expected to begin.
@@ -46,14 +53,23 @@ pub struct Curator {
 
 impl Curator {
     /// Opens and locks the database in the state directory of `session`, without connecting.
-    pub fn open(session: Session, intake: Intake) -> Result<Self, CuratorError> {
+    pub fn open(
+        session: Session,
+        intake: Intake,
+        first_compared_round: Round,
+    ) -> Result<Self, CuratorError> {
         session.get_key()?;
         let store = Store::open(&session.get_state_path(""))?;
         let trusted = session.get_client().get_chain().get_trusted().clone();
         if trusted.predecessor.is_some() {
             store.enter_chain(trusted.chain_id)?;
         }
-        intake.inspector.prepare_history(&store.lock_history()?)?;
+        let history = store.lock_history()?;
+        intake.inspector.prepare_history(&history)?;
+        for holdout in store.list_holdouts()?.iter().filter(|holdout| holdout.is_exposed) {
+            store.expose_holdout(&history, holdout)?;
+        }
+        drop(history);
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;
         Ok(Self {
@@ -62,6 +78,9 @@ impl Curator {
             intake,
             store,
             final_round: 0,
+            final_header: None,
+            first_compared_round,
+            scanned_round: None,
             queue: HoldoutQueue::default(),
             expected_holdouts: Vec::new(),
             activity: Activity::default(),
@@ -97,6 +116,11 @@ impl Curator {
         if result.is_err() || !self.has_recent_record(round) {
             return self.report_failure(round, result);
         }
+        let result = self.scan_ledger(round).await;
+        self.report_failure(round, result)?;
+        if self.session.get_next_round() != round {
+            return Ok(());
+        }
         let result = self.release_holdouts(round).await;
         self.report_failure(round, result)?;
         let result = self.accept_files(round);
@@ -116,13 +140,8 @@ impl Curator {
     }
 
     fn remove_withdrawn_holdouts(&mut self) -> Result<(), CuratorError> {
-        let history = self.store.lock_history()?;
-        for holdout in self.store.list_holdouts()? {
-            if history.is_withdrawn(holdout.digest) {
-                self.intake.remove_holdout(&self.store, &history, &holdout)?;
-                let Holdout { file_name, digest, .. } = holdout;
-                self.unreported_events.push(Event::Withdrawn { file_name, digest });
-            }
+        while let Some(event) = self.intake.complete_next_withdrawal(&self.store)? {
+            self.unreported_events.push(event);
         }
         Ok(())
     }
@@ -159,6 +178,7 @@ impl Curator {
                 }
                 self.demand = demand;
                 self.final_round = header.round;
+                self.final_header = Some(header.clone());
                 self.queue = header.upcoming.map(|upcoming| upcoming.holdouts).unwrap_or_default();
                 self.expected_holdouts.clone_from(&self.queue.0);
                 self.expected_holdouts.retain(|announced| {
@@ -193,6 +213,42 @@ impl Curator {
         Ok(())
     }
 
+    /// Adds the benchmarks that banks could download until `final_round` was final to the history.
+    async fn scan_ledger(&mut self, round: Round) -> Result<(), CuratorError> {
+        if self.is_history_current() {
+            return Ok(());
+        }
+        let holdouts = self.store.list_holdouts()?;
+        let given = self.intake.inspector.benchmarks.iter().map(|rows| rows.get_digest().into());
+        let exposed = holdouts.iter().filter(|holdout| holdout.is_exposed);
+        let scan = LedgerScan {
+            session: &self.session,
+            first_round: self.first_compared_round,
+            known_digests: given.chain(exposed.map(|holdout| holdout.digest)).collect(),
+            own_digests: holdouts.iter().map(|holdout| holdout.digest).collect(),
+        };
+        scan.update_history(self.final_header.as_ref(), round).await?;
+        self.scanned_round = Some(self.final_round);
+        Ok(())
+    }
+
+    fn is_history_current(&self) -> bool {
+        self.scanned_round == Some(self.final_round)
+    }
+
+    /// Returns whether banks may know rows of the unexposed `holdout`. Its file is then read again.
+    fn remove_if_known(&mut self, holdout: &Holdout, round: Round) -> Result<bool, CuratorError> {
+        let (history, benchmark) =
+            (self.store.lock_history()?, self.store.load_benchmark(holdout)?);
+        let path = self.store.get_source_path(&holdout.file_name);
+        let is_known = self.intake.inspector.has_known_rows(&history, &path, &benchmark)?;
+        if is_known {
+            let result = self.intake.remove_holdout(&self.store, &history, holdout);
+            self.report_failure(round, result)?;
+        }
+        Ok(is_known)
+    }
+
     /// Stops at the first holdout that is not ready, because a later release would overtake it.
     async fn release_holdouts(&mut self, round: Round) -> Result<(), CuratorError> {
         let Some(Demand { min_cutoff_round, is_continuous }) = self.demand else { return Ok(()) };
@@ -210,14 +266,26 @@ impl Curator {
             if holdout.announcement_round > self.final_round || has_predecessor && !is_continuous {
                 break;
             }
+            if !holdout.is_exposed {
+                if !self.is_history_current() {
+                    break;
+                }
+                if self.remove_if_known(holdout, round)? {
+                    continue;
+                }
+            }
             has_predecessor = true;
             if self.receipt_rounds.contains_key(&digest) {
                 continue;
             }
             if !self.uploaded_digests.contains(&digest) {
-                self.store.update_holdout(&Holdout { is_exposed: true, ..holdout.clone() })?;
+                let history = self.store.lock_history()?;
+                if history.is_withdrawn(digest) {
+                    continue;
+                }
                 let (key, benchmark) =
-                    (self.session.get_key()?, self.store.load_benchmark(holdout)?);
+                    (self.session.get_key()?, self.store.expose_holdout(&history, holdout)?);
+                drop(history);
                 self.session
                     .get_client()
                     .upload_benchmark(key, &benchmark, announced.to_scheduled())
@@ -244,7 +312,9 @@ impl Curator {
             if holdout.schema_digest != schema_digest
                 && holdout.announcement_round <= self.final_round
             {
-                self.intake.remove_holdout(&self.store, &self.store.lock_history()?, &holdout)?;
+                let result =
+                    self.intake.remove_holdout(&self.store, &self.store.lock_history()?, &holdout);
+                self.report_failure(round, result)?;
             }
         }
         let released_count =
@@ -263,28 +333,47 @@ impl Curator {
     /// Announces at most one holdout in `round`, unless it would have to wait after its release.
     async fn announce_next_holdout(&mut self, round: Round) -> Result<(), CuratorError> {
         let Some(demand) = self.demand else { return Ok(()) };
-        let max_expected_count =
-            if demand.is_continuous { 2 * ACTIVATION_DELAY as usize } else { 1 };
-        let pending = self
-            .queue
-            .0
-            .iter()
-            .filter(|announced| announced.first_round.is_none_or(|first| first > round));
-        if self.expected_holdouts.len() >= max_expected_count
-            || pending.count() >= MAX_PENDING_HOLDOUT_COUNT
-            || self.session.get_next_round() != round
-        {
+        let is_due = if demand.is_continuous {
+            let upcoming = self.expected_holdouts.iter().filter(|other| is_pending(other, round));
+            upcoming.count() < 2 * ACTIVATION_DELAY as usize
+        } else {
+            self.expected_holdouts.is_empty()
+        };
+        if !is_due || !self.is_history_current() || self.session.get_next_round() != round {
             return Ok(());
         }
         let schema_digest =
             self.session.get_client().get_configuration(round).get_schema_digest(round);
-        let is_first =
-            self.store.list_holdouts()?.iter().all(|other| other.announcement_round != round);
-        let next = self.list_unannounced_holdouts()?.into_iter().find(|holdout| {
+        let holdouts = self.store.list_holdouts()?;
+        let is_too_early = |holdout: &Holdout| {
+            let announced = self.queue.find_holdout(holdout.digest);
+            announced.is_some_and(|announced| announced.cutoff_round < demand.min_cutoff_round)
+        };
+        if !holdouts.is_empty()
+            && holdouts.iter().all(is_too_early)
+            && self.expected_holdouts.is_empty()
+        {
+            return Err(CuratorError::NoHoldoutForActiveBanks);
+        }
+        let is_first = holdouts.iter().all(|other| other.announcement_round != round);
+        let mut candidates = self.list_unannounced_holdouts()?.into_iter().filter(|holdout| {
             holdout.schema_digest == schema_digest
                 && (is_first || holdout.announcement_round == round)
         });
-        let Some(mut holdout) = next else { return Ok(()) };
+        let listed = self.queue.0.iter().filter(|other| is_pending(other, round));
+        let pending = listed.map(|other| &other.digest).chain(self.receipt_rounds.keys());
+        let pending_count = BTreeSet::from_iter(pending).len();
+        let mut holdout = loop {
+            let Some(holdout) = candidates.next() else { return Ok(()) };
+            if pending_count >= MAX_PENDING_HOLDOUT_COUNT {
+                // The release of an expected holdout removes the earlier announcements.
+                let error = CuratorError::AnnouncementLimit(holdout.file_name);
+                return if self.expected_holdouts.is_empty() { Err(error) } else { Ok(()) };
+            }
+            if !self.remove_if_known(&holdout, round)? {
+                break holdout;
+            }
+        };
         holdout.announcement_round = round.max(holdout.announcement_round);
         self.store.update_holdout(&holdout)?;
         let Holdout { digest, sequence_number, .. } = holdout;
@@ -331,4 +420,9 @@ impl Curator {
         };
         Err(CuratorError::NotSaved { file_name: holdout.file_name.clone(), action, cause })
     }
+}
+
+/// Returns whether `holdout` has not begun by `round`.
+fn is_pending(holdout: &AnnouncedHoldout, round: Round) -> bool {
+    holdout.first_round.is_none_or(|first_round| first_round > round)
 }

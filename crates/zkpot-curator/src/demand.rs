@@ -65,7 +65,12 @@ impl Activity {
         let has_expired = current.is_some() && latest.benchmark.is_none();
         let is_used =
             self.last_submission_round >= Some(current.map_or(0, |current| current.first_round));
-        Ok((has_expired || is_used).then_some(Demand { min_cutoff_round: 0, is_continuous: false }))
+        // Nor can they submit on a benchmark whose rows were never released.
+        let is_needed = match latest.benchmark {
+            Some(benchmark) if !is_used => !client.is_benchmark_stored(benchmark.digest).await?,
+            _ => has_expired || is_used,
+        };
+        Ok(is_needed.then_some(Demand { min_cutoff_round: 0, is_continuous: false }))
     }
 
     fn add_round(&mut self, round: Round, outcomes: &[Outcome]) {

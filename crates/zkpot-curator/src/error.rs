@@ -2,7 +2,7 @@
 
 use zkpot_client::{ReadError, ReleaseError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{Digest, HeaderError};
+use zkpot_ledger::{Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT};
 
 /// Why the curator cannot start, or must repeat a step.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +28,29 @@ pub enum CuratorError {
     AmbiguousHoldout { name: String, match_count: usize },
     #[error("{0:?} cannot be withdrawn, because its release may have been sent")]
     AlreadyReleased(String),
+    #[error("new holdouts wait until {0} more benchmarks of the ledger have been downloaded")]
+    UnreadBenchmarks(usize),
+    #[error(
+        "cannot compare new holdouts with the ledger's benchmarks: {0}. If validators have lost it, \
+         pass --compare-from-round with a round after its last use"
+    )]
+    UnreadableBenchmark(Box<ReadError>),
+    #[error("banks know rows of this holdout, so nothing was sent: {0}")]
+    KnownRows(String),
+    #[error(
+        "{0:?} must be read again, but its file has left accepted/; move it back, or withdraw it"
+    )]
+    MissingSource(String),
+    #[error(
+        "{0:?} cannot be announced, because the ledger lists {MAX_PENDING_HOLDOUT_COUNT} withdrawn \
+         or abandoned announcements of this key; wait until they expire, or appoint another key"
+    )]
+    AnnouncementLimit(String),
+    #[error(
+        "every waiting holdout was announced before the active banks registered; add a new file, \
+         after whose release they are announced again"
+    )]
+    NoHoldoutForActiveBanks,
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error(transparent)]

@@ -1,18 +1,22 @@
 //! Decides whether a labelled file is fit to be a holdout.
 
+use std::collections::HashSet;
 use std::path::Path;
 
+use zkpot_files::FileError;
 use zkpot_ledger::Digest;
 use zkpot_model::{Benchmark, FeatureSchema};
 use zkpot_train::generate_secret;
 use zkpot_train::table::{TableOptions, read_schema_dataset};
 
 use crate::comparison::find_departures;
-use crate::history::describe_copied_rows;
+use crate::history::{describe_copied_rows, project_schema};
 use crate::{CuratorError, History};
 
 /// A file with a larger share of repeated rows is a mistake rather than a coincidence.
 const MAX_REPEATED_PERCENT: usize = 10;
+/// Columns by which more rows are known by chance do not identify a row.
+const MAX_CHANCE_PERCENT: usize = MAX_REPEATED_PERCENT / 2;
 const MAX_LISTED_DEPARTURE_COUNT: usize = 10;
 
 /// How files are read, and what they are compared with.
@@ -45,7 +49,7 @@ impl Inspector {
                 return Err(CuratorError::UnknownColumn(name.clone()));
             }
         }
-        Ok(self.benchmarks.iter().try_for_each(|benchmark| history.exclude_benchmark(benchmark))?)
+        Ok(history.exclude_benchmarks(&self.benchmarks)?)
     }
 
     pub(crate) fn find_schema(&self, digest: Digest) -> Result<&FeatureSchema, CuratorError> {
@@ -73,13 +77,7 @@ impl Inspector {
         if row_count < min_row_count {
             return Ok(Err(format!("it has {row_count} rows, but --min-rows is {min_row_count}")));
         }
-        let mut repeated_flags = history.find_repeated_rows(&rows)?;
-        // A row has other features under another schema, but banks know its label all the same.
-        for other_schema in history.list_schemas()?.iter().filter(|other| *other != schema) {
-            let Ok(other_rows) = self.read_rows(path, other_schema) else { continue };
-            let other_flags = history.find_repeated_rows(&other_rows)?;
-            repeated_flags.iter_mut().zip(other_flags).for_each(|(flag, other)| *flag |= other);
-        }
+        let repeated_flags = self.find_rows(history, path, &rows, History::find_repeated_rows)?;
         match select_new_rows(&rows, &repeated_flags) {
             Ok(new_rows) if !is_approved => {
                 let message = self.describe_departures(history, &new_rows.benchmark)?;
@@ -87,6 +85,54 @@ impl Inspector {
             }
             result => Ok(result),
         }
+    }
+
+    /// Returns whether banks may know a row of `holdout`, which was read from the file at `path`.
+    pub(crate) fn has_known_rows(
+        &self,
+        history: &History,
+        path: &Path,
+        holdout: &Benchmark,
+    ) -> Result<bool, FileError> {
+        if history.find_known_rows(holdout)?.contains(&true) {
+            return Ok(true);
+        }
+        if history.list_schemas()?.len() == 1 {
+            return Ok(false);
+        }
+        let Ok(rows) = self.read_rows(path, holdout.get_schema()) else { return Ok(true) };
+        let known_flags = self.find_rows(history, path, &rows, History::find_known_rows)?;
+        let new_rows = rows.iter_rows().zip(known_flags).filter(|(_, is_known)| !is_known);
+        let new_rows: HashSet<_> = new_rows.map(|(row, _)| row).collect();
+        Ok(!holdout.iter_rows().all(|row| new_rows.contains(row)))
+    }
+
+    /// Returns for each of the `rows` at `path` whether `find_flags` finds it under any schema.
+    fn find_rows(
+        &self,
+        history: &History,
+        path: &Path,
+        rows: &Benchmark,
+        find_flags: fn(&History, &Benchmark) -> Result<Vec<bool>, FileError>,
+    ) -> Result<Vec<bool>, FileError> {
+        let (schema, mut flags) = (rows.get_schema(), find_flags(history, rows)?);
+        let read_rows = |other: &_| self.read_columns(path, other, schema.get_label_name()).ok();
+        // A row has other features under another schema, but banks know its label all the same.
+        for other_schema in history.list_schemas()?.iter().filter(|other| *other != schema) {
+            let mut variants = Vec::from_iter(read_rows(other_schema));
+            if let Some(projected) =
+                project_schema(other_schema, schema).as_ref().and_then(read_rows)
+                && history.count_chance_matches(&projected)? * 100
+                    <= projected.get_row_count() * MAX_CHANCE_PERCENT
+            {
+                variants.push(projected);
+            }
+            for other_rows in variants {
+                let other_flags = find_flags(history, &other_rows)?;
+                flags.iter_mut().zip(other_flags).for_each(|(flag, other)| *flag |= other);
+            }
+        }
+        Ok(flags)
     }
 
     fn describe_departures(
@@ -117,9 +163,17 @@ impl Inspector {
         path: &Path,
         schema: &FeatureSchema,
     ) -> Result<Benchmark, String> {
-        let (dataset, _) =
-            read_schema_dataset(path, schema, schema.get_label_name(), &self.table_options)
-                .map_err(|error| error.kind.to_string())?;
+        self.read_columns(path, schema, schema.get_label_name())
+    }
+
+    fn read_columns(
+        &self,
+        path: &Path,
+        schema: &FeatureSchema,
+        label_name: &str,
+    ) -> Result<Benchmark, String> {
+        let (dataset, _) = read_schema_dataset(path, schema, label_name, &self.table_options)
+            .map_err(|error| error.kind.to_string())?;
         dataset.to_benchmark(schema, Benchmark::PUBLIC_SALT).map_err(|error| error.to_string())
     }
 }

@@ -3,9 +3,11 @@
 //! A file moves to `processing/`, and from there to `accepted/` or `refused/`. After a kill, a file
 //! in `processing/` has been accepted exactly if the database lists it.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use zkpot_client::get_time_ms;
 use zkpot_files::{FileError, attach_path};
@@ -63,12 +65,16 @@ impl Intake {
         schema_digest: Digest,
     ) -> Result<Option<Event>, CuratorError> {
         self.inspector.find_schema(schema_digest)?;
+        self.create_subdirectories()?;
         self.archive_accepted_files(store)?;
         let Some(file_name) = self.claim_next_file()? else { return Ok(None) };
         let path = self.get_path(PROCESSING_DIRECTORY, &file_name);
         let is_approved =
             file_name.split_once('-').is_some_and(|(prefix, _)| prefix.ends_with(APPROVED_MARK));
         let history = store.lock_history()?;
+        if history.list_withdrawn()?.values().any(|name| *name == file_name) {
+            return Ok(None);
+        }
         let result = self.inspector.inspect_file(&history, &path, schema_digest, is_approved)?;
         let NewRows { benchmark, repeated_row_count } = match result {
             Ok(rows) => rows,
@@ -88,6 +94,7 @@ impl Intake {
             announcement_round: 0,
             is_exposed: false,
         };
+        copy_file(&path, &store.get_source_path(&holdout.file_name))?;
         store.insert_holdout(&history, &holdout, &benchmark)?;
         self.archive_accepted_files(store)?;
         Ok(Some(Event::Accepted {
@@ -98,25 +105,64 @@ impl Intake {
         }))
     }
 
-    /// Moves the files of stored holdouts out of `processing/`.
+    /// Moves the files of stored holdouts out of `processing/`, and copies those that `store` lacks.
     pub(crate) fn archive_accepted_files(&self, store: &Store) -> Result<(), CuratorError> {
         for Holdout { file_name, .. } in store.list_holdouts()? {
             self.move_if_present(&file_name, PROCESSING_DIRECTORY, ACCEPTED_DIRECTORY)?;
+            let path = self.get_path(ACCEPTED_DIRECTORY, &file_name);
+            if !store.get_source_path(&file_name).exists() && path.exists() {
+                copy_file(&path, &store.get_source_path(&file_name))?;
+            }
         }
         Ok(())
     }
 
-    /// Removes the unreleased `holdout`. Its file is read again, unless it has been withdrawn.
+    /// Removes the unreleased `holdout`, so that its file is read again.
     pub(crate) fn remove_holdout(
         &self,
         store: &Store,
         history: &History,
         holdout: &Holdout,
     ) -> Result<(), CuratorError> {
-        let is_withdrawn = history.is_withdrawn(holdout.digest);
-        let destination = if is_withdrawn { WITHDRAWN_DIRECTORY } else { PROCESSING_DIRECTORY };
-        self.move_if_present(&holdout.file_name, ACCEPTED_DIRECTORY, destination)?;
+        let (file_name, source_path) =
+            (&holdout.file_name, store.get_source_path(&holdout.file_name));
+        self.create_subdirectories()?;
+        self.move_if_present(file_name, ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY)?;
+        let path = self.get_path(PROCESSING_DIRECTORY, file_name);
+        if !path.exists() {
+            if !source_path.exists() {
+                return Err(CuratorError::MissingSource(file_name.clone()));
+            }
+            copy_file(&source_path, &path)?;
+        }
         store.remove_holdout(history, holdout)
+    }
+
+    /// Moves the file of the next withdrawn holdout to `withdrawn/`, and removes the holdout. After a
+    /// kill, the database may lack it while its file is in `processing/`.
+    pub(crate) fn complete_next_withdrawal(
+        &self,
+        store: &Store,
+    ) -> Result<Option<Event>, CuratorError> {
+        let (history, holdouts) = (store.lock_history()?, store.list_holdouts()?);
+        // A backup of the state directory lacks the later withdrawals.
+        for holdout in &holdouts {
+            if self.get_path(WITHDRAWN_DIRECTORY, &holdout.file_name).exists() {
+                history.mark_withdrawn(holdout.digest)?;
+            }
+        }
+        let Some((digest, file_name)) = history.list_withdrawn()?.pop_first() else {
+            return Ok(None);
+        };
+        self.create_subdirectories()?;
+        for source in [ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY] {
+            self.move_if_present(&file_name, source, WITHDRAWN_DIRECTORY)?;
+        }
+        if let Some(holdout) = holdouts.iter().find(|holdout| holdout.digest == digest) {
+            store.remove_holdout(&history, holdout)?;
+        }
+        history.complete_withdrawal(digest)?;
+        Ok(Some(Event::Withdrawn { file_name, digest }))
     }
 
     /// Returns the name of a file in `processing/`, after moving a new one there if it is empty.
@@ -173,6 +219,26 @@ fn find_first_file(directory: &Path) -> Result<Option<PathBuf>, FileError> {
     Ok(entries.flatten().filter(is_complete).map(|entry| entry.path()).min())
 }
 
+/// The move is durable, so a power loss cannot return a withdrawn or refused file to the intake.
 fn move_file(source: &Path, destination: &Path) -> Result<(), FileError> {
-    attach_path(source, || Ok(fs::rename(source, destination)?))
+    attach_path(source, || Ok(fs::rename(source, destination)?))?;
+    [destination, source]
+        .into_iter()
+        .filter_map(Path::parent)
+        .try_for_each(|directory| attach_path(directory, || Ok(File::open(directory)?.sync_all()?)))
+}
+
+/// Replaces `destination` durably. The copy has an old modification time, because it is complete.
+fn copy_file(source: &Path, destination: &Path) -> Result<(), FileError> {
+    let mut original = attach_path(source, || Ok(File::open(source)?))?;
+    let temporary_path = destination.with_file_name(".copy");
+    attach_path(&temporary_path, || {
+        let mut options = File::options();
+        let mut copy =
+            options.write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        io::copy(&mut original, &mut copy)?;
+        copy.set_modified(SystemTime::now() - MIN_FILE_AGE)?;
+        Ok(copy.sync_all()?)
+    })?;
+    move_file(&temporary_path, destination)
 }

@@ -12,7 +12,9 @@ mod event;
 mod history;
 mod inspection;
 mod intake;
+mod ledger_scan;
 mod publication;
+mod scheduled;
 mod share;
 mod store;
 #[cfg(test)]
@@ -25,4 +27,5 @@ pub use event::Event;
 pub use history::{History, describe_copied_rows};
 pub use inspection::{Inspector, NewRows};
 pub use intake::{Intake, count_refused_files};
+pub use scheduled::check_scheduled_holdout;
 pub use store::open_history;

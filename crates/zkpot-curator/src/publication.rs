@@ -1,6 +1,8 @@
 //! Keeps a public benchmark of the current and the next feature schema on the validators. Banks need
 //! one to build a model before any round has that schema.
 
+use std::collections::BTreeSet;
+
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, Session};
 use zkpot_ledger::{Digest, Evaluation, Round, ScheduledBenchmark};
@@ -15,9 +17,12 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    /// Leaves out the holdouts among `benchmarks`, whose rows may be secret.
+    /// Takes the first of `benchmarks` for each schema, and no holdout, whose rows may be secret.
     pub fn new(benchmarks: &[Benchmark]) -> Self {
-        let public = benchmarks.iter().filter(|benchmark| !benchmark.is_salted());
+        let mut schema_digests = BTreeSet::new();
+        let public = benchmarks.iter().filter(|benchmark| {
+            !benchmark.is_salted() && schema_digests.insert(benchmark.get_schema().get_digest())
+        });
         Self { benchmarks: public.map(|benchmark| (benchmark.clone(), 0)).collect() }
     }
 
@@ -41,8 +46,12 @@ impl Publisher {
                 // Validators of release 0.2 lack the route, and would refuse the upload.
                 Err(ReadError::Absent { cause, .. })
                     if cause.get_code() == Some(ErrorCode::NotFound) => {}
-                Err(_) => {
+                Err(error) => {
                     let (digest, evaluation) = (benchmark.get_digest().into(), Evaluation::Public);
+                    // The rows may be only for comparison, so a failed read must not publish them.
+                    if !client.is_schema_benchmark_missing(schema_digest, digest).await {
+                        return Err(error.into());
+                    }
                     let entry = ScheduledBenchmark { first_round: round, digest, evaluation };
                     client.upload_benchmark(session.get_key()?, benchmark, entry).await?;
                 }

@@ -12,9 +12,11 @@ use redb::{
     CompactionMode, Database, Error, Key, ReadableDatabase, ReadableTable, TableDefinition,
     TableError, WriteTransaction,
 };
+use zkpot_files::list_directory;
 use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
 use zkpot_model::Benchmark;
 
+use crate::history::{create_private_directory, remove_file};
 use crate::{CuratorError, History};
 
 /// Each [`Holdout`] by file name.
@@ -28,6 +30,8 @@ const OLD_ROW_HASHES: TableDefinition<u64, ()> = TableDefinition::new("row_hashe
 const MIGRATION_MARKER: TableDefinition<(), ()> = TableDefinition::new("row_hashes");
 /// The restored chains that the curator has run on.
 const CHAIN_IDS: TableDefinition<[u8; 32], ()> = TableDefinition::new("chain_ids");
+/// A copy of each holdout's file, from which it can be read again.
+const SOURCES_DIRECTORY: &str = "sources";
 const CACHE_LENGTH: usize = 64 << 20;
 
 /// An accepted file whose release is not final yet. Each round is stored before the action that it
@@ -73,12 +77,17 @@ impl Store {
         } else if !history.is_complete() {
             return Err(CuratorError::MissingHistory);
         }
+        create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
         store.remove_obsolete_pending(&history)?;
         Ok(store)
     }
 
     pub fn lock_history(&self) -> Result<History, CuratorError> {
         Ok(History::lock(&self.state_directory)?)
+    }
+
+    pub fn get_source_path(&self, file_name: &str) -> PathBuf {
+        self.state_directory.join(SOURCES_DIRECTORY).join(file_name)
     }
 
     /// Returns whether the database still needs the migration, as a new one does too.
@@ -169,10 +178,24 @@ impl Store {
         self.commit_update(|transaction| write_holdout(transaction, holdout))
     }
 
+    /// Records that banks may know the rows of `holdout`, and returns them.
+    pub fn expose_holdout(
+        &self,
+        history: &History,
+        holdout: &Holdout,
+    ) -> Result<Benchmark, CuratorError> {
+        if !holdout.is_exposed {
+            self.update_holdout(&Holdout { is_exposed: true, ..holdout.clone() })?;
+        }
+        let benchmark = self.load_benchmark(holdout)?;
+        history.insert_benchmark(holdout.file_name.clone(), &benchmark)?;
+        Ok(benchmark)
+    }
+
     /// Removes `holdout`. Unless its rows were exposed, a later file may have them again.
     pub fn remove_holdout(&self, history: &History, holdout: &Holdout) -> Result<(), CuratorError> {
         if holdout.is_exposed {
-            history.insert_benchmark(holdout.file_name.clone(), &self.load_benchmark(holdout)?)?;
+            self.expose_holdout(history, holdout)?;
         }
         self.commit_update(|transaction| {
             transaction.open_table(BENCHMARKS)?.remove(&*holdout.file_name)?;
@@ -183,8 +206,13 @@ impl Store {
     }
 
     fn remove_obsolete_pending(&self, history: &History) -> Result<(), CuratorError> {
-        let digests = Vec::from_iter(self.list_holdouts()?.iter().map(|holdout| holdout.digest));
-        Ok(history.retain_pending(&digests)?)
+        let holdouts = self.list_holdouts()?;
+        for path in list_directory(&self.state_directory.join(SOURCES_DIRECTORY))? {
+            if holdouts.iter().all(|holdout| self.get_source_path(&holdout.file_name) != path) {
+                remove_file(&path)?;
+            }
+        }
+        Ok(history.retain_pending(holdouts.iter().map(|holdout| holdout.digest).collect())?)
     }
 
     fn list_values<K: Key, V: BorshDeserialize>(

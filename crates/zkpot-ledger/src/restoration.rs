@@ -34,10 +34,9 @@ impl LedgerState {
     /// needed either.
     pub fn derive_successor(&self, start_time_ms: u64) -> Settings {
         let (round, newest) = (self.get_round(), self.get_newest_configuration());
-        let schema_digest = newest.get_schema_digest(round + 1);
         // A benchmark that a rolling holdout has replaced must not return.
         let current = self.get_benchmark(round + 1).map(|benchmark| benchmark.scheduled);
-        let current = current.filter(|entry| newest.get_benchmark_schema(entry) == schema_digest);
+        let current = current.filter(|entry| entry.evaluation == Evaluation::Public);
         let later = newest.schedule.iter().copied().filter(|entry| entry.first_round > round + 1);
         let schedule = (current.into_iter().chain(later))
             .filter(|entry| entry.evaluation == Evaluation::Public)
@@ -45,8 +44,13 @@ impl LedgerState {
                 first_round: entry.first_round.max(round + 1) - round,
                 ..entry
             });
-        let schema_changes = (newest.schema_changes.iter())
-            .filter(|change| change.first_round > round + 1)
+        // Round 1 needs the schema of its benchmark, so a newer one begins in round 2.
+        let schema_digest = newest.get_schema_digest(current.map_or(round + 1, |e| e.first_round));
+        let second_schema = Some(newest.get_schema_digest(round + 2))
+            .filter(|digest| *digest != schema_digest)
+            .map(|schema_digest| ScheduledSchema { first_round: 2, schema_digest });
+        let later_schemas = (newest.schema_changes.iter())
+            .filter(|change| change.first_round > round + 2)
             .map(|change| ScheduledSchema { first_round: change.first_round - round, ..*change });
         let predecessor = Predecessor {
             chain_id: newest.chain_id,
@@ -59,7 +63,7 @@ impl LedgerState {
             activation_round: 1,
             timing: Timing { start_time_ms, ..newest.timing },
             schema_digest,
-            schema_changes: schema_changes.collect(),
+            schema_changes: second_schema.into_iter().chain(later_schemas).collect(),
             schedule: schedule.collect(),
             rules_version: newest.rules_version.max(2),
             predecessor: Some(Arc::new(predecessor)),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use url::{Position, Url};
-use zkpot_ledger::{Settings, Validator};
+use zkpot_ledger::{BenchmarkDigest, Evaluation, Settings, Validator};
 
 use super::GovernanceError;
 use crate::connection::normalize_host;
@@ -29,8 +29,8 @@ pub(super) fn check_new_members(
             return Err(GovernanceError::OnlineOperatorKey { name, holder });
         }
     }
-    let old_bank_names = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_curating_banks));
-    if let Some(name) = iterate_curating_banks(settings).find(|n| !old_bank_names.contains(n)) {
+    let old_banks = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_curating_banks));
+    if let Some((name, _)) = iterate_curating_banks(settings).find(|b| !old_banks.contains(b)) {
         return Err(GovernanceError::CuratingBank(name.into()));
     }
     let old_names = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_names));
@@ -53,12 +53,20 @@ pub(super) fn check_new_members(
     Ok(())
 }
 
-/// Iterates over the names of the banks whose key is also a curator's.
-fn iterate_curating_banks(settings: &Settings) -> impl Iterator<Item = &str> {
-    let banks = settings.banks.iter().filter(|bank| {
-        settings.curators.iter().any(|curator| bank.public_key == Some(curator.public_key))
+/// Iterates over the name of each bank whose key is also a curator's, with the digest of the scheduled
+/// holdout, or `None` for rolling ones.
+fn iterate_curating_banks(
+    settings: &Settings,
+) -> impl Iterator<Item = (&str, Option<BenchmarkDigest>)> {
+    let rolling = settings.curators.iter().map(|curator| (curator.public_key, None));
+    let scheduled = settings.schedule.iter().filter_map(|entry| match entry.evaluation {
+        Evaluation::Holdout { curator, .. } => Some((curator, Some(entry.digest))),
+        Evaluation::Public => None,
     });
-    banks.map(|bank| bank.name.as_str())
+    rolling.chain(scheduled).filter_map(|(key, digest)| {
+        let bank = settings.banks.iter().find(|bank| bank.public_key == Some(key))?;
+        Some((bank.name.as_str(), digest))
+    })
 }
 
 fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &str)> {

@@ -4,6 +4,7 @@ mod history_margin;
 mod members;
 mod readiness;
 mod restoration;
+mod running_quorum;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,7 +24,7 @@ use self::readiness::check_change_length;
 pub use self::readiness::{check_unused_holdouts, review_change};
 pub use self::restoration::restore_genesis;
 use crate::config::get_directory;
-use crate::get_time_ms;
+use crate::{ReadError, get_time_ms};
 
 /// Validators finalize every round since the start, so a mistyped year must not pass.
 const MAX_START_AGE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -92,8 +93,16 @@ pub enum GovernanceError {
     TooManyExceptions { actual: usize, fault_limit: usize },
     #[error("--except {0:?} is not the name of a validator")]
     UnknownException(String),
-    #[error("benchmark {digest} was used from round {first_round} on, so its rows are no holdout")]
+    #[error("benchmark {digest} was scheduled for round {first_round}, so its rows are no holdout")]
     ReusedHoldout { digest: BenchmarkDigest, first_round: Round },
+    #[error("benchmark {0} is already announced or released, so its rows are no holdout")]
+    ReleasedHoldout(BenchmarkDigest),
+    #[error(
+        "after the change {actual} validators would run, but rounds finalize only while {expected} \
+         do: {}; start the new validators first, and check their keys and addresses",
+        causes.join(", and ")
+    )]
+    NoRunningQuorum { actual: usize, expected: usize, causes: Vec<String> },
     #[error(
         "after the change, pruned proofs would survive {actual} faulty validators, expected at least \
          {expected}; add the new validators first, remove fewer at a time, and wait after each \
@@ -102,6 +111,8 @@ pub enum GovernanceError {
     LoweredHistoryMargin { actual: i64, expected: usize },
     #[error(transparent)]
     File(#[from] FileError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
     #[error(transparent)]
     Configuration(#[from] ConfigurationError),
     #[error(transparent)]

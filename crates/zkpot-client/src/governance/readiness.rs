@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Approval, Body, Change, Configuration, ConfigurationChain, Edit, Header,
-    MAX_HEADER_LENGTH, ScheduledBenchmark, Signature, SignedChange, Validator, get_fault_limit,
+    ACTIVATION_DELAY, Approval, BenchmarkDigest, Body, Change, Configuration, ConfigurationChain,
+    Edit, Header, MAX_HEADER_LENGTH, Round, ScheduledBenchmark, Signature, SignedChange, Validator,
+    get_fault_limit,
 };
 
 use super::history_margin::check_history_margin;
+use super::running_quorum::check_running_quorum;
 use super::{GovernanceError, check_new_members};
 use crate::Client;
 
@@ -39,32 +41,58 @@ pub async fn review_change(
     let chain = client.get_chain();
     let parent = chain.get_newest();
     let round = client.get_open_round().max(parent.activation_round);
-    if let Ok(child) = change.apply_to(parent, round + ACTIVATION_DELAY) {
-        check_new_members(&child, Some(parent))?;
-        check_unused_holdouts(&chain, change)?;
-        check_history_margin(client, parent, &child).await?;
+    let child = change.apply_to(parent, round + ACTIVATION_DELAY).ok();
+    if let Some(child) = &child {
+        check_new_members(child, Some(parent))?;
+        check_unused_holdouts(&chain, change, child.activation_round)?;
+        check_secret_holdouts(client, change).await?;
+        check_history_margin(client, parent, child).await?;
     }
-    check_rules_support(client, change, exceptions).await
+    check_rules_support(client, change, exceptions).await?;
+    let Some(child) = child else { return Ok(()) };
+    check_running_quorum(client, parent, &child).await
 }
 
-/// Checks that `change` schedules no benchmark of a past round as a holdout. The ledger's rules
-/// cannot, because a configuration does not list past benchmarks.
+fn list_holdout_digests(change: &Change) -> BTreeSet<BenchmarkDigest> {
+    let digests = change.edits.iter().filter_map(|edit| match edit {
+        Edit::ScheduleBenchmark(entry) => entry.get_cutoff_round().map(|_| entry.digest),
+        _ => None,
+    });
+    digests.collect()
+}
+
+/// Checks that `change` schedules no holdout whose rows an earlier schedule lets anyone release before
+/// `activation_round`. The ledger's rules cannot, because a configuration does not list past benchmarks.
 pub fn check_unused_holdouts(
     chain: &ConfigurationChain,
     change: &Change,
+    activation_round: Round,
 ) -> Result<(), GovernanceError> {
-    let digests: BTreeSet<_> = (change.edits.iter())
-        .filter_map(|edit| match edit {
-            Edit::ScheduleBenchmark(entry) => entry.get_cutoff_round().map(|_| entry.digest),
-            _ => None,
-        })
-        .collect();
+    let digests = list_holdout_digests(change);
     let end_rounds = chain.get_history().iterate_hashes().map(|(round, _)| round);
+    let end_rounds = end_rounds.chain([activation_round]);
     for (configuration, end_round) in chain.iterate_configurations().zip(end_rounds) {
-        for &ScheduledBenchmark { digest, first_round, .. } in &configuration.schedule {
-            if first_round < end_round && digests.contains(&digest) {
+        for entry @ &ScheduledBenchmark { digest, first_round, .. } in &configuration.schedule {
+            if entry.get_cutoff_round() < Some(end_round) && digests.contains(&digest) {
                 return Err(GovernanceError::ReusedHoldout { digest, first_round });
             }
+        }
+    }
+    Ok(())
+}
+
+/// Checks that no holdout of `change` is a rolling one, or one from before a checkpoint.
+async fn check_secret_holdouts(client: &Client, change: &Change) -> Result<(), GovernanceError> {
+    let digests = list_holdout_digests(change);
+    if digests.is_empty() {
+        return Ok(());
+    }
+    let latest = client.fetch_latest_header().await?.require_quorum()?.value;
+    let upcoming = latest.and_then(|latest| latest.into_inner().header.upcoming);
+    let queue = upcoming.map(|upcoming| upcoming.holdouts).unwrap_or_default();
+    for digest in digests {
+        if queue.find_holdout(digest).is_some() || client.is_benchmark_stored(digest).await? {
+            return Err(GovernanceError::ReleasedHoldout(digest));
         }
     }
     Ok(())

@@ -197,7 +197,7 @@ fn refuses_a_past_benchmark_as_a_holdout_after_it_has_left_the_schedule() {
     chain.restore_history(history).unwrap();
     let check_digest = |digest| {
         let entry = ScheduledBenchmark { digest, first_round: 20, ..genesis.schedule[1] };
-        check_unused_holdouts(&chain, &build_change(vec![Edit::ScheduleBenchmark(entry)]))
+        check_unused_holdouts(&chain, &build_change(vec![Edit::ScheduleBenchmark(entry)]), 18)
     };
     check_digest([7; 32].into()).unwrap();
     let result = check_digest(genesis.schedule[0].digest);

@@ -4,9 +4,11 @@
 //! so that other commands can check a file or withdraw a holdout meanwhile.
 
 mod hash_index;
+mod projection;
 mod samples;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,12 +18,15 @@ use sha2::{Digest as _, Sha256};
 use zkpot_files::{
     Access, FileError, FileFormat, IfExists, attach_path, create_directory, write_atomically,
 };
-use zkpot_ledger::BenchmarkDigest;
+use zkpot_ledger::{BenchmarkDigest, ChainId, ScheduledBenchmark};
 use zkpot_model::{Benchmark, FeatureSchema};
 
 use self::hash_index::{HashIndex, sort_hashes};
+pub(crate) use self::projection::project_schema;
+use self::projection::{get_hash_prefix, hash_projected_rows, hash_recombined_rows};
 pub use self::samples::describe_copied_rows;
 use self::samples::{Sample, SampleMatcher};
+use crate::ledger_scan::ScanProgress;
 use crate::{CuratorError, Event};
 
 /// The holdouts of the database, by digest. Their rows are forgotten unless they get exposed.
@@ -30,8 +35,9 @@ const PENDING_DIRECTORY: &str = "pending";
 const WITHDRAWN_DIRECTORY: &str = "withdrawn";
 /// Likewise those whose release may have been signed.
 const RELEASING_DIRECTORY: &str = "releasing";
-/// Likewise the benchmarks that [`History::exclude_benchmark`] has added.
-const EXCLUDED_DIRECTORY: &str = "excluded";
+/// Empty files, by chain, digest and cut-off round: the scheduled holdouts that passed their check.
+const SCHEDULED_DIRECTORY: &str = "scheduled";
+const SCAN_PROGRESS_FILE: &str = "scan-progress";
 const SAMPLES_DIRECTORY: &str = "samples";
 /// It is written last, so a history that has it is complete.
 const SCHEMAS_FILE: &str = "schemas";
@@ -97,13 +103,8 @@ impl History {
     /// Removes what an interrupted import has left.
     pub(crate) fn clear_directory(&self) -> Result<(), FileError> {
         attach_path(&self.directory, || Ok(fs::remove_dir_all(&self.directory)?))?;
-        let names = [
-            PENDING_DIRECTORY,
-            WITHDRAWN_DIRECTORY,
-            RELEASING_DIRECTORY,
-            EXCLUDED_DIRECTORY,
-            SAMPLES_DIRECTORY,
-        ];
+        let names =
+            [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY, SAMPLES_DIRECTORY];
         names.iter().try_for_each(|name| create_private_directory(&self.directory.join(name)))
     }
 
@@ -126,28 +127,77 @@ impl History {
         read_value(&self.directory.join(SCHEMAS_FILE))
     }
 
-    /// Adds the schema and the rows of `benchmark`, which banks know.
-    pub(crate) fn exclude_benchmark(&self, benchmark: &Benchmark) -> Result<(), FileError> {
-        let digest = benchmark.get_digest().into();
-        if self.get_path(EXCLUDED_DIRECTORY, digest).exists() {
+    /// Rows that are added from now on are also recognized by the columns of `schema` alone.
+    pub(crate) fn insert_schema(&self, schema: &FeatureSchema) -> Result<(), FileError> {
+        let mut schemas = self.list_schemas()?;
+        if schemas.contains(schema) {
             return Ok(());
         }
-        let mut schemas = self.list_schemas()?;
-        if !schemas.contains(benchmark.get_schema()) {
-            schemas.push(benchmark.get_schema().clone());
-            write_value(&self.directory.join(SCHEMAS_FILE), schemas)?;
-        }
-        self.insert_benchmark(format!("benchmark {digest}"), benchmark)?;
-        self.create_marker(EXCLUDED_DIRECTORY, digest)
+        schemas.push(schema.clone());
+        write_value(&self.directory.join(SCHEMAS_FILE), schemas)
     }
 
-    /// Returns for each row of `benchmark` whether an earlier row had the same features.
+    /// Adds the schemas and the rows of `benchmarks`, which banks know.
+    pub(crate) fn exclude_benchmarks(&self, benchmarks: &[Benchmark]) -> Result<(), FileError> {
+        benchmarks.iter().try_for_each(|benchmark| self.insert_schema(benchmark.get_schema()))?;
+        benchmarks.iter().try_for_each(|benchmark| {
+            let digest = BenchmarkDigest::from(benchmark.get_digest());
+            self.insert_benchmark(format!("benchmark {digest}"), benchmark)
+        })
+    }
+
+    pub(crate) fn read_scan_progress(&self) -> Result<ScanProgress, FileError> {
+        let path = self.directory.join(SCAN_PROGRESS_FILE);
+        if path.exists() { read_value(&path) } else { Ok(ScanProgress::default()) }
+    }
+
+    pub(crate) fn write_scan_progress(&self, progress: &ScanProgress) -> Result<(), FileError> {
+        write_value(&self.directory.join(SCAN_PROGRESS_FILE), progress.clone())
+    }
+
+    pub(crate) fn has_scheduled_release(
+        &self,
+        chain_id: ChainId,
+        entry: ScheduledBenchmark,
+    ) -> bool {
+        self.get_path(SCHEDULED_DIRECTORY, format_release_name(chain_id, entry)).exists()
+    }
+
+    pub(crate) fn insert_scheduled_release(
+        &self,
+        chain_id: ChainId,
+        entry: ScheduledBenchmark,
+    ) -> Result<(), FileError> {
+        create_private_directory(&self.directory.join(SCHEDULED_DIRECTORY))?;
+        self.create_marker(SCHEDULED_DIRECTORY, format_release_name(chain_id, entry))
+    }
+
+    /// Returns for each row of `benchmark` whether banks may know a row with the same features.
+    pub(crate) fn find_known_rows(&self, benchmark: &Benchmark) -> Result<Vec<bool>, FileError> {
+        self.find_hashes(&hash_rows(benchmark), Vec::new())
+    }
+
+    /// Like [`Self::find_known_rows`], but the rows of pending holdouts count too.
     pub(crate) fn find_repeated_rows(&self, benchmark: &Benchmark) -> Result<Vec<bool>, FileError> {
-        let hashes = hash_rows(benchmark);
-        let mut sets = vec![self.row_hashes.find_hashes(&sort_hashes(hashes.clone()))?];
-        sets.extend(self.read_pending()?.into_values().map(|entry| entry.sorted_hashes));
-        let is_repeated = |hash| sets.iter().any(|set| set.binary_search(hash).is_ok());
-        Ok(hashes.iter().map(is_repeated).collect())
+        let pending = self.list_unwithdrawn()?.into_iter().map(|entry| entry.sorted_hashes);
+        self.find_hashes(&hash_rows(benchmark), pending.collect())
+    }
+
+    /// Estimates how many rows of `benchmark` are known only because its columns have few values.
+    pub(crate) fn count_chance_matches(&self, benchmark: &Benchmark) -> Result<usize, FileError> {
+        let flags = self.find_hashes(&hash_recombined_rows(benchmark), Vec::new())?;
+        Ok(flags.into_iter().filter(|flag| *flag).count())
+    }
+
+    /// Returns for each of `hashes` whether the index or one of `sorted_sets` has it.
+    fn find_hashes(
+        &self,
+        hashes: &[u64],
+        mut sorted_sets: Vec<Vec<u64>>,
+    ) -> Result<Vec<bool>, FileError> {
+        sorted_sets.push(self.row_hashes.find_hashes(&sort_hashes(hashes.to_vec()))?);
+        let is_found = |hash| sorted_sets.iter().any(|set| set.binary_search(hash).is_ok());
+        Ok(hashes.iter().map(is_found).collect())
     }
 
     /// Describes an earlier benchmark of which `benchmark` has many rows with small changes.
@@ -155,7 +205,26 @@ impl History {
         &self,
         benchmark: &Benchmark,
     ) -> Result<Option<String>, FileError> {
-        let schemas = self.list_schemas()?;
+        self.find_sample(benchmark, &self.list_schemas()?, &self.list_unwithdrawn()?)
+    }
+
+    /// Describes a known benchmark of which `benchmark` has many rows under another schema.
+    pub(crate) fn find_benchmark_of_other_schema(
+        &self,
+        benchmark: &Benchmark,
+    ) -> Result<Option<String>, FileError> {
+        let mut schemas = self.list_schemas()?;
+        schemas.retain(|schema| schema != benchmark.get_schema());
+        self.find_sample(benchmark, &schemas, &[])
+    }
+
+    /// Describes a stored or `pending` sample of one of `schemas` that `benchmark` nearly repeats.
+    fn find_sample(
+        &self,
+        benchmark: &Benchmark,
+        schemas: &[FeatureSchema],
+        pending: &[Fingerprint],
+    ) -> Result<Option<String>, FileError> {
         let matchers = schemas
             .iter()
             .map(|schema| (schema.get_digest(), SampleMatcher::new(schema, benchmark)));
@@ -172,7 +241,7 @@ impl History {
                 return Ok(Some(description));
             }
         }
-        Ok(self.read_pending()?.values().find_map(|entry| describe_match(&entry.sample)))
+        Ok(pending.iter().find_map(|entry| describe_match(&entry.sample)))
     }
 
     pub(crate) fn insert_pending(
@@ -180,12 +249,28 @@ impl History {
         name: &str,
         benchmark: &Benchmark,
     ) -> Result<(), FileError> {
-        let path = self.get_path(PENDING_DIRECTORY, benchmark.get_digest().into());
+        let path = self.get_path(PENDING_DIRECTORY, BenchmarkDigest::from(benchmark.get_digest()));
         write_value(&path, Fingerprint::new(name.to_owned(), benchmark))
     }
 
-    /// Removes all pending holdouts except those with `digests`.
-    pub(crate) fn retain_pending(&self, digests: &[BenchmarkDigest]) -> Result<(), FileError> {
+    /// Returns the file name of each withdrawn holdout whose withdrawal is not completed.
+    pub(crate) fn list_withdrawn(&self) -> Result<BTreeMap<BenchmarkDigest, String>, FileError> {
+        let pending = self.read_pending_if(|digest| self.is_withdrawn(digest))?;
+        Ok(pending.into_iter().map(|(digest, entry)| (digest, entry.sample.name)).collect())
+    }
+
+    /// Forgets a withdrawn holdout, whose file can no longer be read again.
+    pub(crate) fn complete_withdrawal(&self, digest: BenchmarkDigest) -> Result<(), FileError> {
+        remove_file(&self.get_path(PENDING_DIRECTORY, digest))?;
+        remove_file(&self.get_path(WITHDRAWN_DIRECTORY, digest))
+    }
+
+    /// Removes all pending holdouts except those with `digests`, and the withdrawn ones.
+    pub(crate) fn retain_pending(
+        &self,
+        mut digests: Vec<BenchmarkDigest>,
+    ) -> Result<(), FileError> {
+        digests.extend(self.list_withdrawn()?.into_keys());
         for subdirectory in [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY] {
             let directory = self.directory.join(subdirectory);
             for name in list_names(&directory)? {
@@ -212,11 +297,18 @@ impl History {
         if match_count > 1 {
             return Err(CuratorError::AmbiguousHoldout { name, match_count });
         }
-        if self.get_path(RELEASING_DIRECTORY, digest).exists() {
+        if !self.mark_withdrawn(digest)? {
             return Err(CuratorError::AlreadyReleased(name));
         }
-        self.create_marker(WITHDRAWN_DIRECTORY, digest)?;
         Ok(Event::Withdrawn { file_name: entry.sample.name, digest })
+    }
+
+    /// Returns whether the holdout may be withdrawn. If so, it can no longer be released.
+    pub(crate) fn mark_withdrawn(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
+        if self.get_path(RELEASING_DIRECTORY, digest).exists() {
+            return Ok(false);
+        }
+        self.create_marker(WITHDRAWN_DIRECTORY, digest).map(|()| true)
     }
 
     pub(crate) fn is_withdrawn(&self, digest: BenchmarkDigest) -> bool {
@@ -237,8 +329,23 @@ impl History {
         name: String,
         benchmark: &Benchmark,
     ) -> Result<(), FileError> {
-        let fingerprint = Fingerprint::new(name, benchmark);
-        self.row_hashes.insert_hashes(&fingerprint.sorted_hashes)?;
+        let mut hashes = hash_rows(benchmark);
+        // The sample is written first, because it is skipped once the rows are known.
+        if self.find_hashes(&hashes, Vec::new())?.contains(&false) {
+            self.insert_sample(Sample::new(name, benchmark))?;
+        }
+        for schema in self.list_schemas()? {
+            if let Some(projection) = project_schema(benchmark.get_schema(), &schema) {
+                hashes.extend(hash_projected_rows(benchmark, &projection));
+            }
+        }
+        if self.find_hashes(&hashes, Vec::new())?.contains(&false) {
+            self.row_hashes.insert_hashes(&sort_hashes(hashes))?;
+        }
+        Ok(())
+    }
+
+    fn insert_sample(&self, sample: Sample) -> Result<(), FileError> {
         let directory = self.directory.join(SAMPLES_DIRECTORY);
         let get_path = |index: u32| directory.join(format!("{index:010}"));
         let last_index = list_names(&directory)?.last().and_then(|name| name.parse().ok());
@@ -249,38 +356,56 @@ impl History {
         if samples.len() >= SAMPLE_BATCH_SIZE {
             (index, samples) = (index + 1, Vec::new());
         }
-        samples.push(fingerprint.sample);
+        samples.push(sample);
         write_value(&get_path(index), samples)
     }
 
     fn read_pending(&self) -> Result<BTreeMap<BenchmarkDigest, Fingerprint>, FileError> {
+        self.read_pending_if(|_| true)
+    }
+
+    fn list_unwithdrawn(&self) -> Result<Vec<Fingerprint>, FileError> {
+        Ok(self.read_pending_if(|digest| !self.is_withdrawn(digest))?.into_values().collect())
+    }
+
+    fn read_pending_if(
+        &self,
+        is_selected: impl Fn(BenchmarkDigest) -> bool,
+    ) -> Result<BTreeMap<BenchmarkDigest, Fingerprint>, FileError> {
         let names = list_names(&self.directory.join(PENDING_DIRECTORY))?;
         let read_entry =
             |digest| Ok((digest, read_value(&self.get_path(PENDING_DIRECTORY, digest))?));
-        names.iter().filter_map(|name| name.parse().ok()).map(read_entry).collect()
+        let digests = names.iter().filter_map(|name| name.parse().ok());
+        digests.filter(|digest| is_selected(*digest)).map(read_entry).collect()
     }
 
-    fn create_marker(&self, subdirectory: &str, digest: BenchmarkDigest) -> Result<(), FileError> {
+    fn create_marker(&self, subdirectory: &str, name: impl Display) -> Result<(), FileError> {
         write_atomically(
-            &self.get_path(subdirectory, digest),
+            &self.get_path(subdirectory, name),
             &[],
             Access::OwnerOnly,
             IfExists::Replace,
         )
     }
 
-    fn get_path(&self, subdirectory: &str, digest: BenchmarkDigest) -> PathBuf {
-        self.directory.join(format!("{subdirectory}/{digest}"))
+    fn get_path(&self, subdirectory: &str, name: impl Display) -> PathBuf {
+        self.directory.join(format!("{subdirectory}/{name}"))
     }
 }
 
-/// A collision only leaves one new row out.
+fn format_release_name(chain_id: ChainId, entry: ScheduledBenchmark) -> String {
+    format!("{chain_id}-{}-{}", entry.digest, entry.get_cutoff_round().unwrap_or(0))
+}
+
 fn hash_rows(benchmark: &Benchmark) -> Vec<u64> {
-    let hash_row = |row: &[i16]| {
-        let hash = Sha256::digest(Vec::from_iter(row.iter().flat_map(|value| value.to_le_bytes())));
-        u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
-    };
-    benchmark.iter_rows().map(hash_row).collect()
+    benchmark.iter_rows().map(|row| hash_row(benchmark.get_schema(), row.iter().copied())).collect()
+}
+
+/// A collision only leaves one new row out.
+fn hash_row(schema: &FeatureSchema, features: impl Iterator<Item = i16>) -> u64 {
+    let prefix = get_hash_prefix(schema).into_iter().flatten();
+    let hash = Sha256::digest(Vec::from_iter(prefix.chain(features.flat_map(i16::to_le_bytes))));
+    u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
 fn read_value<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<T, FileError> {
@@ -298,7 +423,7 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), FileError> {
     attach_path(path, || Ok(create_directory(path, Access::OwnerOnly)?))
 }
 
-fn remove_file(path: &Path) -> Result<(), FileError> {
+pub(crate) fn remove_file(path: &Path) -> Result<(), FileError> {
     attach_path(path, || Ok(fs::remove_file(path)?))
 }
 

@@ -1,5 +1,8 @@
 //! The path of a file through the directories, and exact repetitions of rows.
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
 use super::*;
 
 #[test]
@@ -134,9 +137,10 @@ fn a_withdrawal_and_a_release_exclude_each_other_and_only_secret_rows_can_return
         history.withdraw_holdout(name).unwrap();
         assert!(!history.begin_release(holdout.digest).unwrap());
         let holdout = Holdout { is_exposed: name == "exposed", ..holdout };
-        fixture.intake.remove_holdout(&fixture.store, &history, &holdout).unwrap();
+        fixture.store.update_holdout(&holdout).unwrap();
     }
     drop(history);
+    while fixture.intake.complete_next_withdrawal(&fixture.store).unwrap().is_some() {}
     assert_eq!(fixture.count_files(), [0, 1, 0]);
     assert_eq!(process_files(), [true, false, false]);
 }
@@ -157,4 +161,92 @@ fn a_lost_history_is_an_error_and_a_lost_database_forgets_no_released_row() {
     drop(fixture.store);
     fs::remove_dir_all(path.join("history")).unwrap();
     assert!(matches!(Store::open(&path), Err(CuratorError::MissingHistory)));
+}
+
+#[test]
+fn a_withdrawal_holds_after_a_kill_before_the_commit() {
+    let mut fixture = Fixture::new();
+    fixture.write_rows("a", 0..100);
+    let file_name = fixture.intake.claim_next_file().unwrap().unwrap();
+    let history = fixture.lock_history();
+    history.insert_pending(&file_name, &fixture.intake.inspector.benchmarks[0]).unwrap();
+    history.withdraw_holdout("a").unwrap();
+    drop((history, fixture.store));
+    fixture.store = Store::open(&fixture.directory.path().join("state")).unwrap();
+    assert!(fixture.process_file(0).is_none());
+    assert!(fixture.intake.complete_next_withdrawal(&fixture.store).unwrap().is_some());
+    assert!(fixture.directory.path().join("withdrawn").join(file_name).exists());
+}
+
+#[test]
+fn a_withdrawal_holds_for_a_state_directory_from_before_it() {
+    let fixture = Fixture::new();
+    fixture.write_rows("a", 0..100);
+    fixture.process_file(0).unwrap();
+    let holdout = &fixture.store.list_holdouts().unwrap()[0];
+    fixture.move_file(&holdout.file_name, "accepted", "withdrawn");
+    fixture.intake.complete_next_withdrawal(&fixture.store).unwrap();
+    assert_eq!(fixture.store.list_holdouts().unwrap(), []);
+}
+
+#[test]
+fn the_rows_of_a_withdrawn_holdout_are_new_before_the_curator_has_removed_it() {
+    let fixture = Fixture::new();
+    ["a", "b"].into_iter().for_each(|name| fixture.write_rows(name, 0..100));
+    fixture.process_file(0).unwrap();
+    fixture.lock_history().withdraw_holdout("a").unwrap();
+    assert!(matches!(fixture.process_file(0), Some(Event::Accepted { row_count: 100, .. })));
+}
+
+#[test]
+fn reads_a_holdout_again_after_its_file_has_been_deleted() {
+    let fixture = Fixture::new();
+    fixture.write_rows("a", 0..100);
+    fixture.process_file(0).unwrap();
+    fs::remove_dir_all(fixture.directory.path().join("accepted")).unwrap();
+    let holdout = &fixture.store.list_holdouts().unwrap()[0];
+    fixture.intake.remove_holdout(&fixture.store, &fixture.lock_history(), holdout).unwrap();
+    assert!(matches!(fixture.process_file(1), Some(Event::Accepted { row_count: 100, .. })));
+}
+
+#[test]
+fn refuses_a_file_after_the_directory_of_refused_files_has_been_deleted() {
+    let fixture = Fixture::new();
+    fs::remove_dir(fixture.directory.path().join("refused")).unwrap();
+    fixture.write_rows("a", 0..99);
+    assert!(matches!(fixture.process_file(0), Some(Event::Refused { .. })));
+}
+
+/// Returns the verdict on a file with the first `column_count` of five columns, of which
+/// `known_count` of 200 rows are in a benchmark with all five and another label name.
+fn process_narrower_file(column_count: usize, known_count: usize) -> Event {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut generate_benchmark = |column_count: usize, label_name: &str, row_count: usize| {
+        let columns =
+            (0..column_count).map(|index| FeatureColumn::new_linear(format!("x{index}"), 0.0, 1.0));
+        let schema = FeatureSchema::new(columns.collect(), label_name.into()).unwrap();
+        let features = (0..column_count * row_count).map(|_| rng.random_range(-100..100)).collect();
+        let labels = (0..row_count).map(|index| index % 2 == 0).collect();
+        Benchmark::new(schema, Benchmark::PUBLIC_SALT, features, labels).unwrap()
+    };
+    let [known, unknown] = [(); 2].map(|()| generate_benchmark(5, "class", 5000));
+    let narrow = generate_benchmark(column_count, "fraud", 2);
+    let rows = known.iter_rows().take(known_count).chain(unknown.iter_rows()).take(200);
+    let format_line = |(index, row): (usize, &[i16])| {
+        let cells = String::from_iter(row[..column_count].iter().map(|cell| format!("{cell},")));
+        format!("{cells}{}\n", index % 2)
+    };
+    let lines = String::from_iter(rows.enumerate().map(format_line));
+    let names = String::from_iter((0..column_count).map(|index| format!("x{index},")));
+    let fixture = Fixture::with_benchmarks(vec![known, narrow]);
+    fixture.write_file("approved/a", format!("{names}fraud\n{lines}"));
+    fixture.process_file(1).unwrap()
+}
+
+#[test]
+fn recognizes_rows_without_a_dropped_column_unless_the_other_columns_identify_no_row() {
+    let event = process_narrower_file(4, 15);
+    assert!(matches!(event, Event::Accepted { repeated_row_count: 15, .. }), "{event}");
+    let event = process_narrower_file(1, 0);
+    assert!(matches!(event, Event::Accepted { .. }), "{event}");
 }

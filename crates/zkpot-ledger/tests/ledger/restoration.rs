@@ -75,6 +75,27 @@ fn renumbers_public_benchmarks_and_schemas_and_drops_holdouts() {
 }
 
 #[test]
+fn keeps_the_public_benchmark_in_force_after_a_newer_schema_has_begun() {
+    let new_schema = ScheduledSchema { first_round: 2, schema_digest: Digest([2; 32]) };
+    let mut ledger = TestLedger::with_settings(4, 3, |settings| {
+        settings.schedule =
+            [1, 9].map(|round| schedule_benchmark(round, Evaluation::Public)).into();
+        settings.schema_changes = vec![new_schema];
+    });
+    let old_digest = ledger.state.get_configuration().schema_digest;
+    for round in 1..=3 {
+        ledger.settle_round(&[]);
+        let genesis = Configuration::try_from(ledger.state.derive_successor(0)).unwrap();
+        let entries = genesis.schedule.iter();
+        let actual = entries.map(|entry| (entry.first_round, genesis.get_benchmark_schema(entry)));
+        assert_eq!(
+            Vec::from_iter(actual),
+            [(1, old_digest), (9 - round, new_schema.schema_digest)]
+        );
+    }
+}
+
+#[test]
 fn refuses_opening_balances_that_no_bank_owns_or_that_could_overflow() {
     let ledger = TestLedger::new(4, 3);
     let validate = |balances| {

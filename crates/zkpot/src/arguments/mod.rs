@@ -1,6 +1,7 @@
 //! The options that several commands share.
 
 mod audit;
+mod comparison;
 mod config;
 mod passphrase;
 mod range;
@@ -12,4 +13,5 @@ pub use self::passphrase::{EncryptArgument, PassphraseArgument, get_keyring, rea
 pub use self::range::RangeArguments;
 pub use self::table::TableArguments;
 pub use audit::{AuditArguments, StartArgument};
+pub use comparison::ComparisonArgument;
 pub use send::SendArguments;

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use zkpot_bank::{OutcomeName, SendReport};
-use zkpot_client::governance::{create_change, review_change};
+use zkpot_client::governance::{GovernanceError, create_change, review_change};
 use zkpot_client::{Session, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
@@ -91,9 +91,16 @@ impl Arguments {
                 let parent = chain.get_newest();
                 let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
                 let change = create_change(&edits, parent, activation_round)?;
-                review_change(session.get_client(), &change, &exceptions.names).await?;
+                let review = review_change(session.get_client(), &change, &exceptions.names).await;
                 let signed_change = SignedChange { change, approvals: Vec::new() };
-                let readiness = Readiness::new(&signed_change, &session);
+                let mut readiness = Readiness::new(&signed_change, &session);
+                match review {
+                    // New validators need to run only once the change is submitted.
+                    Err(error @ GovernanceError::NoRunningQuorum { .. }) => {
+                        readiness.refusal = Some(error.to_string());
+                    }
+                    result => result?,
+                }
                 let draft = Draft { signed_change, dropped_keys: BTreeSet::new() };
                 Ok((draft, Some(output), Some(readiness)))
             })?,

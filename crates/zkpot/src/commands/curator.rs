@@ -17,7 +17,7 @@ use zkpot_ledger::Round;
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
 
-use crate::arguments::{ConfigArgument, TableArguments};
+use crate::arguments::{ComparisonArgument, ConfigArgument, TableArguments};
 use crate::metrics_server::start_metrics_server;
 use crate::runtime::block_on;
 
@@ -38,6 +38,8 @@ pub struct Arguments {
     /// Serve Prometheus metrics over HTTP at this IP address and port, such as 127.0.0.1:7003.
     #[arg(long, value_name = "ADDRESS")]
     metrics_address: Option<SocketAddr>,
+    #[command(flatten)]
+    comparison: ComparisonArgument,
     #[command(flatten)]
     inspection: InspectionArguments,
 }
@@ -104,7 +106,8 @@ impl Arguments {
             self.config.zip(self.directory).context("--config and --directory are required")?;
         let inspector = self.inspection.read_inspector()?;
         let intake = Intake { input_directory: directory.clone(), inspector };
-        let curator = Curator::open(config.open_session()?, intake)?;
+        let curator =
+            Curator::open(config.open_session()?, intake, self.comparison.compare_from_round)?;
         let (errors, refused_files): (Counter, Gauge) = Default::default();
         if let Some(address) = self.metrics_address {
             let mut registry = Registry::with_prefix("zkpot_curator");

@@ -1,10 +1,14 @@
 //! What keeps a curator's files from scoring the wrong rounds.
 
+mod publication;
+mod released_rows;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
+use serde_json::Value;
 use zkpot_devnet::PortLease;
 use zkpot_ledger::Round;
 
@@ -97,6 +101,72 @@ fn a_broken_file_is_refused_until_it_is_approved_and_a_withdrawn_one_scores_no_r
     for round in 1..=first_round {
         assert_ne!(cluster.read_record(round)["benchmark"]["digest"], withdrawn["digest"]);
     }
+}
+
+/// Returns the first event `name` whose JSON contains `text`.
+fn wait_for_event(curator: &Process, name: &str, text: &str) -> Value {
+    let find_event =
+        || list_events(curator, name).into_iter().find(|event| event.to_string().contains(text));
+    wait_until(&format!("a `{name}` event has {text:?}"), || find_event().is_some());
+    find_event().unwrap()
+}
+
+#[test]
+fn announces_a_fifth_holdout_in_the_round_in_which_the_first_begins() {
+    let cluster = start_cluster(1, 3000, 40);
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    wait_until("five consecutive rounds have an announcement", || {
+        let events = list_events(&curator, "announced");
+        let rounds = Vec::from_iter(events.iter().filter_map(|event| event["round"].as_u64()));
+        rounds.windows(5).any(|rounds| rounds[4] == rounds[0] + 4)
+    });
+}
+
+#[test]
+fn replaces_a_scheduled_holdout_whose_rows_are_never_released() {
+    let workspace = Workspace::with_generated_data();
+    fs::create_dir(workspace.get_path("incoming")).unwrap();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.schedule_holdout(&holdout, 3, 1);
+        consortium.settings.timing.round_duration_ms = 1000;
+    });
+    write_files(&cluster, "rows", 0..1);
+    wait_for_event(&spawn_curator(&cluster, ""), "announced", "rows-0000.csv");
+}
+
+#[test]
+fn reports_that_withdrawn_announcements_fill_the_queue() {
+    let cluster = start_cluster(1, 2000, 30);
+    cluster.run_command(format!("model register model-0 {}", select_bank(0))).unwrap();
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let mut handled_count = 0;
+    wait_until("the curator reports the limit", || {
+        for event in &list_events(&curator, "announced")[handled_count..] {
+            // After a withdrawal that is too late, the next eight fill the queue.
+            let digest = event["digest"].as_str().unwrap();
+            let _ = cluster.run_command(format!("curator withdraw {digest} {CURATOR}"));
+            handled_count += 1;
+        }
+        let errors = list_events(&curator, "error");
+        errors.iter().any(|event| event.to_string().contains("lists 8 withdrawn"))
+    });
+}
+
+#[test]
+fn reports_that_every_announced_holdout_precedes_the_active_banks() {
+    let cluster = start_cluster(1, 3000, 1);
+    cluster.wait_for_next_round();
+    cluster.run_command(format!("submit --model model-0 {}", select_bank(0))).unwrap();
+    let announced = wait_for_event(&spawn_curator(&cluster, ""), "announced", "");
+    cluster.read_record(&announced["round"]);
+    let registered = cluster.run_command(format!("model register model-1 {}", select_bank(1)));
+    cluster.read_record(&registered.unwrap()["round"]);
+    let curator = spawn_curator(&cluster, "");
+    wait_for_event(&curator, "error", "add a new file");
+    write_files(&cluster, "rows", 1..2);
+    wait_for_event(&curator, "released", "rows-0001.csv");
 }
 
 fn format_check_command(path: &Path) -> String {

@@ -294,3 +294,70 @@ fn inspect_and_submit_repeat_the_checks_that_the_proposer_skipped() {
     let failure = cluster.get_failure(format!("change submit draft {OPERATOR}"));
     assert!(failure.contains("not a wildcard") && report["refusal"] == failure, "{report}");
 }
+
+fn format_holdout_entry(digest: &serde_json::Value, curator_key: &str) -> String {
+    format!(
+        "[[benchmarks]]\nfirst_round = 1002\nevaluation = 'holdout'\ncutoff_round = 1000\n\
+         curator = '{curator_key}'\ndigest = {digest}\n"
+    )
+}
+
+/// Returns why `change propose` refuses to schedule `digest` as a holdout of `curator_key`.
+pub fn get_schedule_refusal(
+    cluster: &Cluster,
+    digest: &serde_json::Value,
+    curator_key: &str,
+) -> String {
+    cluster.write_text("schedule.toml", format_holdout_entry(digest, curator_key));
+    cluster.get_failure(format!("change propose schedule.toml {OPERATOR} --output schedule"))
+}
+
+#[test]
+fn refuses_a_bank_as_the_curator_of_a_scheduled_holdout() {
+    let workspace = Workspace::with_generated_data();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.schedule_holdout(&holdout, 902, 900);
+    });
+    let bank_key = cluster.devnet.get_genesis().banks[0].public_key.unwrap().to_string();
+    let failure = get_schedule_refusal(&cluster, &"07".repeat(32).into(), &bank_key);
+    assert!(failure.contains(r#"bank "bank-0" has a curator's key"#), "{failure}");
+
+    let key = &cluster.run_command("key show curator/curator.key").unwrap()["public_key"];
+    for edit in ["add_bank = { name = 'new'", "rotate_bank_key = { name = 'bank-1'"] {
+        cluster.write_text("edits.toml", format!("[[edits]]\n{edit}, public_key = {key} }}"));
+        let failure =
+            cluster.get_failure(format!("change propose edits.toml {OPERATOR} --output edits"));
+        assert!(failure.contains("has a curator's key"), "{failure}");
+    }
+}
+
+#[test]
+fn refuses_a_committee_without_a_running_quorum() {
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(1)).unwrap();
+    let (added, lease) =
+        (cluster.devnet.get_validators()[index].clone(), PortLease::acquire_any().unwrap());
+    let public_key = cluster.generate_key("other.key").parse().unwrap();
+    let peer_address = format!("127.0.0.1:{}", lease.get_port());
+    for (name, validator) in [
+        ("wrong-key", Validator { public_key, ..added.clone() }),
+        ("wrong-port", Validator { peer_address, ..added.clone() }),
+        ("right", added),
+    ] {
+        let edits = format!("[[edits]]\nadd_validator = {}", format_validator(&validator));
+        approve_change(&cluster, name, &edits, 1);
+        // The first change is proposed before the new validator runs.
+        cluster.start_validators();
+    }
+    let commands =
+        ["wrong-key", "wrong-port"].map(|name| format!("change submit {name} {OPERATOR}"));
+    for (result, field) in
+        run_concurrently(&cluster, commands).into_iter().zip(["api_url", "peer_address"])
+    {
+        let failure = result.unwrap_err().to_string();
+        assert!(failure.contains(&format!("is unreachable at its {field}")), "{failure}");
+    }
+    let applied = cluster.run_command(format!("change submit right {OPERATOR} --wait")).unwrap();
+    cluster.read_record(&applied["activation_round"]);
+}

@@ -7,13 +7,14 @@ use std::process::ExitCode;
 use clap::{Args, value_parser};
 use serde::Serialize;
 use zkpot_bank::{fetch_benchmark, fetch_current_benchmark, fetch_next_schema_benchmark};
-use zkpot_client::{ReleaseReport, prepare_output_path};
+use zkpot_client::{ReleaseError, ReleaseReport, prepare_output_path};
+use zkpot_curator::{CuratorError, check_scheduled_holdout};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
 
-use crate::arguments::ConfigArgument;
+use crate::arguments::{ComparisonArgument, ConfigArgument};
 use crate::runtime::block_on;
 
 #[derive(Args)]
@@ -25,6 +26,8 @@ pub struct ReleaseArguments {
     /// Wait until the cut-off round is final, instead of failing before then.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    comparison: ComparisonArgument,
 }
 
 impl ReleaseArguments {
@@ -34,13 +37,26 @@ impl ReleaseArguments {
         let ReleaseReport { scheduled, stored_count, validator_count } = block_on(async {
             let session = self.config.connect_session().await?;
             let (client, key) = (session.get_client(), session.get_key()?);
+            let first_round = self.comparison.compare_from_round;
+            let check_rows =
+                |entry| check_scheduled_holdout(&session, &benchmark, entry, first_round);
             loop {
-                match client.release_benchmark(key, &benchmark).await {
-                    Err(zkpot_client::ReleaseError::TooEarly { cutoff_round, .. }) if self.wait => {
+                match client.check_release(key, &benchmark).await {
+                    Ok(entry) => {
+                        if entry.get_cutoff_round().is_some() {
+                            check_rows(Some(entry)).await?;
+                        }
+                        return Ok(client.upload_benchmark(key, &benchmark, entry).await?);
+                    }
+                    Err(ReleaseError::TooEarly { cutoff_round, .. }) if self.wait => {
+                        // This leaves time for another holdout. The release repeats a failed read.
+                        if let Err(error @ CuratorError::KnownRows(_)) = check_rows(None).await {
+                            return Err(error.into());
+                        }
                         eprintln!("Waiting until cut-off round {cutoff_round} is final");
                         client.wait_for_round(cutoff_round).await?;
                     }
-                    result => return Ok(result?),
+                    Err(error) => return Err(error.into()),
                 }
             }
         })?;

@@ -1,0 +1,210 @@
+//! Adds every benchmark that banks could download to the [`History`].
+//!
+//! A state directory can be new, restored from a backup, or one of several curators'. So only the ledger
+//! shows which rows are known.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_client::{Client, ReadError, RecordReference, Session};
+use zkpot_ledger::{BenchmarkDigest, ChainId, RecordHash, RecordHeader, Round, ScheduledBenchmark};
+use zkpot_model::{Benchmark, FeatureSchema};
+
+use crate::history::project_schema;
+use crate::{CuratorError, History};
+
+/// How far the history covers the ledger.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ScanProgress {
+    /// The rounds before this one were left out.
+    first_round: Round,
+    /// The history has each benchmark that this record or an earlier one names, except the unread ones.
+    last_record: Option<(ChainId, Round, RecordHash)>,
+    /// How many of the history's schemas those benchmarks were projected on.
+    schema_count: u64,
+    /// For each unread benchmark, whether it has paid a reward, so that validators must store it.
+    unread_digests: BTreeMap<BenchmarkDigest, bool>,
+    /// The benchmarks in the history that later records may name again.
+    read_digests: BTreeSet<BenchmarkDigest>,
+}
+
+/// One update of the history in the state directory of `session`.
+pub(crate) struct LedgerScan<'a> {
+    pub session: &'a Session,
+    /// The benchmarks that only earlier rounds name are left out.
+    pub first_round: Round,
+    /// The benchmarks that the caller adds to the history itself.
+    pub known_digests: BTreeSet<BenchmarkDigest>,
+    /// The caller's own holdouts. They are not read while the ledger lists them.
+    pub own_digests: BTreeSet<BenchmarkDigest>,
+}
+
+impl LedgerScan<'_> {
+    /// Adds what the validators store now, as far as the records up to `latest` name it. It fails once
+    /// `last_round` has closed, and the next call continues.
+    pub async fn update_history(
+        &self,
+        latest: Option<&RecordHeader>,
+        last_round: Round,
+    ) -> Result<(), CuratorError> {
+        let client = self.session.get_client();
+        let mut stored = self.lock_history()?.read_scan_progress()?;
+        let mut progress = stored.clone();
+        let mut store_progress = |progress: &ScanProgress| {
+            if *progress != stored {
+                self.lock_history()?.write_scan_progress(progress)?;
+                stored.clone_from(progress);
+            }
+            Ok::<_, CuratorError>(())
+        };
+        let listed = fetch_listed_benchmarks(client, latest).await?;
+        let final_round = latest.map_or(0, |header| header.round);
+        loop {
+            let schemas = self.lock_history()?.list_schemas()?;
+            if progress.first_round != self.first_round || progress.lacks_projection(&schemas) {
+                progress = ScanProgress { first_round: self.first_round, ..Default::default() };
+            }
+            progress.schema_count = schemas.len() as u64;
+            if let Some(latest) = latest {
+                progress.add_records(client, latest).await?;
+            }
+            listed.keys().for_each(|digest| progress.add_digest(*digest, false));
+            for (digest, has_paid) in progress.unread_digests.clone() {
+                let is_secret = listed.get(&digest).is_some_and(|cutoff_round| {
+                    *cutoff_round > Some(final_round) || self.own_digests.contains(&digest)
+                });
+                let is_read = if self.known_digests.contains(&digest) {
+                    true
+                } else if is_secret {
+                    continue;
+                } else {
+                    self.read_benchmark(digest, has_paid).await?
+                };
+                if is_read && listed.contains_key(&digest) {
+                    progress.read_digests.insert(digest);
+                }
+                if is_read || !listed.contains_key(&digest) {
+                    progress.unread_digests.remove(&digest);
+                    store_progress(&progress)?;
+                    let unread_count = progress.unread_digests.len();
+                    if self.session.get_next_round() > last_round && unread_count > listed.len() {
+                        return Err(CuratorError::UnreadBenchmarks(unread_count));
+                    }
+                }
+            }
+            progress.read_digests.retain(|digest| listed.contains_key(digest));
+            store_progress(&progress)?;
+            if !progress.lacks_projection(&self.lock_history()?.list_schemas()?) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether the validators store the benchmark, after adding it to the history.
+    async fn read_benchmark(
+        &self,
+        digest: BenchmarkDigest,
+        has_paid: bool,
+    ) -> Result<bool, CuratorError> {
+        let benchmark = fetch_stored_benchmark(self.session.get_client(), digest, has_paid).await;
+        match benchmark.map_err(|cause| CuratorError::UnreadableBenchmark(cause.into()))? {
+            Some(benchmark) => self.lock_history()?.exclude_benchmarks(&[benchmark])?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn lock_history(&self) -> Result<History, CuratorError> {
+        Ok(History::lock(&self.session.get_state_path(""))?)
+    }
+}
+
+impl ScanProgress {
+    /// Returns whether one of the newer `schemas` lacks a column of rows that were read before it.
+    fn lacks_projection(&self, schemas: &[FeatureSchema]) -> bool {
+        (self.schema_count as usize..schemas.len()).any(|index| {
+            schemas[..index].iter().any(|older| project_schema(older, &schemas[index]).is_some())
+        })
+    }
+
+    fn add_digest(&mut self, digest: BenchmarkDigest, has_paid: bool) {
+        if !self.read_digests.contains(&digest) {
+            *self.unread_digests.entry(digest).or_default() |= has_paid;
+        }
+    }
+
+    /// Follows the hash chain from `latest` back to `last_record`, or to `first_round` if that record
+    /// is of another history.
+    async fn add_records(
+        &mut self,
+        client: &Client,
+        latest: &RecordHeader,
+    ) -> Result<(), ReadError> {
+        let last_record = self.last_record.filter(|(chain_id, ..)| *chain_id == latest.chain_id);
+        let last_record = last_record.map(|(_, round, hash)| RecordReference { round, hash });
+        let scanned_round = last_record.map_or(0, |record| record.round);
+        if latest.round <= scanned_round {
+            return Ok(());
+        }
+        let mut page = vec![latest.clone()];
+        let mut configuration_hash = None;
+        while let Some(header) = page.pop().filter(|header| header.round >= self.first_round) {
+            if configuration_hash.replace(header.configuration_hash) != configuration_hash {
+                for entry in
+                    client.get_configuration(header.round).get_benchmarks_from(header.round)
+                {
+                    self.add_digest(entry.digest, false);
+                }
+            }
+            for entry in iterate_benchmarks(&header) {
+                let has_paid = header.unallocated < header.reward_pool;
+                self.add_digest(entry.digest, has_paid && Some(entry) == header.benchmark);
+            }
+            let parent = RecordReference { round: header.round - 1, hash: header.previous_hash };
+            if parent.round == 0 || Some(parent) == last_record {
+                break;
+            }
+            if page.is_empty() {
+                let min_round = if scanned_round < parent.round { scanned_round + 1 } else { 1 };
+                page = client.fetch_linked_headers(parent, min_round).await?;
+            }
+        }
+        self.last_record = Some((latest.chain_id, latest.round, latest.compute_hash()));
+        Ok(())
+    }
+}
+
+fn iterate_benchmarks(header: &RecordHeader) -> impl Iterator<Item = ScheduledBenchmark> {
+    let queue = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+    header.benchmark.into_iter().chain(queue.map(|holdout| holdout.to_scheduled()))
+}
+
+/// Returns each benchmark that validators accept after `latest`, with the cut-off round of a holdout.
+async fn fetch_listed_benchmarks(
+    client: &Client,
+    latest: Option<&RecordHeader>,
+) -> Result<BTreeMap<BenchmarkDigest, Option<Round>>, ReadError> {
+    let round = latest.map_or(1, |header| header.round);
+    let (current, newest) =
+        (client.get_configuration(round), client.get_chain().get_newest().clone());
+    let scheduled = [&current, &newest].map(|settings| settings.get_benchmarks_from(round));
+    let entries = latest.into_iter().flat_map(iterate_benchmarks).chain(scheduled.concat());
+    let mut listed = BTreeMap::from_iter(entries.map(|e| (e.digest, e.get_cutoff_round())));
+    let later_schemas = newest.schema_changes.iter().map(|change| change.schema_digest);
+    for schema_digest in later_schemas.chain([newest.schema_digest]) {
+        let digests = client.list_schema_benchmarks(schema_digest).await?;
+        listed.extend(digests.into_iter().map(|digest| (digest, None)));
+    }
+    Ok(listed)
+}
+
+async fn fetch_stored_benchmark(
+    client: &Client,
+    digest: BenchmarkDigest,
+    has_paid: bool,
+) -> Result<Option<Benchmark>, ReadError> {
+    if has_paid || client.is_benchmark_stored(digest).await? {
+        return client.fetch_whole_benchmark(digest).await.map(Some);
+    }
+    Ok(None)
+}

@@ -1,0 +1,101 @@
+//! No command makes a holdout of rows that the ledger has released.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use super::{spawn_agent, wait_for_event};
+use crate::cluster::{Cluster, Process, Workspace, wait_until};
+use crate::governance::get_schedule_refusal;
+use crate::holdout::CURATOR;
+use crate::rolling::{spawn_curator, start_cluster, write_files};
+
+/// Returns the `--config` option of the curator's key with the state directory `name`.
+fn select_state_directory(cluster: &Cluster, name: &str) -> String {
+    let text =
+        format!("genesis = 'genesis.zkc'\nkey = 'curator/curator.key'\nstate_directory = '{name}'");
+    cluster.write_text(&format!("{name}.toml"), text);
+    format!("--config {name}.toml")
+}
+
+#[track_caller]
+fn assert_refusal(curator: &Process, file_name: &str) {
+    let is_verdict = |event: &Value| {
+        (event["event"] == "refused" || event["event"] == "announced")
+            && event["file_name"].as_str().unwrap().ends_with(file_name)
+    };
+    wait_until("the file is refused or announced", || curator.read_lines().iter().any(is_verdict));
+    let verdict = curator.read_lines().into_iter().find(is_verdict).unwrap().to_string();
+    assert!(verdict.contains("1000 of its 1000 rows were in earlier"), "{verdict}");
+}
+
+#[test]
+fn a_restored_or_new_curator_and_a_change_refuse_a_rolling_holdout_that_the_ledger_no_longer_lists()
+{
+    let cluster = start_cluster(1, 2000, 1);
+    let spawn_with_state = |name| {
+        let config = select_state_directory(&cluster, name);
+        cluster.spawn_command(format!("curator {config} --directory incoming --schema-from public"))
+    };
+    wait_for_event(&spawn_with_state("state"), "accepted", "rows-0000.csv");
+    let mut copy = Command::new("cp");
+    copy.args(["--archive", "state", "backup"]).current_dir(cluster.get_path(""));
+    assert!(copy.status().unwrap().success());
+    write_files(&cluster, "rows", 1..2);
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_with_state("state"));
+    let [first, second] =
+        ["rows-0000.csv", "rows-0001.csv"].map(|name| wait_for_event(&curator, "released", name));
+    drop(curator);
+    cluster.read_record(&second["first_round"]);
+
+    assert_refusal(&spawn_with_state("backup"), "rows-0000.csv");
+    write_files(&cluster, "again", 0..1);
+    assert_refusal(&spawn_curator(&cluster, ""), "again-0000.csv");
+    let failure =
+        get_schedule_refusal(&cluster, &first["digest"], &cluster.generate_key("new.key"));
+    assert!(failure.contains("already announced or released"), "{failure}");
+}
+
+#[test]
+fn a_waiting_holdout_loses_the_rows_of_a_benchmark_that_is_added_later() {
+    let cluster = start_cluster(1, 2000, 1);
+    let text = fs::read_to_string(cluster.get_path("incoming/rows-0000.csv")).unwrap();
+    cluster.write_text("next.csv", String::from_iter(text.split_inclusive('\n').take(1 + 90)));
+    let label = cluster.read_benchmark("public").get_schema().get_label_name().to_owned();
+    cluster
+        .run_command(format!("benchmark create next.csv --label-column {label} --output next"))
+        .unwrap();
+    assert_eq!(wait_for_event(&spawn_curator(&cluster, ""), "accepted", "")["row_count"], 1000);
+
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, "--schema-from next"));
+    let announced = wait_for_event(&curator, "announced", "");
+    let events = curator.read_lines();
+    let accepted = events.iter().find(|event| event["digest"] == announced["digest"]).unwrap();
+    assert_eq!(accepted["row_count"], 910, "{events:?}");
+}
+
+#[test]
+fn a_scheduled_holdout_is_not_used_again_under_its_own_digest_or_a_new_one() {
+    let workspace = Workspace::with_generated_data();
+    workspace
+        .run_command("benchmark create holdout.csv --schema-from public --holdout --output copy")
+        .unwrap();
+    let [holdout, copy] = ["holdout", "copy"].map(|name| workspace.read_benchmark(name));
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.schedule_holdout(&holdout, 3, 1);
+        consortium.schedule_holdout(&copy, 6, 4);
+        consortium.settings.timing.round_duration_ms = 1000;
+    });
+    let release = || cluster.run_command(format!("benchmark release holdout {CURATOR} --wait"));
+    let released = release().unwrap();
+    cluster.read_record(6);
+    for config in [CURATOR.to_owned(), select_state_directory(&cluster, "other")] {
+        let failure = cluster.get_failure(format!("benchmark release copy {config}"));
+        assert!(failure.contains("1000 of its 1000 rows were in earlier"), "{failure}");
+    }
+    release().unwrap();
+    let failure =
+        get_schedule_refusal(&cluster, &released["digest"], &cluster.generate_key("new.key"));
+    assert!(failure.contains("was scheduled for round 3"), "{failure}");
+}

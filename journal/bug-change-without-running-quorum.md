@@ -1,0 +1,17 @@
+# A change to validators that do not run stopped the ledger
+
+**Found by** an independent, model-run test of disk faults and repairs.
+
+**How it showed.** Two validators were added to four under keys that they did not have. The ledger stopped at the activation, and no change could undo it.
+
+**Cause.** The commands contacted new validators only for `set_rules_version`.
+
+**Fix.** If a change alters the set of validator keys, `submit` refuses it unless a quorum of the new set answers under its keys. `propose` and `inspect` report the same as "Not ready", because
+new validators need not run yet. A kept key may answer at its old or new `api_url`. A new one must also run this chain and accept a connection at its `peer_address`.
+The peer port refuses a handshake with an operator's key, so only the connection is checked, and only if a quorum of the current peer ports can be reached from the same machine.
+
+**Test.** `governance::refuses_a_committee_without_a_running_quorum` fails against the binary of 642c637.
+
+**Cost.** A refusal takes 5 s, in which validators that are still starting are asked again. At most f keys can be replaced in place by one change, because the old process still holds the address.
+
+**What remains.** The new address of a validator that keeps its key cannot be checked, because it listens there only after the change.

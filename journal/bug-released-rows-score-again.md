@@ -1,0 +1,31 @@
+# Released rows scored a later holdout
+
+**Found by** independent, model-run tests of the rewards, the clients and the operator's tools.
+
+**How it showed.** A bank fitted a forest to rows that it could download, and won a later holdout round that had the same rows. There were six ways: a curator restored
+from a backup, a second curator, a `--schema-from` benchmark added while a holdout waited, a schema without one column, `benchmark create --holdout` on a used file, and a change that
+scheduled a used digest.
+
+**Cause.** Each command trusted its own state directory, or no state at all, and compared a file only once, at its intake. `change` skipped the newest configuration and all rolling holdouts.
+
+**Fix.** The ledger decides what is known.
+
+- `ledger_scan.rs` follows the headers' hash chain, and adds every benchmark that validators store to the history. That includes holdouts that were uploaded and never released. An absence
+  needs a quorum's answers, and a benchmark that paid a reward is never absent.
+- The curator compares each holdout again before its announcement, and before its upload, when the cut-off round is final. It reads the file again if any row is known.
+- `benchmark release` runs the same scan. It cannot leave rows out, so it refuses a holdout with more known rows than a hundredth plus twice the matches by chance. Rows that take each cell from
+  another row measure that chance.
+- The history also hashes each row by the columns that each other schema has. Those hashes have a prefix, so a projection with few values cannot refuse files under another schema.
+- `change` refuses a digest that any configuration lets anyone release, that the queue lists, or that validators store.
+
+A rule in the validators was rejected: it would put 8 bytes for every row ever used into the replicated state.
+
+**Tests.** The three of `curator::released_rows` in `client_commands` fail against the binary of 642c637.
+`recognizes_rows_without_a_dropped_column_unless_the_other_columns_identify_no_row` fails without the projection.
+
+**Cost.** A new or upgraded state directory downloads every benchmark of the ledger once, and again after a schema drops a column. It announces nothing meanwhile. That time was not measured
+on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. `benchmark release` of a holdout needs a writable state directory.
+`history/` gains `scan-progress` and `scheduled/`.
+
+**What remains.** Rows that were edited are recognized only statistically. So are those of a scheduled holdout under another schema, because its release has only quantized rows.
+After `genesis restore`, only the state directory knows the old chain's rows.

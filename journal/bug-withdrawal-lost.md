@@ -1,0 +1,16 @@
+# A withdrawn holdout scored rounds
+
+**Found by** an independent, model-run test of the rewards.
+
+**How it showed.** The curator was killed during an intake, `curator withdraw` succeeded, and after the restart the file paid a reward. Also, `curator check` refused a corrected file that
+the curator then accepted.
+
+**Cause.** A start deleted every pending fingerprint that the database lacked, with its withdrawal marker, and read the file in `processing/` again. `check` counted the rows of withdrawn fingerprints.
+
+**Fix.** A marker now stays until the file is durably in `withdrawn/`, whether or not the database has the holdout. Every move syncs both directories, so a power loss cannot undo it.
+A holdout whose file is in `withdrawn/` is withdrawn, which covers a restored backup. Rows enter the history when they are uploaded, so withdrawn fingerprints can be ignored.
+
+**Tests.** `a_withdrawal_holds_after_a_kill_before_the_commit`, `a_withdrawal_holds_for_a_state_directory_from_before_it` and
+`the_rows_of_a_withdrawn_holdout_are_new_before_the_curator_has_removed_it` fail with their part of the fix removed. No test cuts the power.
+
+**Cost.** Two directory syncs for each move of a file.
