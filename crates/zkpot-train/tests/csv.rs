@@ -335,3 +335,77 @@ fn written_rows_read_back_across_batches() {
     let file = write_file(String::from_utf8(bytes).unwrap().replace('\n', "\r\n").as_bytes());
     assert!(read_dataset(file.path(), "is_fraud", &TableOptions::default()).unwrap().0 == dataset);
 }
+
+#[test]
+fn numeric_categories_follow_the_number_format_with_and_without_a_schema() {
+    let options = list_categorical_options(&["code"]);
+    let clean = "a,code,label\n0.5,5411,1\n1.5,2.1,0\n2.5,742,0\n3.5,1000,0\n4.5,1,0\n";
+    let expected = read_bytes(clean, &options).unwrap().0;
+    let schema = expected.fit_schema().unwrap();
+    for (mark, codes) in [
+        (",", ["5411,00", "2,10", "742,00", "1000,00", "1,00"]),
+        (",", ["5.411", "2,1", "742", "1.000", "1"]),
+        (",", ["5 411", "2,1", "742", "1 000", "1"]),
+        (".", ["5,411", "2.1", "742", "1,000", "1"]),
+    ] {
+        let lines = (codes.iter().enumerate())
+            .map(|(index, code)| format!("{index}{mark}5;{code};{}\n", index == 0));
+        let text = format!("a;code;label\n{}", String::from_iter(lines));
+        assert_eq!(read_bytes(&text, &options).unwrap().0, expected, "{text}");
+        let file = write_file(text.as_bytes());
+        let (rows, _) = read_quantized_dataset(file.path(), &schema, "label", &options).unwrap();
+        assert_eq!(rows.features, expected.quantize_rows(&schema).features, "{text}");
+    }
+    assert_fails_with("a;code;label\n1;742;0\n2;5.411;1\n", &options, &["line 3", "ambiguous"]);
+}
+
+#[test]
+fn text_categories_keep_their_quotes_and_separators() {
+    for (cells, expected) in [
+        ([r#""""Roma""""#, r#" "Bern""#], [r#""Roma""#, "Bern"]),
+        (["110 001", "560 001"], ["110 001", "560 001"]),
+        (["(1)", "(2)"], ["(1)", "(2)"]),
+        ([r#""1,2""#, r#""1,234""#], ["1,2", "1,234"]),
+    ] {
+        let text = format!("code,label\n{},1\n{},0\n", cells[0], cells[1]);
+        let (dataset, _) = read_bytes(text, &list_categorical_options(&["code"])).unwrap();
+        assert_eq!(dataset.categories[0].as_ref().unwrap(), &expected);
+    }
+}
+
+#[test]
+fn quoted_category_matches_a_schema_that_names_it_without_quotes() {
+    let column = FeatureColumn::new_categorical("city", vec!["Roma".into()]);
+    let schema = FeatureSchema::new(vec![column], "label".into()).unwrap();
+    let file = write_file(b"city,label\n\"\"\"Roma\"\"\",1\n");
+    let (rows, _) =
+        read_quantized_dataset(file.path(), &schema, "label", &TableOptions::default()).unwrap();
+    assert_eq!(rows.features.mapv(to_code), array![[0]]);
+}
+
+#[test]
+fn column_that_may_have_the_other_decimal_mark_is_ambiguous() {
+    let (text, options) = ("a;b;label\n1234,5;48.137;1\n0,25;52.520;0\n", TableOptions::default());
+    assert_fails_with(text, &options, &["line 2, column \"b\"", "--decimal-mark"]);
+    let stated = TableOptions { decimal_mark: Some(DecimalMark::Comma), ..options.clone() };
+    for (text, options) in [
+        (text.into(), &stated),
+        (text.replace("1234", "1.234"), &options),
+        (text.replace("52.520", "520"), &options),
+    ] {
+        assert_eq!(read_bytes(text, options).unwrap().0.features[(0, 1)], 48137.0);
+    }
+}
+
+#[test]
+fn data_row_whose_label_is_the_column_name_is_not_the_header() {
+    let options = TableOptions {
+        ignored_names: vec!["".into()],
+        positive_label: Some("label".into()),
+        ..TableOptions::default()
+    };
+    assert_reads_as_clean(",amount,age,label\n0,1234.5,-3,label\n1,0.25,40,ok\n", &options);
+    assert_reads_as_clean("amount,age,label,\n1234.5,-3,label,x\n0.25,40,ok,y\n", &options);
+    let options = TableOptions { ignored_names: Vec::new(), ..options };
+    assert_fails_with("1.5,label\n2.5,ok\n3.5,label\n", &options, &["found no header"]);
+}

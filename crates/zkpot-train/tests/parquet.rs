@@ -5,7 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ndarray::array;
-use parquet::data_type::Int32Type;
+use parquet::data_type::{ByteArrayType, Int32Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use zkpot_train::table::{TableOptions, read_dataset};
@@ -160,4 +161,59 @@ fn damaged_files_are_read_or_refused_without_a_panic() {
         }
         assert!(failure_count > 100, "{name}: {failure_count}");
     }
+}
+
+/// Writes one row of text `cells`, each with its column's name, and the metadata of pandas.
+fn write_row(path: &Path, cells: &[(&str, &str)], pandas_metadata: &str) {
+    let fields = cells.iter().map(|(name, _)| format!("required binary {name} (UTF8);"));
+    let schema = parse_message_type(&format!("message rows {{ {} }}", String::from_iter(fields)));
+    let (file, schema) = (fs::File::create(path).unwrap(), schema.unwrap().into());
+    let mut writer = SerializedFileWriter::new(file, schema, Default::default()).unwrap();
+    writer.append_key_value_metadata(KeyValue::new("pandas".into(), pandas_metadata.to_owned()));
+    let mut group = writer.next_row_group().unwrap();
+    for &(_, text) in cells {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<ByteArrayType>().write_batch(&[text.into()], None, None).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+}
+
+#[test]
+fn unnamed_index_of_fastparquet_or_dask_is_not_a_feature() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (name, index_columns, feature_count) in [
+        ("index", r#"["index"]"#, 1),
+        ("level_1", r#"["level_1"]"#, 1),
+        ("__null_dask_index__", r#"["__null_dask_index__"]"#, 1),
+        ("index", r#"[{"kind": "range"}]"#, 2),
+        ("account", r#"["account"]"#, 2),
+    ] {
+        let metadata = format!(r#"{{"index_columns": {index_columns}}}"#);
+        write_row(file.path(), &[(name, "7"), ("amount", "2"), ("label", "1")], &metadata);
+        let (dataset, _) = read_dataset(file.path(), "label", &TableOptions::default()).unwrap();
+        assert_eq!(dataset.feature_names.len(), feature_count, "{metadata}");
+    }
+}
+
+#[test]
+fn category_keeps_its_quotes() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_row(file.path(), &[("city", "\"Roma\""), ("label", "1")], "{}");
+    let options =
+        TableOptions { categorical_columns: vec!["city".into()], ..TableOptions::default() };
+    let (dataset, _) = read_dataset(file.path(), "label", &options).unwrap();
+    assert_eq!(dataset.categories, [Some(vec!["\"Roma\"".to_owned()])]);
+}
+
+#[test]
+fn parts_are_read_in_the_order_of_their_numbers() {
+    let directory = tempfile::tempdir().unwrap();
+    for number in ["1", "2", "10"] {
+        let path = directory.path().join(format!("part.{number}.parquet"));
+        write_row(&path, &[("amount", number), ("label", "1")], "{}");
+    }
+    let (dataset, _) = read_dataset(directory.path(), "label", &TableOptions::default()).unwrap();
+    assert_eq!(dataset.features, array![[1.0], [2.0], [10.0]]);
 }

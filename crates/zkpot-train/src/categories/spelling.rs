@@ -45,9 +45,11 @@ pub(crate) fn to_canonical(text: &str) -> String {
     format_numeral(&text).unwrap_or_else(|| text.nfc().collect())
 }
 
-/// Equals [`to_canonical`], but also identifies a Boolean with its number.
+/// Equals [`to_canonical`], but also identifies a Boolean with its number, and ignores enclosing
+/// quotes, which the schemas of release 0.3 lack.
 pub(super) fn to_key(text: &str) -> String {
-    match to_canonical(text) {
+    let unquoted = text.trim().strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+    match to_canonical(unquoted.unwrap_or(text)) {
         word if word == "false" => "0".into(),
         word if word == "true" => "1".into(),
         canonical => canonical,

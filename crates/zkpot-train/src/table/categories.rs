@@ -1,12 +1,13 @@
 //! Numbers the categories of one column as they are read. Every format passes through here.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use unicode_normalization::UnicodeNormalization;
 use zkpot_model::{MAX_CATEGORY_COUNT, MAX_NAME_LENGTH, normalize_category};
 
-use super::CellError;
+use super::cell::list_numerals;
+use super::{CellError, DecimalMark};
 use crate::categories::{
     AMBIGUOUS_MARKERS, CategoryMatcher, MISSING_MARKERS, format_numeral, is_marker, to_canonical,
 };
@@ -29,6 +30,8 @@ pub(super) struct CategoryIndex {
     schema: Option<(CategoryMatcher, usize)>,
     /// Two texts that were read as one category.
     merged_spellings: Option<[String; 2]>,
+    /// The decimal marks that the column's numbers may have. There are none outside of CSV.
+    pub decimal_marks: Vec<DecimalMark>,
 }
 
 /// The result of a [`CategoryIndex`].
@@ -53,6 +56,7 @@ impl CategoryIndex {
             indexes_by_text: HashMap::new(),
             schema: named_categories.map(|names| (CategoryMatcher::new(names), names.len())),
             merged_spellings: None,
+            decimal_marks: Vec::new(),
         };
         for name in named_categories.unwrap_or_default() {
             index.insert_category(name.clone());
@@ -72,7 +76,7 @@ impl CategoryIndex {
     }
 
     fn insert_text(&mut self, cell: &str) -> Result<Option<usize>, CellError> {
-        let text = normalize_category(cell);
+        let text = self.find_numeral(cell)?.map_or_else(|| normalize_category(cell), Into::into);
         let named_index = self.schema.as_ref().and_then(|(matcher, _)| matcher.find_index(&text));
         let index = match &self.schema {
             _ if named_index.is_some() => named_index,
@@ -94,6 +98,27 @@ impl CategoryIndex {
         Ok(index)
     }
 
+    /// Returns the schema's form of `cell`, if that is a number in the file's format.
+    fn find_numeral(&self, cell: &str) -> Result<Option<String>, CellError> {
+        let mut numerals = list_numerals(cell, &self.decimal_marks);
+        let Some((matcher, named_count)) = &self.schema else {
+            return if numerals.len() > 1 { Err(CellError::AmbiguousNumber) } else { Ok(None) };
+        };
+        let is_exact_name = self.indexes_by_name.get(cell).is_some_and(|index| index < named_count);
+        if self.decimal_marks.is_empty() || is_exact_name || numerals == [to_canonical(cell)] {
+            return Ok(None);
+        }
+        let is_named = |numeral: &String| matcher.find_index(numeral).is_some();
+        let is_numeral = |category: &Category| format_numeral(&category.name).is_some();
+        if numerals.is_empty() {
+            numerals = list_numerals(cell, &DecimalMark::ALL);
+            numerals.retain(is_named);
+        } else if numerals.len() > 1 || !self.categories[..*named_count].iter().all(is_numeral) {
+            numerals.retain(is_named);
+        }
+        if numerals.len() > 1 { Err(CellError::AmbiguousNumber) } else { Ok(numerals.pop()) }
+    }
+
     fn insert_category(&mut self, name: String) -> usize {
         *self.indexes_by_name.entry(name).or_insert_with_key(|name| {
             self.categories.push(Category { name: name.clone(), cell_count: 0, spelling: None });
@@ -108,6 +133,9 @@ impl CategoryIndex {
             entries.iter().map(|(_, category)| category.cell_count).sum::<usize>()
         };
         let cell_count = count_cells(&entries);
+        if self.schema.is_none() {
+            convert_numerals(&mut entries, &self.decimal_marks);
+        }
         let named_count =
             self.schema.map_or_else(|| choose_names(&mut entries), |(_, count)| count);
         for (final_index, (index, _)) in entries.iter().enumerate() {
@@ -121,6 +149,29 @@ impl CategoryIndex {
             others: most_frequent.map(|(_, category)| (count_cells(others), category.name.clone())),
             merged_spellings: self.merged_spellings,
             names: entries.into_iter().map(|(_, category)| category.name).collect(),
+        }
+    }
+}
+
+/// Gives the categories plain numerals, if one of `decimal_marks` makes all of them numbers.
+fn convert_numerals(entries: &mut [(usize, Category)], decimal_marks: &[DecimalMark]) {
+    let names = entries.iter_mut().map(|(_, category)| &mut category.name);
+    let names = Vec::from_iter(names.filter(|name| !is_marker(name)));
+    // Postal codes such as `560 001` are text, and so are `(1)` and `1-`.
+    let is_spaced_code =
+        |name: &str| name.split(' ').all(|group| group.len() == 3 && group.parse::<u16>().is_ok());
+    if names.iter().all(|name| is_spaced_code(name))
+        || names.iter().any(|name| name.ends_with([')', '-']))
+    {
+        return;
+    }
+    let numerals = decimal_marks.iter().find_map(|&mark| {
+        names.iter().map(|name| list_numerals(name, &[mark]).pop()).collect::<Option<Vec<_>>>()
+    });
+    let mut used_names = HashSet::<String>::from_iter(names.iter().map(|name| name.to_string()));
+    for (name, numeral) in names.into_iter().zip(numerals.unwrap_or_default()) {
+        if to_canonical(name) != numeral && used_names.insert(numeral.clone()) {
+            *name = numeral;
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Parses numbers and labels as spreadsheets and data frames write them.
 
 use super::CellError;
+use crate::categories::format_numeral;
 
 const MAX_MAGNITUDE: f64 = f32::MAX as f64;
 const MISSING_VALUES: [&str; 8] = ["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>"];
@@ -15,11 +16,34 @@ pub enum DecimalMark {
     Comma,
 }
 
+impl DecimalMark {
+    pub(super) const ALL: [Self; 2] = [Self::Point, Self::Comma];
+}
+
 /// Removes surrounding white space, and the quotes that a space after the delimiter hid from the
 /// CSV parser.
 pub(super) fn trim_cell(cell: &str) -> &str {
     let cell = cell.trim();
     cell.strip_prefix('"').and_then(|cell| cell.strip_suffix('"')).map_or(cell, str::trim)
+}
+
+/// Equals [`trim_cell`], but keeps quotes that no space has hidden, which are the category's own.
+pub(super) fn trim_category(cell: &str) -> &str {
+    if cell.starts_with('"') { cell.trim_end() } else { trim_cell(cell) }
+}
+
+/// Returns the distinct numerals that the category `cell` spells with any of `decimal_marks`.
+pub(super) fn list_numerals(cell: &str, decimal_marks: &[DecimalMark]) -> Vec<String> {
+    let numerals =
+        decimal_marks.iter().filter_map(|&mark| format_numeral(&to_numeral(cell, mark)?));
+    let mut numerals = Vec::from_iter(numerals);
+    numerals.dedup();
+    numerals
+}
+
+/// Returns whether `cell` has a thousands separator that cannot be a decimal mark, as `1.234,5` has.
+pub(super) fn has_certain_grouping(cell: &str) -> bool {
+    cell.matches(['.', ',']).count() > 1 && infer_decimal_mark(cell).is_some()
 }
 
 /// Returns the decimal mark of `cell`, if only one of the two marks makes it a number.
@@ -71,7 +95,7 @@ pub(super) fn check_feature(value: f64) -> Result<f64, CellError> {
 }
 
 /// Parses a trimmed label cell that is 1, 0 or a Boolean word.
-pub(crate) fn parse_binary_label(cell: &str) -> Option<bool> {
+pub fn parse_binary_label(cell: &str) -> Option<bool> {
     match parse_feature(cell, None) {
         Ok(1.0) => Some(true),
         Ok(0.0) => Some(false),
@@ -96,11 +120,18 @@ fn parse_boolean(cell: &str) -> Option<bool> {
 }
 
 fn parse_number(cell: &str, decimal_mark: DecimalMark) -> Option<f64> {
+    if decimal_mark == DecimalMark::Point
+        && let Ok(value) = cell.parse::<f64>()
+    {
+        return Some(value).filter(|value| !value.is_nan());
+    }
+    to_numeral(cell, decimal_mark)?.parse().ok()
+}
+
+/// Returns `cell` with a leading sign and a decimal point, and without thousands separators.
+fn to_numeral(cell: &str, decimal_mark: DecimalMark) -> Option<String> {
     let (mark, group_separator) = match decimal_mark {
-        DecimalMark::Point => match cell.parse::<f64>() {
-            Ok(value) => return Some(value).filter(|value| !value.is_nan()),
-            Err(_) => ('.', ','),
-        },
+        DecimalMark::Point => ('.', ','),
         DecimalMark::Comma => (',', '.'),
     };
     let (sign, magnitude) = split_sign(cell);
@@ -110,8 +141,8 @@ fn parse_number(cell: &str, decimal_mark: DecimalMark) -> Option<f64> {
     let (integer, fraction) = magnitude.split_once(mark).unwrap_or((magnitude, ""));
     let mut groups = integer.split(|c| c == group_separator || GROUP_SEPARATORS.contains(&c));
     let leading_group = groups.next()?;
-    let mut digits = String::with_capacity(magnitude.len());
-    digits.push_str(leading_group);
+    let mut digits = String::with_capacity(cell.len());
+    digits.extend([sign, leading_group]);
     for group in groups {
         let is_grouped = group.len() == 3
             && group.bytes().all(|byte| byte.is_ascii_digit())
@@ -125,14 +156,14 @@ fn parse_number(cell: &str, decimal_mark: DecimalMark) -> Option<f64> {
     if !fraction.is_empty() {
         digits.extend([".", fraction]);
     }
-    Some(sign * digits.parse::<f64>().ok()?)
+    Some(digits)
 }
 
 /// Accepts a leading sign, a trailing minus and the parentheses of accounting formats.
-fn split_sign(cell: &str) -> (f64, &str) {
+fn split_sign(cell: &str) -> (&'static str, &str) {
     let negated = cell
         .strip_prefix(['-', '\u{2212}'])
         .or_else(|| cell.strip_suffix('-'))
         .or_else(|| cell.strip_prefix('(')?.strip_suffix(')'));
-    negated.map_or((1.0, cell.strip_prefix('+').unwrap_or(cell)), |magnitude| (-1.0, magnitude))
+    negated.map_or(("", cell.strip_prefix('+').unwrap_or(cell)), |magnitude| ("-", magnitude))
 }

@@ -38,8 +38,10 @@ pub(super) struct Columns {
 }
 
 impl Columns {
+    /// `index_names` are the columns of an unnamed row index, which a new schema omits.
     pub fn select_columns(
         header: &[String],
+        index_names: &[String],
         selection: &ColumnSelection,
     ) -> Result<Self, TableErrorKind> {
         let label = find_column(header, selection.label_name)?;
@@ -56,6 +58,7 @@ impl Columns {
             None => (0..header.len())
                 .filter(|index| *index != label && !ignored.contains(index))
                 .filter(|&index| !header[index].starts_with(PANDAS_INDEX_PREFIX))
+                .filter(|&index| !index_names.contains(&header[index]))
                 .partition(|&index| !header[index].is_empty()),
         };
         if !(1..=MAX_FEATURE_COUNT).contains(&features.len()) {

@@ -135,7 +135,10 @@ pub enum CellError {
     LongCategory { max: usize },
     #[error("is infinite or exceeds the float32 range; correct the cell")]
     OutOfRange,
-    #[error("is ambiguous; pass --decimal-mark point or --decimal-mark comma")]
+    #[error(
+        "is ambiguous; give all columns one decimal mark, and pass --decimal-mark point or \
+         --decimal-mark comma"
+    )]
     AmbiguousNumber,
     #[error("does not use the file's decimal mark; correct the cell or pass --decimal-mark")]
     OtherDecimalMark,

@@ -15,8 +15,8 @@ use std::path::Path;
 
 use zkpot_model::{FeatureSchema, to_feature};
 
-pub use self::cell::DecimalMark;
-pub(crate) use self::cell::{is_same_label, parse_binary_label};
+pub(crate) use self::cell::is_same_label;
+pub use self::cell::{DecimalMark, parse_binary_label};
 use self::columns::ColumnSelection;
 pub use self::error::{CellError, RowLocation, TableError, TableErrorKind};
 use self::rows::Rows;

@@ -7,7 +7,7 @@ use super::categories::{CategoryIndex, ColumnCategories};
 use super::cell::{is_missing, is_same_label, parse_binary_label};
 use super::columns::{ColumnSelection, Columns};
 use super::error::abbreviate_text;
-use super::{CellError, TableErrorKind, TableOptions, TableSummary};
+use super::{CellError, DecimalMark, TableErrorKind, TableOptions, TableSummary};
 use crate::categories::is_marker;
 use crate::{Dataset, QuantizedDataset};
 
@@ -80,6 +80,12 @@ impl<T: Clone + Default> Rows<T> {
     /// Returns the features of the rows that have no label yet.
     pub fn get_new_features(&mut self) -> &mut [T] {
         &mut self.features[self.labels.len() * self.feature_names.len()..]
+    }
+
+    /// Sets the `decimal_marks` that numbers may have in the categorical feature at `index`.
+    pub fn set_category_marks(&mut self, index: usize, decimal_marks: Vec<DecimalMark>) {
+        self.categories[index].as_mut().expect("the feature is categorical").decimal_marks =
+            decimal_marks;
     }
 
     /// Returns the value of `cell` in the categorical feature at `index`.

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::io::Read;
 
 use crate::names::match_names;
-use crate::table::TableErrorKind;
 use crate::table::cell::{
-    DecimalMark, infer_decimal_mark, is_missing, parse_binary_label, parse_feature, trim_cell,
+    DecimalMark, has_certain_grouping, infer_decimal_mark, is_missing, list_numerals,
+    parse_binary_label, parse_feature, trim_cell,
 };
 use crate::table::columns::{Columns, join_cells};
+use crate::table::{CellError, TableErrorKind};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many records at the top of the file.
@@ -32,19 +33,35 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    /// Selects the delimiter and record with the most cells among those that name the label column.
+    /// Selects the delimiter and record with the most cells among those that name the label column,
+    /// unless that record is a data row whose label equals the name.
     pub fn find_header(prefix: &[u8], label_name: &str) -> Result<Self, TableErrorKind> {
         let splits = DELIMITERS.map(|delimiter| (delimiter, split_records(prefix, delimiter)));
         let has_label = |cells: &[String]| !match_names(cells, label_name).is_empty();
         let candidates = splits.iter().flat_map(|(delimiter, records)| {
             records.iter().enumerate().map(move |candidate| (*delimiter, records, candidate))
         });
+        let count_filled = |cells: &[String]| cells.iter().filter(|cell| !cell.is_empty()).count();
         let best = candidates.min_by_key(|(_, _, (index, cells))| {
-            let width = cells.iter().filter(|cell| !cell.is_empty()).count();
+            let width = count_filled(cells);
             (Reverse(has_label(cells) && width > 1), Reverse(width), *index)
         });
-        let (delimiter, records, (header_index, cells)) = best.ok_or(TableErrorKind::NoRows)?;
-        if cells.len() > 1 && has_label(cells) {
+        let (delimiter, records, (index, cells)) = best.ok_or(TableErrorKind::NoRows)?;
+        let is_name_repeated = match_names(cells, label_name).into_iter().any(|column| {
+            records[index + 1..].iter().any(|other| other.get(column) == Some(&cells[column]))
+        });
+        let is_number = |cell: &String| !list_numerals(cell, &DecimalMark::ALL).is_empty();
+        // An unnamed index column makes a data row wider than its header.
+        let earlier_index = records[..index]
+            .iter()
+            .position(|other| {
+                has_label(other) && count_filled(other) > 1 && other.len() + 1 >= cells.len()
+            })
+            .filter(|_| is_name_repeated || cells.iter().any(is_number));
+        let is_data =
+            is_name_repeated && cells.iter().any(|cell| infer_decimal_mark(cell).is_some());
+        let is_header = cells.len() > 1 && has_label(cells) && !is_data;
+        if let Some(header_index) = earlier_index.or(is_header.then_some(index)) {
             Ok(Self { delimiter, header_index, records: records.clone() })
         } else if prefix.contains(&0) {
             Err(TableErrorKind::NotText)
@@ -65,9 +82,8 @@ impl Sample {
         let label = get_cell(columns.label).unwrap_or_default();
         let is_binary = parse_binary_label(label).is_some();
         let is_number = |cell: &str| {
-            let marks = [DecimalMark::Point, DecimalMark::Comma];
             is_binary && is_missing(cell)
-                || marks.into_iter().any(|mark| parse_feature(cell, Some(mark)).is_ok())
+                || DecimalMark::ALL.into_iter().any(|mark| parse_feature(cell, Some(mark)).is_ok())
         };
         (is_binary || !label.is_empty() && columns.categorical_flags.contains(&false))
             && columns.iter_features(true).all(|(_, column)| get_cell(column).is_some())
@@ -76,14 +92,45 @@ impl Sample {
                 .all(|(_, column)| get_cell(column).is_some_and(is_number))
     }
 
+    /// Returns whether every cell of `column` is a number or missing.
+    pub fn has_only_numbers(&self, column: usize) -> bool {
+        self.iter_cells(column).all(|cell| !list_numerals(cell, &DecimalMark::ALL).is_empty())
+    }
+
+    /// Iterates over the cells of `column` below the header that are not missing.
+    fn iter_cells(&self, column: usize) -> impl Iterator<Item = &String> {
+        let cells =
+            self.records[self.header_index + 1..].iter().filter_map(move |cells| cells.get(column));
+        cells.filter(|cell| !is_missing(cell))
+    }
+
+    /// Returns the decimal mark of each feature. It is the file's, or `None` for a column that has
+    /// only numbers such as `48.137`, if no other number shows that the file groups thousands.
+    pub fn infer_feature_marks(&self, columns: &Columns) -> Vec<Option<DecimalMark>> {
+        let mark = self.infer_decimal_mark(columns);
+        let separator = if mark == Some(DecimalMark::Comma) { b'.' } else { b',' };
+        let mut numbers =
+            columns.iter_features(false).flat_map(|(_, column)| self.iter_cells(column));
+        let has_grouping =
+            separator == self.delimiter || numbers.any(|cell| has_certain_grouping(cell));
+        let is_ambiguous = |column: usize| {
+            let mut cells = self.iter_cells(column).filter(|cell| *cell != "0").peekable();
+            cells.peek().is_some()
+                && cells.all(|cell| {
+                    cell.contains(char::from(separator))
+                        && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)
+                })
+        };
+        let choose_mark = |&column: &usize| mark.filter(|_| has_grouping || !is_ambiguous(column));
+        columns.features.iter().map(choose_mark).collect()
+    }
+
     /// Returns the mark that most unambiguous feature cells use. If there are none, a comma as the
     /// delimiter implies a decimal point.
-    pub fn infer_decimal_mark(&self, columns: &Columns) -> Option<DecimalMark> {
-        let (points, commas): (Vec<_>, Vec<_>) = self.records[self.header_index + 1..]
-            .iter()
-            .flat_map(|cells| {
-                columns.iter_features(false).filter_map(|(_, column)| cells.get(column))
-            })
+    fn infer_decimal_mark(&self, columns: &Columns) -> Option<DecimalMark> {
+        let (points, commas): (Vec<_>, Vec<_>) = columns
+            .iter_features(false)
+            .flat_map(|(_, column)| self.iter_cells(column))
             .filter_map(|cell| infer_decimal_mark(cell))
             .partition(|&mark| mark == DecimalMark::Point);
         if commas.len() > points.len() {

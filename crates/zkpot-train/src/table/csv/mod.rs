@@ -14,7 +14,7 @@ use self::records::{RecordReader, RowParser};
 use self::source::{MAX_LINE_LENGTH, decode_text};
 use super::columns::{ColumnSelection, Columns};
 use super::rows::Rows;
-use super::{TableErrorKind, TableOptions};
+use super::{DecimalMark, TableErrorKind, TableOptions};
 
 /// The number of bytes in which the header and the decimal mark are searched: enough for a title, a
 /// header and a row of the greatest length.
@@ -31,14 +31,24 @@ pub(super) fn read_rows<T: Clone + Default + Send>(
     text.by_ref().take(SAMPLE_LENGTH).read_to_end(&mut prefix)?;
     let sample = Sample::find_header(&prefix, selection.label_name)?;
     let (header, delimiter) = (sample.get_header(), sample.delimiter);
-    let columns = &Columns::select_columns(header, selection)?;
+    let columns = &Columns::select_columns(header, &[], selection)?;
 
     let mut reader = RecordReader::new(create_parser(Cursor::new(prefix).chain(text), delimiter));
     let title_line_count = reader.skip_header(&sample, columns)?;
-    let decimal_mark = options.decimal_mark.or_else(|| sample.infer_decimal_mark(columns));
+    let decimal_marks = match options.decimal_mark {
+        None => sample.infer_feature_marks(columns),
+        stated_mark => vec![stated_mark; columns.features.len()],
+    };
+    let mut rows = Rows::new(header, columns, selection);
+    for (index, column) in columns.iter_features(true) {
+        if selection.schema.is_some() || sample.has_only_numbers(column) {
+            let marks = decimal_marks[index].map_or(DecimalMark::ALL.into(), |mark| vec![mark]);
+            rows.set_category_marks(index, marks);
+        }
+    }
     let cell_count = header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
-    let parser = RowParser { header, cell_count, columns, delimiter, decimal_mark, selection };
-    let mut rows = parser.parse_rows(reader, convert_feature)?;
+    let parser = RowParser { header, cell_count, columns, delimiter, decimal_marks, selection };
+    parser.parse_rows(reader, &mut rows, convert_feature)?;
     rows.summary.title_line_count = title_line_count;
     Ok(rows)
 }

@@ -7,7 +7,7 @@ use csv::ByteRecord;
 use rayon::prelude::*;
 
 use super::header::Sample;
-use crate::table::cell::{parse_feature, parse_plain_feature, trim_cell};
+use crate::table::cell::{parse_feature, parse_plain_feature, trim_category, trim_cell};
 use crate::table::columns::{ColumnSelection, Columns};
 use crate::table::error::{RowLocation, abbreviate_text};
 use crate::table::rows::Rows;
@@ -122,7 +122,8 @@ pub(super) struct RowParser<'a> {
     pub cell_count: usize,
     pub columns: &'a Columns,
     pub delimiter: u8,
-    pub decimal_mark: Option<DecimalMark>,
+    /// The decimal mark of each feature, if it is known.
+    pub decimal_marks: Vec<Option<DecimalMark>>,
     pub selection: &'a ColumnSelection<'a>,
 }
 
@@ -131,20 +132,20 @@ impl RowParser<'_> {
     pub fn parse_rows<T: Clone + Default + Send>(
         &self,
         mut reader: RecordReader<impl Read + Send>,
+        rows: &mut Rows<T>,
         convert_feature: impl Fn(usize, f64) -> T + Sync,
-    ) -> Result<Rows<T>, TableErrorKind> {
-        let mut rows = Rows::new(self.header, self.columns, self.selection);
+    ) -> Result<(), TableErrorKind> {
         let (mut batch, mut next_batch) = (Vec::new(), Vec::new());
         reader.read_batch(&mut batch)?;
         while !batch.is_empty() {
             let (read_result, parse_result) = rayon::join(
                 || reader.read_batch(&mut next_batch),
-                || self.append_batch(&batch, &mut rows, &convert_feature),
+                || self.append_batch(&batch, rows, &convert_feature),
             );
             parse_result.and(read_result)?;
             std::mem::swap(&mut batch, &mut next_batch);
         }
-        Ok(rows)
+        Ok(())
     }
 
     fn append_batch<T: Clone + Default + Send>(
@@ -170,7 +171,7 @@ impl RowParser<'_> {
             for &(index, column) in &categorical_features {
                 let value = str::from_utf8(record.cells.get(column).unwrap_or_default())
                     .map_err(|_| CellError::NotUtf8)
-                    .and_then(|cell| rows.index_category(index, trim_cell(cell)))
+                    .and_then(|cell| rows.index_category(index, trim_category(cell)))
                     .map_err(|cause| self.describe_cell(record, column, cause))?;
                 rows.get_new_features()[index] = convert_feature(index, value);
             }
@@ -191,7 +192,7 @@ impl RowParser<'_> {
         self.check_layout(record)?;
         let mut missing_cell_count = 0;
         for (index, column) in self.columns.iter_features(false) {
-            let value = match record.parse_feature(column, self.decimal_mark) {
+            let value = match record.parse_feature(column, self.decimal_marks[index]) {
                 Err(CellError::Missing) if admits_missing_values => f64::NAN,
                 result => result.map_err(|cause| self.describe_cell(record, column, cause))?,
             };

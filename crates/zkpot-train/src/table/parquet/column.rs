@@ -48,7 +48,7 @@ impl Cell {
             Self::Decimal(numeral) => parse_feature(numeral, Some(DecimalMark::Point)),
             Self::Integer(value) => Ok(*value as f64),
             Self::Boolean(value) => Ok(f64::from(*value)),
-            Self::Text(text) => parse_feature(text, decimal_mark),
+            Self::Text(text) => parse_feature(trim_cell(text), decimal_mark),
             Self::Binary => Err(CellError::Binary),
         }
     }
@@ -61,7 +61,7 @@ impl Cell {
             Self::Boolean(value) => u8::from(*value).to_string().into(),
             Self::Float32(value) => value.to_string().into(),
             Self::Decimal(numeral) => format_numeral(numeral).map_or(numeral.into(), Cow::Owned),
-            Self::Text(text) => text.into(),
+            Self::Text(text) => trim_cell(text).into(),
             Self::Binary => char::REPLACEMENT_CHARACTER.to_string().into(),
         }
     }
@@ -72,6 +72,7 @@ impl Cell {
             Self::Number(value) if value.is_nan() => "".into(),
             Self::Float32(value) if value.is_nan() => "".into(),
             Self::Boolean(value) => value.to_string().into(),
+            Self::Text(text) => text.into(),
             _ => self.to_text(),
         }
     }
@@ -153,8 +154,7 @@ impl Annotation {
                 format_decimal(&BigInt::from_signed_bytes_be(bytes), scale.into())
             }
             (Self::Decimal { .. }, _) => Cell::Number(f64::INFINITY),
-            _ => str::from_utf8(bytes)
-                .map_or(Cell::Binary, |text| Cell::Text(trim_cell(text).into())),
+            _ => str::from_utf8(bytes).map_or(Cell::Binary, |text| Cell::Text(text.trim().into())),
         }
     }
 }

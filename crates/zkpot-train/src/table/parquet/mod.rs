@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use parquet::file::metadata::ParquetStatisticsPolicy;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::file::serialized_reader::ReadOptionsBuilder;
+use serde_json::Value;
 use zkpot_model::FeatureSchema;
 
 use self::column::{Cell, CellReader};
@@ -25,6 +26,8 @@ pub(super) const FILE_PREFIX: &[u8] = b"PAR1\x15";
 pub(super) const ENCRYPTED_FILE_PREFIX: &[u8] = b"PARE";
 /// The number of rows that are transposed at a time, few enough to stay in the processor's cache.
 const BATCH_ROW_COUNT: usize = 1024;
+/// The most digits of a number in a file's name that is compared by its value.
+const PART_NUMBER_LENGTH: usize = 20;
 
 pub(super) fn read_rows<T: Clone + Default>(
     path: &Path,
@@ -40,7 +43,7 @@ pub(super) fn read_rows<T: Clone + Default>(
         if table.as_ref().is_some_and(|(first_header, _)| *first_header != header) {
             return Err(TableErrorKind::OtherColumns);
         }
-        let columns = Columns::select_columns(&header, selection)?;
+        let columns = Columns::select_columns(&header, &list_unnamed_indexes(&file), selection)?;
         let (_, rows) =
             table.get_or_insert_with(|| (header.clone(), Rows::new(&header, &columns, selection)));
         let mut converter = RowConverter {
@@ -88,8 +91,33 @@ fn list_part_names(directory: &Path) -> std::io::Result<Vec<PathBuf>> {
             _ => names.push(PathBuf::from(name)),
         }
     }
-    names.sort_unstable();
+    names.sort_by_cached_key(|name| (pad_numbers(name), name.clone()));
     Ok(names)
+}
+
+/// Returns `name` with zeros before each number, so that `part.2` sorts before `part.10`.
+fn pad_numbers(name: &Path) -> Vec<u8> {
+    let bytes = name.as_os_str().as_encoded_bytes();
+    let runs = bytes.chunk_by(|first, second| first.is_ascii_digit() && second.is_ascii_digit());
+    let padded_runs = runs.flat_map(|run| {
+        let length = if run[0].is_ascii_digit() { PART_NUMBER_LENGTH } else { 0 };
+        std::iter::repeat_n(&b'0', length.saturating_sub(run.len())).chain(run)
+    });
+    padded_runs.copied().collect()
+}
+
+/// Returns the index columns in the metadata of pandas whose names fastparquet or Dask has generated.
+fn list_unnamed_indexes(file: &SerializedFileReader<File>) -> Vec<String> {
+    let mut entries = file.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+    let json = entries.find(|entry| entry.key == "pandas").and_then(|entry| entry.value.as_deref());
+    let metadata: Value = json.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default();
+    let is_generated = |name: &&str| {
+        ["index", "__null_dask_index__"].contains(name)
+            || name.strip_prefix("level_").is_some_and(|level| level.parse::<u8>().is_ok())
+    };
+    let names =
+        metadata["index_columns"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    names.filter(is_generated).map(String::from).collect()
 }
 
 fn open_file(path: &Path) -> Result<SerializedFileReader<File>, TableErrorKind> {
