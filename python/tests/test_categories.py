@@ -51,12 +51,12 @@ def remove_original_values(benchmark, directory):
     return Benchmark.load(directory / "rows.zkb")
 
 
-def check_refusal(model_path, benchmark, expected):
+def check_refusal(model_path, benchmark, expected, *options):
     """Returns the arguments of `model import`, after checking that it fails with `expected`."""
     benchmark_path, output_path = model_path.with_suffix(".zkb"), model_path.with_suffix(".zkm")
     benchmark.save(benchmark_path)
     arguments = ["model", "import", model_path, "--benchmark", benchmark_path]
-    arguments += ["--output", output_path]
+    arguments += ["--output", output_path, *options]
     result = subprocess.run([COMMAND, *arguments], capture_output=True, text=True, check=False)
     assert expected in result.stderr
     return arguments
@@ -69,6 +69,10 @@ def check_refusal(model_path, benchmark, expected):
         pd.Series(["0742", "5411", None]),
         pd.Series([742, 5411, None], dtype="float64"),
         pd.Series([573.2, 0.1, 1e-7, None], dtype="float32"),
+        pytest.param(
+            pd.Series([573.5, 0.1, None], dtype="float16"),
+            marks=pytest.mark.xfail(strict=True, reason="CSV has a float16's shortest decimal"),
+        ),
         pd.Series([True, False, None], dtype="boolean"),
         pd.Series([2**62 + 1, 2**62 + 2, None], dtype="Int64"),
         pd.Series([Decimal(2365), Decimal(0), None], dtype=pd.ArrowDtype(pa.decimal128(38, 18))),
@@ -158,7 +162,8 @@ def test_missing_parameter_of_xgboost_is_kept_or_requested(tmp_path):
 
     (tmp_path / "model.zkm").unlink()
     clone(BOOSTERS["xgboost"]).fit(features, labels).save_model(tmp_path / "model.json")
-    assert run_command(*arguments)["true_positives"] == labels.sum()
+    check_refusal(tmp_path / "model.json", benchmark, "or nan for the default")
+    assert run_command(*arguments, "--missing-value", "nan")["true_positives"] == labels.sum()
 
 
 @pytest.mark.parametrize("codes", [[3, 1, 2, 4], [7995, 742, 5411]])
@@ -172,7 +177,9 @@ def test_onnx_export_of_pandas_categories_needs_their_list(codes, code_type, tmp
     )
     (tmp_path / "model.onnx").write_bytes(graph.SerializeToString())
     (tmp_path / "categories.json").write_text(json.dumps({"code": sorted(codes)}))
-    arguments = check_refusal(tmp_path / "model.onnx", benchmark, "--categories")
+    arguments = check_refusal(
+        tmp_path / "model.onnx", benchmark, "--categories", "--benchmark-column-order"
+    )
     report = run_command(*arguments, "--categories", tmp_path / "categories.json")
     assert (report["true_positives"], report["false_positives"]) == (rows["fraud"].sum(), 0)
 
@@ -182,7 +189,12 @@ def test_onnx_export_of_categorical_histogram_boosting_is_refused(tmp_path):
     classifier = HistGradientBoostingClassifier(max_iter=10).fit(*split_labels(rows))
     graph = skl2onnx.to_onnx(classifier, np.zeros((1, 2), np.float32))
     (tmp_path / "model.onnx").write_bytes(graph.SerializeToString())
-    check_refusal(tmp_path / "model.onnx", Benchmark.from_rows(rows, "fraud"), "histogram boosting")
+    check_refusal(
+        tmp_path / "model.onnx",
+        Benchmark.from_rows(rows, "fraud"),
+        "histogram boosting",
+        "--benchmark-column-order",
+    )
 
 
 def test_positive_class_that_sorts_first_is_requested(tmp_path):

@@ -20,7 +20,7 @@ def test_network_gets_a_receipt_and_stays_in_training_mode(devnet, benchmark, be
         nn.BCEWithLogitsLoss()(network(features)[:, 0], labels).backward()
         optimizer.step()
 
-    model = Model.from_estimator(network, benchmark)
+    model = Model.from_estimator(network, benchmark, input_columns=benchmark.feature_names)
     assert network.training
     logits = network.eval()(to_tensor(benchmark_rows[benchmark.feature_names]))
     assert (model.predict(benchmark) != (logits[:, 0] >= 0).numpy()).mean() < 0.01

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -11,7 +12,7 @@ import numpy as np
 import pandas as pd
 
 from zkpot import _native
-from zkpot._exporters import is_instance, list_parts
+from zkpot._exporters import WIDENED_FLOAT32, is_instance, list_parts
 
 # Stands for a category whose text a fetched benchmark does not have.
 UNNAMED_CATEGORY = str(1 << 30)
@@ -38,9 +39,13 @@ class EstimatorRows:
     """The original values of a benchmark, or their estimate, as the features of an estimator."""
 
     def __init__(
-        self, estimator: Any, rows: _native.Benchmark, feature_format: FeatureFormat
+        self,
+        estimator: Any,
+        rows: _native.Benchmark,
+        feature_format: FeatureFormat,
+        model: _native.Model | None = None,
     ) -> None:
-        content, categories = rows.list_original_rows()
+        content, categories = rows.list_original_rows(model)
         values = np.frombuffer(content, np.float64).reshape(rows.row_count, -1)
         self.lacks_category = np.zeros(len(values), np.bool_)
         for name, codes, named in zip(rows.feature_names, values.T, categories, strict=True):
@@ -55,9 +60,14 @@ class EstimatorRows:
             for position, index in enumerate(indexes)
             if index is not None and categories[index] is not None
         ]
-        self.category_indexes = list_category_indexes(estimator, text_indexes)
+        exported_lists = [
+            [] if index is None else feature_format.exported_categories.get(index, [])
+            for index in indexes
+        ]
+        self.category_indexes = list_category_indexes(estimator, text_indexes, exported_lists)
         self.has_category_type = not is_instance(estimator, "catboost", "CatBoost")
         self.discrete_indexes = {*text_indexes, *self.category_indexes}
+        self.object_names = list_object_names(estimator)
         fitted_categories = list_fitted_categories(estimator)
         stated = {
             rows.find_column(name): item for name, item in feature_format.stated_categories.items()
@@ -76,14 +86,23 @@ class EstimatorRows:
             texts = None if index is None else categories[index]
             if texts is None and position in self.category_indexes:
                 codes, numbers = pd.factorize(column)
-                column, texts = np.where(codes < 0, np.nan, codes), [str(item) for item in numbers]
+                column = np.where(codes < 0, np.nan, codes)
+                texts = [str(number).removesuffix(".0") for number in numbers]
             if texts is not None and index is not None:
-                exported = feature_format.exported_categories.get(index, [])
+                exported = exported_lists[position]
                 names = stated.get(index) or choose_categories(texts, fitted_categories) or exported
                 missing_text = feature_format.missing_categories.get(rows.feature_names[index])
+                if not self.has_category_type:
+                    names = [
+                        restore_integer(name) for name in [*names, missing_text] if name is not None
+                    ]
+                    names = list(dict.fromkeys(names))
                 column = decode_categories(column, texts, names, missing_text)
             elif texts is None:
-                column = column.astype(feature_format.float_type)
+                if feature_format.float_type == WIDENED_FLOAT32:
+                    column = column.astype(np.float32).astype(np.float64)
+                else:
+                    column = column.astype(feature_format.float_type)
                 if feature_format.missing_value is not None:
                     column[
                         column.astype(np.float32) == np.float32(feature_format.missing_value)
@@ -151,7 +170,8 @@ class EstimatorRows:
                 )
             else:
                 is_text = column.dtype == object and any(isinstance(cell, str) for cell in column)
-                features[position] = series if is_text else series.infer_objects()
+                is_object = bool(self.names) and self.names[position] in self.object_names
+                features[position] = series if is_text or is_object else series.infer_objects()
         frame = pd.DataFrame(features)
         if self.names:
             return frame.set_axis(self.names, axis="columns")
@@ -175,7 +195,9 @@ def get_booster(estimator: Any) -> Any:
     return getattr(estimator, "booster_", estimator)
 
 
-def list_category_indexes(estimator: Any, text_indexes: list[int]) -> list[int]:
+def list_category_indexes(
+    estimator: Any, text_indexes: list[int], exported_lists: list[list[str]]
+) -> list[int]:
     """Returns the features that a boosting library must receive as categories."""
     booster = get_booster(estimator)
     if is_instance(booster, "catboost", "CatBoost"):
@@ -183,9 +205,19 @@ def list_category_indexes(estimator: Any, text_indexes: list[int]) -> list[int]:
     if is_instance(booster, "xgboost", "Booster"):
         return [index for index, kind in enumerate(booster.feature_types or []) if kind == "c"]
     if categories := getattr(booster, "pandas_categorical", None):
-        line = re.search(r"^\[categorical_feature: (.*)\]$", booster.model_to_string(0), re.M)
-        indexes = [int(index) for index in re.findall(r"\d+", line[1] if line else "")]
-        return indexes if len(indexes) == len(categories) else text_indexes
+        # The import has bound the lists of the features that splits test. Others take the rest.
+        split_counts = booster.feature_importance()
+        assignments: dict[int, list[int]] = {0: []}
+        for index, exported in enumerate(exported_lists):
+            extended = {
+                count + 1: [*indexes, index]
+                for count, indexes in assignments.items()
+                if count < len(categories)
+                and (split_counts[index] == 0 or len(exported) == len(categories[count]))
+            }
+            unchanged = {} if exported else assignments
+            assignments = unchanged | extended if index in text_indexes else extended | unchanged
+        return assignments.get(len(categories), text_indexes)
     return []
 
 
@@ -196,11 +228,27 @@ def list_fitted_categories(estimator: Any) -> list[list[Any]]:
         if "c" not in (booster.feature_types or []):
             return []
         columns = booster.get_categories(export_to_arrow=True).to_arrow() or []
-        return [array.to_pylist() for _, array in columns if array is not None]
+        lists = []
+        for _, array in columns:
+            # XGBoost 3.2 can cut a category within a character. The import restores such a list.
+            with suppress(UnicodeDecodeError):
+                lists += [] if array is None else [array.to_pylist()]
+        return lists
     encoded = [
         names for part in list_parts(estimator) for names in getattr(part, "categories_", [])
     ]
     return [list(names) for names in getattr(booster, "pandas_categorical", None) or encoded]
+
+
+def list_object_names(estimator: Any) -> set[str]:
+    """Returns the columns that an encoder received as objects, as it does integers from Polars."""
+    return {
+        name
+        for part in list_parts(estimator)
+        if hasattr(part, "categories_") and hasattr(part, "feature_names_in_")
+        for name, categories in zip(part.feature_names_in_, part.categories_, strict=False)
+        if categories.dtype == object
+    }
 
 
 def choose_categories(texts: list[str], fitted_categories: list[list[Any]]) -> list[Any]:
@@ -212,6 +260,11 @@ def choose_categories(texts: list[str], fitted_categories: list[list[Any]]) -> l
         return shared_count / max(len(names) + len(texts) - shared_count, 1)
 
     return max([[], *fitted_categories], key=measure_similarity)
+
+
+def restore_integer(category: Any) -> Any:
+    """Returns the integer whose text is `category`, if any. CatBoost gives both one hash."""
+    return int(category) if re.fullmatch(r"0|-?[1-9][0-9]{0,17}", str(category)) else category
 
 
 def parse_scalar(text: str) -> bool | int | float:

@@ -13,6 +13,9 @@ from zkpot._benchmark import Benchmark
 from zkpot._native import MemoryFile
 from zkpot.errors import InputError
 
+# The values are float32, but the arithmetic is float64, as in a DataFrame that also has int64.
+WIDENED_FLOAT32 = "widened float32"
+
 
 class ExportedModel(NamedTuple):
     """A model's serialization, and the options for importing it."""
@@ -23,6 +26,8 @@ class ExportedModel(NamedTuple):
     classes: list[str] | None
     # The columns whose categories the export is known not to have lost.
     plain_columns: list[str]
+    # `input_columns`, and those that the estimator takes but drops.
+    estimator_columns: list[str]
 
 
 class TrainingFacts(NamedTuple):
@@ -31,6 +36,7 @@ class TrainingFacts(NamedTuple):
     categories: dict[str, list[str] | None]
     missing_categories: dict[str, str | None]
     missing_value: float | None
+    is_validation_label_stated: bool
 
 
 def is_instance(value: object, module_name: str, class_name: str) -> bool:
@@ -49,6 +55,16 @@ def list_parts(value: Any) -> list[Any]:
     return [value, *list_parts(list(vars(value).values()))]
 
 
+def unwrap_estimator(estimator: Any) -> Any:
+    """Returns a search's best estimator, without leading steps that hide its feature names."""
+    estimator = getattr(estimator, "best_estimator_", estimator)
+    if is_instance(estimator, "sklearn.pipeline", "Pipeline"):
+        while len(estimator) > 1 and estimator[0] in (None, "passthrough"):
+            estimator = copy.copy(estimator)
+            estimator.steps = estimator.steps[1:]
+    return estimator
+
+
 def export_estimator(
     estimator: Any,
     benchmark: Benchmark,
@@ -56,12 +72,10 @@ def export_estimator(
     positive_label: str | None,
     float_type: str,
 ) -> ExportedModel:
-    """Serializes `estimator`. Without column names, it takes `input_columns` or all features."""
+    """Serializes `estimator`. `input_columns` names its features, if it has no such names."""
     classes, column_count = None, len(input_columns or benchmark.feature_names)
-    plain_columns = []
+    plain_columns, dropped_indexes = [], set[int]()
     try:
-        # A hyperparameter search predicts with its best estimator.
-        estimator = getattr(estimator, "best_estimator_", estimator)
         if is_instance(estimator, "lightgbm", "LGBMModel"):
             content, classes = estimator.booster_.model_to_string().encode(), get_classes(estimator)
         elif is_instance(estimator, "lightgbm", "Booster"):
@@ -78,11 +92,19 @@ def export_estimator(
             from zkpot._sklearn import export_sklearn
 
             fitted_names = list(getattr(estimator, "feature_names_in_", []))
+            if input_columns and fitted_names and len(input_columns) != len(fitted_names):
+                raise ValueError(f"input_columns must list {len(fitted_names)} columns")
+            benchmark._native.check_input_columns(fitted_names, input_columns)
             input_columns = input_columns or fitted_names
-            plain_columns = benchmark.feature_names
-            categories = benchmark.categories
-            numeric_names = set(plain_columns) - set(categories)
-            content = export_sklearn(
+            plain_columns, column_categories = benchmark.feature_names, benchmark.categories
+            categories, numeric_names = {}, set()
+            for name, column in zip(fitted_names, input_columns, strict=False):
+                index = benchmark._native.find_column(column)
+                if index is not None and plain_columns[index] in column_categories:
+                    categories[name] = column_categories[plain_columns[index]]
+                elif index is not None:
+                    numeric_names.add(name)
+            content, dropped_indexes = export_sklearn(
                 estimator, fitted_names, column_count, categories, numeric_names, float_type
             )
         else:
@@ -91,7 +113,12 @@ def export_estimator(
             )
     except Exception as error:
         raise InputError(f"{type(estimator).__name__} cannot be exported: {error}") from error
-    return ExportedModel(content, input_columns, positive_label, classes, plain_columns)
+    kept_columns = [
+        name for index, name in enumerate(input_columns) if index not in dropped_indexes
+    ]
+    return ExportedModel(
+        content, kept_columns, positive_label, classes, plain_columns, input_columns
+    )
 
 
 def get_classes(estimator: Any) -> list[str] | None:

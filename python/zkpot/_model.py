@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal
 
 from zkpot import _native
 from zkpot._benchmark import Benchmark
-from zkpot._exporters import TrainingFacts, export_estimator
+from zkpot._exporters import TrainingFacts, export_estimator, unwrap_estimator
 from zkpot._rows import (
     DecimalMark,
     FilePath,
@@ -20,7 +21,7 @@ from zkpot._rows import (
     list_names,
     to_file,
 )
-from zkpot.errors import InputError
+from zkpot.errors import FidelityError, InputError
 
 if TYPE_CHECKING:
     import numpy as np
@@ -51,8 +52,10 @@ class Model:
         categories: Mapping[str, Iterable[Label] | None] | None = None,
         missing_categories: Mapping[str, str | None] | None = None,
         missing_value: float | None = None,
+        float_type: Literal["float32", "float64"] | None = None,
         validation: RowSource | None = None,
         metric: str | None = None,
+        validation_positive_label: Label | None = None,
         label_column: str | None = None,
         fill_missing: bool = False,
         decimal_mark: DecimalMark | None = None,
@@ -60,35 +63,44 @@ class Model:
         """Quantizes a fitted binary classifier, as `zkpot model import` does.
 
         It must take the benchmark's columns in their original units: by name if it was fitted on a
-        DataFrame, and otherwise in the order of `input_columns` or `benchmark.feature_names`.
-        `metric` chooses the threshold on the `validation` rows, which the last three parameters
+        DataFrame, and otherwise in the order of `input_columns`, which is then required.
+        `metric` chooses the threshold on the `validation` rows, which the last four parameters
         describe. Raises `FidelityError` if the result differs too much from the estimator's own
         predictions on those rows or on the benchmark's.
 
-        `categories`, `missing_categories` and `missing_value` state what the estimator has not kept
-        of its training data. An `InputError` asks for them where they are needed.
+        `categories`, `missing_categories`, `missing_value` and `float_type` state what the
+        estimator has not kept of its training data. An error asks for them where they are needed.
         """
         from zkpot._comparison import DecisionRule, compare_with_estimator
         from zkpot._estimator_rows import FeatureFormat
-        from zkpot._float_type import infer_float_type
+        from zkpot._float_type import list_float_types
 
         check_type("benchmark", benchmark, Benchmark)
         if metric is not None and (validation is None or threshold is not None):
             raise InputError("metric requires validation, and excludes threshold")
-        float_type = infer_float_type(estimator, benchmark._native, list_names(input_columns))
+        if float_type not in (None, "float32", "float64"):
+            raise InputError(f'float_type is {float_type!r}, expected "float32" or "float64"')
+        estimator = unwrap_estimator(estimator)
+        float_types: list[str] = (
+            [float_type]
+            if float_type
+            else list_float_types(estimator, benchmark._native, list_names(input_columns))
+        )
         exported = export_estimator(
             estimator,
             benchmark,
             list_names(input_columns),
             format_label(positive_label),
-            float_type,
+            float_types[0],
         )
-        rows = None
+        rows, is_label_stated = None, validation_positive_label is not None
         if validation is not None:
             rows = Rows(
                 source=to_file(validation),
                 label_column=label_column,
-                positive_label=format_label(positive_label),
+                positive_label=format_label(
+                    validation_positive_label if is_label_stated else positive_label
+                ),
                 ignore_columns=[],
                 categorical_columns=[],
                 fill_missing=fill_missing,
@@ -101,7 +113,9 @@ class Model:
         category_texts: dict[str, list[str] | None] = dict.fromkeys(exported.plain_columns)
         for name, values in stated_categories.items():
             category_texts[name] = None if values is None else list(map(str, values))
-        facts = TrainingFacts(category_texts, dict(missing_categories or {}), missing_value)
+        facts = TrainingFacts(
+            category_texts, dict(missing_categories or {}), missing_value, is_label_stated
+        )
         native, report_text, validation_rows, texts = _native.Model.create(
             exported, facts, benchmark._native, threshold, rows, metric, weight_bits
         )
@@ -110,8 +124,8 @@ class Model:
         rule = DecisionRule(exported.positive_label, threshold, metric)
         report = json.loads(report_text)
         feature_format = FeatureFormat(
-            exported.input_columns,
-            float_type,
+            exported.estimator_columns,
+            float_types[0],
             dict(enumerate(texts)),
             stated_categories,
             report.get("missing_categories", {}),
@@ -119,6 +133,16 @@ class Model:
             list(report.get("unnamed_categories", [])),
         )
         counts = compare_with_estimator(estimator, native, row_sets, feature_format, rule, report)
+        for other_type in float_types[1:]:
+            other_format = replace(feature_format, float_type=other_type)
+            try:
+                compare_with_estimator(estimator, native, row_sets, other_format, rule, report)
+            except FidelityError as error:
+                raise FidelityError(
+                    "the estimator's predictions depend on whether its features are float32 or "
+                    "float64, and its splits do not show one type for all of them; fit it on "
+                    "columns of one type, and state that as float_type"
+                ) from error
         return cls(native, {**report, "estimator": counts})
 
     @classmethod

@@ -131,12 +131,13 @@ def round_thresholds(booster: Any) -> None:
             predictor.nodes["num_threshold"] = predictor.nodes["num_threshold"].astype(np.float32)
 
 
-def defer_rounding(graph: Any) -> None:
-    """Makes the inputs float64, and rounds them before the first node that skl2onnx converted."""
+def defer_rounding(graph: Any, has_float32_inputs: bool) -> None:
+    """Keeps values in float64 up to the first node that skl2onnx converted."""
     unrounded_names = set()
     for value in graph.input:
         if value.type.tensor_type.elem_type == TensorProto.FLOAT:
-            value.type.tensor_type.elem_type = TensorProto.DOUBLE
+            if not has_float32_inputs:
+                value.type.tensor_type.elem_type = TensorProto.DOUBLE
             unrounded_names.add(value.name)
     nodes: list[Any] = []
     for node in graph.node:

@@ -15,11 +15,12 @@ from sklearn.compose import ColumnTransformer
 from sklearn.impute import SimpleImputer
 from sklearn.pipeline import FeatureUnion, Pipeline
 from sklearn.preprocessing import FunctionTransformer, KBinsDiscretizer, OneHotEncoder
+from sklearn.svm import LinearSVC
 from sklearn.utils.validation import check_is_fitted
 
 from zkpot import _precision
 from zkpot._encoders import check_infrequent_categories, tabulate_encoders
-from zkpot._exporters import is_instance, list_parts
+from zkpot._exporters import WIDENED_FLOAT32, is_instance, list_parts
 
 # The converter ignores these, and so would give other predictions.
 UNCONVERTED_LIGHTGBM_PARAMETERS = ["linear_tree", "linear_trees", "zero_as_missing"]
@@ -39,14 +40,24 @@ def export_sklearn(
     categories: dict[str, list[str]],
     numeric_names: set[str],
     float_type: str,
-) -> bytes:
-    """Returns the graph, which has one input per column if a step selects columns by name."""
+) -> tuple[bytes, set[int]]:
+    """Returns the graph, and the indexes of the columns for which it has no input.
+
+    It has one input per column if a step selects columns by name.
+    """
+    is_widened = float_type == WIDENED_FLOAT32
+    float_type = "float64" if is_widened else float_type
     check_is_fitted(estimator)
     estimator = copy.deepcopy(estimator)
     parts = list_parts(estimator)
     for part in parts:
         if hasattr(part, "_predictors"):
             _precision.round_thresholds(part)
+        elif isinstance(part, Pipeline):
+            steps = [step for step in part.steps if step[1] not in (None, "passthrough")]
+            part.steps = steps or [("identity", FunctionTransformer())]
+        elif isinstance(part, ColumnTransformer) and hasattr(part, "transformers_"):
+            select_by_index(part)
         check_categorical_splits(part)
         register_booster(part)
     classifiers = [part for part in parts if hasattr(part, "predict")]
@@ -57,8 +68,11 @@ def export_sklearn(
     text_names = tabulate_encoders(pipelines, categories)
     if text_names or (fitted_names and any(isinstance(part, ColumnTransformer) for part in parts)):
         inputs = [
-            (name, choose_input_type(categories.get(name, []), name in text_names))
-            for name in fitted_names
+            (
+                f"column_input_{index}",
+                choose_input_type(categories.get(name, []), name in text_names),
+            )
+            for index, name in enumerate(fitted_names)
         ]
     else:
         width = getattr(estimator, "n_features_in_", column_count)
@@ -80,6 +94,8 @@ def export_sklearn(
         estimator,
         initial_types=inputs,
         target_opset=OPSETS,
+        # Otherwise a pipeline passes the option zipmap, which this converter refuses.
+        options={LinearSVC: {"nocl": False}},
         custom_conversion_functions=converters,
         custom_shape_calculators={
             SimpleImputer: declare_imputer_output,
@@ -87,11 +103,22 @@ def export_sklearn(
         },
     )
     if has_scaled_trees:
-        _precision.defer_rounding(model.graph)
+        _precision.defer_rounding(model.graph, is_widened)
     for value in missing_values:
         make_value_missing(model.graph, value)
-    content: bytes = model.SerializeToString()
-    return content
+    used_names = {name for node in model.graph.node for name in node.input}
+    for unused in [value for value in model.graph.input if value.name not in used_names]:
+        model.graph.input.remove(unused)
+    dropped_indexes = {index for index, (name, _) in enumerate(inputs) if name not in used_names}
+    return model.SerializeToString(), dropped_indexes
+
+
+def select_by_index(transformer: Any) -> None:
+    """Replaces a `ColumnTransformer`'s names, which skl2onnx finds only if they are identifiers."""
+    indexes = transformer._transformer_to_input_indices
+    transformer.transformers_ = [
+        (name, step, list(map(int, indexes[name]))) for name, step, _ in transformer.transformers_
+    ]
 
 
 def is_fitted(pipeline: Any) -> bool:

@@ -8,10 +8,11 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::{SchemaSource, ScoringRows, create_benchmark};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_train::{list_original_rows, match_names};
+use zkpot_train::{check_input_columns, list_original_rows, match_names};
 
 use crate::errors::Error;
 use crate::execution::run_blocking;
+use crate::model::Model;
 use crate::rows::{RowArguments, Rows};
 use crate::to_json;
 
@@ -60,15 +61,31 @@ impl Benchmark {
     }
 
     /// Returns the unrounded or estimated rows as native `f64` values in row-major order, and the
-    /// texts that categorical cells index.
-    fn list_original_rows(&self, py: Python) -> PyResult<(Vec<u8>, ColumnCategories)> {
+    /// texts that categorical cells index. The estimate is the one on which `model` is evaluated.
+    fn list_original_rows(
+        &self,
+        py: Python,
+        model: Option<&Model>,
+    ) -> PyResult<(Vec<u8>, ColumnCategories)> {
+        let model_file = model.map(|model| Arc::clone(&model.file));
         let rows = Arc::clone(&self.0);
         run_blocking(py, move || {
+            let source = model_file.as_ref().map(|file| file.get_source_model());
             let (values, categories) =
-                list_original_rows(&rows.benchmark, rows.original_values.as_ref());
+                list_original_rows(&rows.benchmark, rows.original_values.as_ref(), source);
             let bytes = values.iter().flat_map(|value| value.to_ne_bytes()).collect();
             Ok((bytes, categories.into_iter().map(|texts| texts.map(Vec::from)).collect()))
         })
+    }
+
+    /// Refuses `input_columns` that give one of `feature_names` another column than that of its name.
+    fn check_input_columns(
+        &self,
+        feature_names: Vec<String>,
+        input_columns: Vec<String>,
+    ) -> PyResult<()> {
+        let result = check_input_columns(&self.get_feature_names(), &feature_names, &input_columns);
+        Ok(result.map_err(Error::from_input)?)
     }
 
     /// Returns the index of the column to which an import binds the feature `name`.

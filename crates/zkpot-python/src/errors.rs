@@ -10,8 +10,9 @@ use zkpot_client::{ReadError, SessionError};
 use zkpot_files::{FileError, FileErrorKind};
 
 /// The command's options that messages name, and the corresponding Python parameters.
-const PARAMETER_NAMES: [(&str, &str); 16] = [
+const PARAMETER_NAMES: [(&str, &str); 18] = [
     ("pass a JSON file with --categories", "pass a dict as categories"),
+    ("--benchmark-column-order", "input_columns=benchmark.feature_names"),
     ("--categories", "categories"),
     ("--categorical-column", "categorical_columns"),
     ("--decimal-mark", "decimal_mark"),
@@ -26,6 +27,7 @@ const PARAMETER_NAMES: [(&str, &str); 16] = [
     ("--positive-label", "positive_label"),
     ("--schema-from", "schema_from"),
     ("--threshold", "threshold"),
+    ("--validation-positive-label", "validation_positive_label"),
     ("--validation", "validation"),
 ];
 

@@ -35,11 +35,12 @@ struct TrainingFacts {
     categories: BTreeMap<String, Option<Vec<String>>>,
     missing_categories: BTreeMap<String, Option<String>>,
     missing_value: Option<f64>,
+    is_validation_label_stated: bool,
 }
 
 #[pyclass(frozen, module = "zkpot._native")]
 pub struct Model {
-    file: Arc<ModelFile>,
+    pub file: Arc<ModelFile>,
     /// The passphrase of the model's file, which every copy gets too.
     passphrase: Option<Passphrase>,
 }
@@ -73,7 +74,12 @@ impl Model {
         let ExportedModel { content, input_columns, positive_label, classes } = exported;
         let threshold =
             threshold.map(|value| parse_parameter("threshold", &value.to_string())).transpose()?;
-        let TrainingFacts { categories, missing_categories, missing_value } = facts;
+        let TrainingFacts {
+            categories,
+            missing_categories,
+            missing_value,
+            is_validation_label_stated,
+        } = facts;
         let options = ImportOptions {
             input_columns,
             positive_label,
@@ -95,8 +101,9 @@ impl Model {
                 import_model(&content, inputs.get_schema(), &options).map_err(Error::from_input)?;
             if let Some(rows) = validation {
                 let label_name = rows.label_name.as_deref();
+                let model = Some(&model).filter(|_| !is_validation_label_stated);
                 rows.read_with(|path| {
-                    inputs.read_validation_rows(path, label_name, &rows.options)
+                    inputs.read_validation_rows(path, label_name, &rows.options, model)
                 })?;
             }
             let validation_rows = inputs.get_validation_rows().map(Benchmark);

@@ -78,7 +78,7 @@ pub fn check_fidelity(
             measure_losses(network, benchmark, &rows, &row_indexes)
         }
         SourceModel::Forest(forest) => {
-            let rows = OriginalRows::new(benchmark, original_values, None);
+            let rows = OriginalRows::new(benchmark, original_values, None).with_forest(forest);
             let effects = forest.measure_cell_effects(benchmark, &rows, &row_indexes);
             group_forest_losses(benchmark, &rows.select_rows(&row_indexes), &effects)
         }

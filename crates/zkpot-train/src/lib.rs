@@ -35,7 +35,7 @@ pub use import::{
     import_model, import_model_file, parse_category_lists,
 };
 pub use model_file::{Evaluation, ModelFile, SchemaMismatch, list_other_category_rows};
-pub use names::match_names;
+pub use names::{ReboundFeature, check_input_columns, match_names};
 pub use original_values::{OriginalValues, list_original_rows};
 pub use quantizer::quantize_model;
 pub use source_model::{QuantizationError, SourceModel};

@@ -14,6 +14,32 @@ pub fn match_names(candidates: &[impl AsRef<str>], name: &str) -> Vec<usize> {
     find_indexes(&|candidate| normalize_name(candidate) == key)
 }
 
+/// A list of input columns that gives a feature another column than the one of its own name.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "--input-columns lists {listed_name:?} for the model's feature {name:?}, which is itself a column \
+     of the benchmark; omit the list, so that the features are matched by name"
+)]
+pub struct ReboundFeature {
+    name: String,
+    listed_name: String,
+}
+
+/// Allows `input_columns` to rename only those of `feature_names` that match none of `column_names`.
+pub fn check_input_columns(
+    column_names: &[impl AsRef<str>],
+    feature_names: &[String],
+    input_columns: &[String],
+) -> Result<(), ReboundFeature> {
+    for (name, listed_name) in feature_names.iter().zip(input_columns) {
+        let indexes = match_names(column_names, name);
+        if indexes.len() == 1 && indexes != match_names(column_names, listed_name) {
+            return Err(ReboundFeature { name: name.clone(), listed_name: listed_name.clone() });
+        }
+    }
+    Ok(())
+}
+
 fn normalize_name(name: &str) -> String {
     name.to_lowercase()
         .replace(|character: char| character.is_whitespace() || "_-".contains(character), "")

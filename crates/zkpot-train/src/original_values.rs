@@ -13,7 +13,13 @@ use zkpot_model::{
     MAX_ROW_COUNT, MISSING_CODE, to_code,
 };
 
-use crate::{SourceNetwork, view_features};
+use crate::forest::KnownValues;
+use crate::{SourceForest, SourceModel, SourceNetwork, view_features};
+
+/// The codes on each side of a code whose numbers of rows show whether its own rows share a value.
+const NEIGHBOUR_COUNT: usize = 8;
+/// They do if they exceed this multiple of the neighbours' median, plus one.
+const REPETITION_RATIO: usize = 3;
 
 /// The unrounded features of one benchmark. No digest covers them, and no validator receives them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -68,13 +74,17 @@ impl FileFormat for OriginalValues {
     const ACCESS: Access = Access::OwnerOnly;
 }
 
-/// Returns the rows of `benchmark` as a source model reads them: `values`, or else an estimate. A
+/// Returns the rows of `benchmark` as the source `model` reads them: `values`, or else an estimate. A
 /// categorical cell is an index into its column's texts, or beyond them if its text is not known.
 pub fn list_original_rows<'a>(
     benchmark: &'a Benchmark,
     values: Option<&'a OriginalValues>,
+    model: Option<&SourceModel>,
 ) -> (Array2<f64>, Vec<Option<&'a [String]>>) {
-    let rows = OriginalRows::new(benchmark, values, None);
+    let mut rows = OriginalRows::new(benchmark, values, None);
+    if let Some(SourceModel::Forest(forest)) = model {
+        rows = rows.with_forest(forest);
+    }
     let categories = (0..benchmark.get_feature_count()).map(|index| rows.get_categories(index));
     (rows.select_rows(&Vec::from_iter(0..benchmark.get_row_count())), categories.collect())
 }
@@ -105,6 +115,21 @@ impl<'a> OriginalRows<'a> {
             RowSource::Estimated(estimators.collect())
         });
         Self { benchmark, source }
+    }
+
+    /// Makes an estimate use the values that `forest` shows to occur.
+    pub fn with_forest(mut self, forest: &SourceForest) -> Self {
+        if let RowSource::Estimated(estimators) = &mut self.source {
+            // Quantizing the forest reports the error.
+            let columns = forest.list_known_values(self.benchmark.get_schema()).unwrap_or_default();
+            let features = view_features(self.benchmark);
+            estimators.par_iter_mut().zip(columns).enumerate().for_each(
+                |(index, (estimator, values))| {
+                    estimator.set_known_values(values, features.column(index));
+                },
+            );
+        }
+        self
     }
 
     /// Returns the texts of a categorical column's values, which are indexes. An index beyond them is
@@ -158,6 +183,7 @@ struct ColumnEstimator<'a> {
     is_integer: bool,
     /// In format 1, the share of the features 0 that are filled missing values.
     missing_share: f64,
+    known_values: KnownValues,
 }
 
 impl<'a> ColumnEstimator<'a> {
@@ -166,7 +192,12 @@ impl<'a> ColumnEstimator<'a> {
         features: ArrayView1<i16>,
         imputed_value: Option<f64>,
     ) -> Self {
-        let mut estimator = Self { column, is_integer: false, missing_share: 0.0 };
+        let mut estimator = Self {
+            column,
+            is_integer: false,
+            missing_share: 0.0,
+            known_values: KnownValues::new(),
+        };
         if column.encoding != ColumnEncoding::Linear {
             return estimator;
         }
@@ -186,6 +217,41 @@ impl<'a> ColumnEstimator<'a> {
         estimator
     }
 
+    /// Keeps the `values` of the codes that have far more `features` than their neighbours. The rows
+    /// of other codes vary continuously, and lie on both sides of a threshold.
+    fn set_known_values(&mut self, mut values: KnownValues, features: ArrayView1<i16>) {
+        if !values.is_empty() && !self.column.has_fractions() {
+            let mut counts = vec![0; usize::from(MISSING_CODE) + 1];
+            features.iter().for_each(|&feature| counts[usize::from(to_code(feature))] += 1);
+            values.retain(|&code, _| {
+                let index = usize::from(code);
+                let end = (index + NEIGHBOUR_COUNT + 1).min(MISSING_CODE.into());
+                let mut window = counts[index.saturating_sub(NEIGHBOUR_COUNT)..end].to_vec();
+                window.sort_unstable();
+                counts[index] > REPETITION_RATIO * window[window.len() / 2] + 1
+            });
+        }
+        self.known_values = values;
+    }
+
+    /// Returns a known value of `code`. With a `fraction`, it must be the cell's value as a float32.
+    fn draw_known_value(
+        &self,
+        code: u16,
+        fraction: Option<i16>,
+        rng: &mut ChaCha8Rng,
+    ) -> Option<f64> {
+        let values = self.known_values.get(&code)?;
+        let (Some(fraction), ColumnEncoding::Numeric { knots, .. }) =
+            (fraction, &self.column.encoding)
+        else {
+            return Some(values[rng.random_range(0..values.len())]);
+        };
+        let [min, max] = [-1, 1]
+            .map(|offset| knots.interpolate_value(code, fraction.saturating_add(offset)) as f32);
+        values.iter().copied().find(|&value| (min..=max).contains(&(value as f32)))
+    }
+
     fn find_integer(&self, feature: i16) -> Option<f64> {
         let value = (self.column.centre + self.column.step * f64::from(feature)).round();
         (self.column.quantize_value(value) == feature).then_some(value)
@@ -193,6 +259,9 @@ impl<'a> ColumnEstimator<'a> {
 
     fn draw_value(&self, feature: i16, fraction: Option<i16>, rng: &mut ChaCha8Rng) -> f64 {
         let code = to_code(feature);
+        if let Some(value) = self.draw_known_value(code, fraction, rng) {
+            return value;
+        }
         let knots = match &self.column.encoding {
             _ if code == MISSING_CODE => return f64::NAN,
             ColumnEncoding::Linear => return self.draw_linear_value(feature, rng),

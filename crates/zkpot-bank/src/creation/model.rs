@@ -5,8 +5,12 @@ use std::sync::Arc;
 
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
-use zkpot_train::table::{TableOptions, read_schema_dataset};
-use zkpot_train::{Evaluation, ImportedModel, ModelFile, SourceModel, list_other_category_rows};
+use zkpot_train::table::{
+    CellError, TableError, TableErrorKind, TableOptions, parse_binary_label, read_schema_dataset,
+};
+use zkpot_train::{
+    Evaluation, ImportedModel, ModelFile, SourceModel, UnstatedFact, list_other_category_rows,
+};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
@@ -55,12 +59,20 @@ pub struct ModelInputs {
     pub metric: Option<Metric>,
     /// `None` chooses 8 bits, unless they change too many predictions and 16 halve that.
     pub weight_bits: Option<WeightBits>,
+    /// Whether the user has stated that a model without column names has the benchmark's order.
+    pub has_benchmark_column_order: bool,
 }
 
 impl ModelInputs {
     /// Returns inputs without validation rows.
     pub fn new(benchmark_rows: Arc<ScoringRows>) -> Self {
-        Self { benchmark_rows, validation: None, metric: None, weight_bits: None }
+        Self {
+            benchmark_rows,
+            validation: None,
+            metric: None,
+            weight_bits: None,
+            has_benchmark_column_order: false,
+        }
     }
 
     /// Returns the benchmark's feature schema.
@@ -69,15 +81,38 @@ impl ModelInputs {
     }
 
     /// Reads the bank's own labelled rows. The default `label_name` is the benchmark's.
+    ///
+    /// With a `model`, the positive label of `options` is the name of that model's class. A 0 or 1 may
+    /// be only its index, so the model's scores then decide which label that class has in the rows.
     pub fn read_validation_rows(
         &mut self,
         path: &Path,
         label_name: Option<&str>,
         options: &TableOptions,
+        model: Option<&ImportedModel>,
     ) -> Result<(), CreationError> {
         let schema = self.get_schema();
         let label_name = label_name.unwrap_or(schema.get_label_name());
-        let (dataset, summary) = read_schema_dataset(path, schema, label_name, options)?;
+        let is_second_class = options.positive_label.as_deref().and_then(parse_binary_label);
+        let mut is_label_open = is_second_class == Some(false);
+        let (mut dataset, summary) = match read_schema_dataset(path, schema, label_name, options) {
+            // The rows have two other labels, such as words.
+            Err(TableError {
+                kind: TableErrorKind::Cell { cause: CellError::ThirdLabel { negative }, .. },
+                ..
+            }) if model.is_some() && is_second_class.is_some() => {
+                is_label_open = true;
+                let options = TableOptions { positive_label: Some(negative), ..options.clone() };
+                read_schema_dataset(path, schema, label_name, &options)?
+            }
+            result => result?,
+        };
+        if let Some(model) = model.filter(|_| is_label_open) {
+            let (rows, values) =
+                dataset.clone().into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)?;
+            let is_inverted = model.are_labels_inverted(&rows, &values)?;
+            dataset.labels.iter_mut().for_each(|label| *label ^= is_inverted);
+        }
         let (benchmark, values) = dataset.into_benchmark(schema.clone(), Benchmark::PUBLIC_SALT)?;
         let data = TableReport::from_benchmark(&benchmark, summary);
         let rows = ScoringRows { benchmark, original_values: Some(values) };
@@ -97,6 +132,11 @@ impl ModelInputs {
         let (candidate, missing_categories) = match model {
             NewModel::Trained(source) => (self.choose_precision(source)?, Default::default()),
             NewModel::Imported(model) => {
+                if is_column_order_assumed && !self.has_benchmark_column_order {
+                    return Err(UnstatedFact::UnnamedColumns.into());
+                } else if model.is_boundary_assumed && self.metric.is_none() {
+                    return Err(UnstatedFact::Boundary.into());
+                }
                 let validation_rows = self.validation.iter().map(|(rows, _)| rows);
                 for rows in validation_rows.chain([&self.benchmark_rows]) {
                     model.check_assumptions(&rows.benchmark, rows.original_values.as_ref())?;

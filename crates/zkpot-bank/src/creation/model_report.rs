@@ -149,7 +149,7 @@ impl fmt::Display for ModelReport {
         if self.is_column_order_assumed {
             writeln!(
                 formatter,
-                "The model has no column names, so the benchmark's order is assumed. No figure above \
+                "The model has no column names, so it takes the benchmark's order, as stated. No figure above \
                  confirms it. If the model was trained on another order, state that with --input-columns."
             )?;
         }

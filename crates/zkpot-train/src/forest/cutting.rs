@@ -4,6 +4,8 @@ use std::convert::Infallible;
 
 use zkpot_model::{ForestShape, ForestShapeError, Node, Tree};
 
+use super::leaf_paths::build_leaf_trees;
+
 /// No shape is deeper.
 const MAX_CUT_DEPTH: usize = 64;
 
@@ -15,7 +17,10 @@ pub(super) fn cut_tree(tree: Tree) -> Result<Vec<Tree>, ForestShapeError> {
             Ok(()) => parts.push(tree),
             // No cut shortens the longest path.
             Err(error) if tree.get_depth() > MAX_CUT_DEPTH => return Err(error),
-            Err(error) => pending.extend(halve_tree(&tree).ok_or(error)?),
+            Err(error) => match halve_tree(&tree) {
+                Some(halves) => pending.extend(halves),
+                None => parts.extend(separate_deep_leaves(&tree).ok_or(error)?),
+            },
         }
     }
     Ok(parts)
@@ -53,6 +58,31 @@ fn halve_tree(tree: &Tree) -> Option<[Tree; 2]> {
         prune_tree(tree, |index| index != root),
         prune_tree(tree, |index| is_in_second_part[index]),
     ])
+}
+
+/// Returns the levels of `tree` that fit into one tree, and trees for each leaf below them. This is
+/// for a path whose sets of categories alone take too many slots.
+fn separate_deep_leaves(tree: &Tree) -> Option<Vec<Tree>> {
+    let levels = tree.compute_levels();
+    let (depth, top) = (0..tree.get_depth())
+        .rev()
+        .map(|depth| (depth, prune_tree(tree, |index| levels[index] < depth)))
+        .find(|(_, top)| ForestShape::check_tree(top).is_ok())?;
+    let mut parts =
+        Vec::from_iter(Some(top).filter(|top| top.iter_leaf_values().any(|value| value != 0)));
+    let mut pending = vec![(0, Vec::new())];
+    while let Some((index, path)) = pending.pop() {
+        match tree.get_nodes()[index as usize] {
+            Node::Leaf(value) if value == 0 || path.len() < depth => {}
+            Node::Leaf(value) => parts.extend(build_leaf_trees(path, value)?),
+            Node::Branch { ref split, left, right } => {
+                for (child, is_left) in [(left, true), (right, false)] {
+                    pending.push((child, [&path[..], &[(split, is_left)]].concat()));
+                }
+            }
+        }
+    }
+    Some(parts)
 }
 
 /// Replaces each subtree whose root is not kept by a leaf of 0.
@@ -100,6 +130,33 @@ mod tests {
         for code in 0..3000 {
             let sum: i32 = parts.iter().map(|part| part.find_leaf_value(&[to_feature(code)])).sum();
             assert_eq!(sum, i32::from(code) + 1);
+        }
+    }
+
+    #[test]
+    fn path_with_too_many_slots_is_merged_by_feature() {
+        // Of the codes that remain, each split sends every 29th to a leaf.
+        let Ok(tree) = Tree::grow((0, false), |(level, is_leaf): (u16, bool)| {
+            let codes = (level + 1..511).step_by(29);
+            let test = match level % 3 {
+                0 => SplitTest::InRanges(codes.flat_map(|code| [code - 1, code]).collect()),
+                _ => SplitTest::InSet(codes.collect()),
+            };
+            let split = Split { feature_index: level % 3, test, is_missing_left: level > 25 };
+            Ok::<_, Infallible>(match is_leaf || level == 28 {
+                true => Node::Leaf(i32::from(level) + 1),
+                false => Node::Branch { split, left: (level, true), right: (level + 1, false) },
+            })
+        });
+        let parts = cut_tree(tree.clone()).unwrap();
+        zkpot_model::Forest::new(3, parts.clone(), 0).unwrap();
+        let codes = (0..32).chain(480..512).chain([zkpot_model::MISSING_CODE]);
+        let features = Vec::from_iter(codes.map(to_feature));
+        for index in (0..65 * 65 * 65).step_by(7) {
+            let row = [index, index / 65, index / 65 / 65].map(|index| features[index % 65]);
+            let values = parts.iter().map(|part| part.find_leaf_value(&row));
+            let values = Vec::from_iter(values.filter(|&value| value != 0));
+            assert_eq!(values, [tree.find_leaf_value(&row)], "{row:?}");
         }
     }
 

@@ -6,6 +6,8 @@ pub(crate) mod category_hash;
 mod cutting;
 mod histogram;
 pub(crate) mod input;
+mod known_values;
+mod leaf_paths;
 mod quantizer;
 mod split_quantizer;
 mod unnamed_categories;
@@ -21,6 +23,7 @@ pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
 pub(crate) use self::input::Cell;
 use self::input::{CategoryIds, ForestInput, Operation};
+pub(crate) use self::known_values::KnownValues;
 pub use self::quantizer::SourceForestError;
 use crate::OriginalValues;
 use crate::original_values::OriginalRows;
@@ -136,12 +139,18 @@ impl SourceForest {
     /// Returns whether the thresholds on a column send a missing value to both sides. A library that
     /// has seen none there sends it to one.
     pub(crate) fn has_learned_missing_values(&self, column_index: usize) -> bool {
-        [false, true].into_iter().all(|is_left| {
-            self.iter_splits().any(|split| {
+        !self.count_missing_directions(column_index).contains(&0)
+    }
+
+    /// Returns how many thresholds on a column send a missing value right, and how many left.
+    pub(crate) fn count_missing_directions(&self, column_index: usize) -> [usize; 2] {
+        [false, true].map(|is_left| {
+            let splits = self.iter_splits().filter(|split| {
                 self.inputs[split.input_index].column_index == column_index
                     && matches!(split.test, SourceTest::AtMost(_))
                     && split.is_missing_left == is_left
-            })
+            });
+            splits.count()
         })
     }
 
@@ -152,7 +161,7 @@ impl SourceForest {
         benchmark: &Benchmark,
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
-        let rows = OriginalRows::new(benchmark, original_values, None);
+        let rows = OriginalRows::new(benchmark, original_values, None).with_forest(self);
         self.predict_rows(&rows, &Vec::from_iter(0..benchmark.get_row_count()))
     }
 

@@ -90,11 +90,13 @@ impl SourceForest {
         let mut splits = Vec::from_iter(self.iter_splits().enumerate());
         let get_column_index = |split: &SourceSplit| self.inputs[split.input_index].column_index;
         splits.par_sort_by_key(|(_, split)| (get_column_index(split), split.input_index));
-        let budget = WorkBudget::default();
+        let (budget, known_values) = (WorkBudget::default(), self.list_known_values(schema)?);
         let columns = splits
             .par_chunk_by(|first, second| get_column_index(first.1) == get_column_index(second.1));
         let results = columns.map(|splits| {
-            let cells = list_cells(&schema.get_columns()[get_column_index(splits[0].1)]);
+            let column_index = get_column_index(splits[0].1);
+            let cells =
+                list_cells(&schema.get_columns()[column_index], &known_values[column_index]);
             let mut results = Vec::with_capacity(splits.len());
             for splits in
                 splits.chunk_by(|first, second| first.1.input_index == second.1.input_index)

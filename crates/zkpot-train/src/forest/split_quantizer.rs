@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use zkpot_model::{FeatureColumn, MISSING_CODE, Split, SplitTest};
 
 use super::input::{CategoryIds, Cell, ForestInput};
-use super::{SourceForestError, SourceSplit, SourceTest};
+use super::{KnownValues, SourceForestError, SourceSplit, SourceTest};
 
 /// The most operations and tests that quantizing one forest may take, which is a few seconds' work.
 const MAX_WORK: usize = 1 << 31;
@@ -17,7 +17,7 @@ const WORK_PER_CODE: usize = 16;
 pub(super) struct WorkBudget(AtomicUsize);
 
 impl WorkBudget {
-    fn spend_work(&self, amount: usize) -> Result<(), SourceForestError> {
+    pub fn spend_work(&self, amount: usize) -> Result<(), SourceForestError> {
         if self.0.fetch_add(amount, Ordering::Relaxed) + amount > MAX_WORK {
             return Err(SourceForestError::TooLarge {
                 item: "comparisons of splits with codes",
@@ -29,9 +29,16 @@ impl WorkBudget {
 }
 
 /// Returns each code of `column` but the missing one, with the cell that stands for it.
-pub(super) fn list_cells(column: &FeatureColumn) -> Vec<(u16, Cell<'_>)> {
+pub(super) fn list_cells<'a>(
+    column: &'a FeatureColumn,
+    known_values: &KnownValues,
+) -> Vec<(u16, Cell<'a>)> {
     let codes = (0..MISSING_CODE).filter(|&code| column.is_valid_code(code));
-    codes.map(|code| (code, Cell::from_code(column, code))).collect()
+    let choose_cell = |code| match known_values.get(&code).and_then(|values| values.last()) {
+        Some(&value) => Cell::Number(value),
+        None => Cell::from_code(column, code),
+    };
+    codes.map(|code| (code, choose_cell(code))).collect()
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use zkpot_model::{Benchmark, ConfusionMatrix};
 
 use super::ImportedModel;
-use super::column_order::{OrderEvidence, check_predictions, check_thresholds};
+use super::column_order::{OrderEvidence, check_predictions, check_thresholds, sample_classes};
 use crate::forest::{Cell, SourceTest};
 use crate::original_values::OriginalRows;
 use crate::{OriginalValues, SourceForest, SourceModel};
@@ -13,6 +13,8 @@ use crate::{OriginalValues, SourceForest, SourceModel};
 const MAX_SAMPLE_ROW_COUNT: usize = 1 << 16;
 /// A model is inverted if its false positive rate exceeds its recall by this much, plus the noise.
 const MIN_INVERSION_MARGIN: f64 = 0.1;
+/// The standard deviations of a rank sum from which it shows the label of the model's positive class.
+const MIN_RANK_DEVIATION_COUNT: f64 = 3.0;
 
 /// A model whose predictions depend on something that its file lacks.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -25,6 +27,35 @@ pub enum UnstatedFact {
          the number that did, 0 for a sparse matrix, or nan if none did"
     )]
     MissingValue { value: f64, changed_row_count: usize },
+    #[error(
+        "column {name:?} has the value {value}, and XGBoost's file does not say whether that was its \
+         `missing` parameter; pass --missing-value={value} if it was. Otherwise pass the number that \
+         was, 0 for a sparse matrix, or nan for the default"
+    )]
+    Sentinel { name: String, value: f64 },
+    #[error(
+        "the model was trained with missing values in column {name:?}, which has no missing cell in \
+         the rows, and XGBoost's file does not say whether a number stood for them; pass its \
+         `missing` parameter as --missing-value, 0 for a sparse matrix, or nan for the default"
+    )]
+    MissingInTraining { name: String },
+    #[error(
+        "the model has no column names, so its order of columns must be stated; list them in the \
+         order of training with --input-columns, or pass --benchmark-column-order if the model takes \
+         all columns in the benchmark's order"
+    )]
+    UnnamedColumns,
+    #[error(
+        "the model is an XGBoost Booster with the objective binary:logitraw, so it does not say where \
+         the classes divide; pass --threshold 0.5 to divide them at a margin of 0, or 0.62245933 for \
+         a margin of 0.5, as XGBClassifier does"
+    )]
+    Boundary,
+    #[error(
+        "--positive-label names the model's positive class, and its predictions do not show which \
+         label that class has in the validation rows; state it with --validation-positive-label"
+    )]
+    ValidationLabel,
     #[error(
         "the ONNX file does not say whether its trees test the values of column {name:?} or the \
          codes of its categories; pass a JSON file with --categories, such as {{{name:?}: [10, 20]}} \
@@ -83,6 +114,30 @@ impl ImportedModel {
             check_predictions(&self.source, benchmark, values)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the model's positive class has the label `false` in `rows`.
+    pub fn are_labels_inverted(
+        &self,
+        rows: &Benchmark,
+        values: &OriginalValues,
+    ) -> Result<bool, UnstatedFact> {
+        let (row_indexes, labels) = (sample_classes(rows).concat(), rows.get_labels());
+        let original_rows = OriginalRows::new(rows, Some(values), None);
+        let cells = original_rows.select_rows(&row_indexes);
+        let margins = self.source.compute_margins(rows.get_schema(), &original_rows, &cells);
+        let (negatives, positives) =
+            margins.split_at(row_indexes.partition_point(|&index| !labels[index]));
+        // The Mann-Whitney statistic, which does not depend on the model's threshold.
+        let signs = positives.iter().flat_map(|positive| {
+            negatives.iter().filter_map(move |negative| positive.partial_cmp(negative))
+        });
+        let sum = signs.map(|sign| sign as i64).sum::<i64>() as f64;
+        let variance = (positives.len() * negatives.len() * (margins.len() + 1)) as f64 / 3.0;
+        if sum.abs() <= MIN_RANK_DEVIATION_COUNT * variance.sqrt() {
+            return Err(UnstatedFact::ValidationLabel);
+        }
+        Ok(sum < 0.0)
     }
 
     fn check_forest(

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use zkpot_model::{FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, Node};
+use zkpot_model::{ColumnEncoding, FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, Node};
 
 use super::columns::ColumnBinding;
 use super::decision::Decision;
@@ -457,7 +457,12 @@ fn read_hash(
         [text.into(), first.to_uppercase() + rest, text.to_uppercase()]
     });
     let categories = column.get_categories().unwrap_or_default();
-    let spellings = categories.iter().flat_map(|name| list_spellings(name));
+    let knot_texts = Vec::from_iter((0..MISSING_CODE).filter_map(|code| {
+        let ColumnEncoding::Numeric { knots, .. } = &column.encoding else { return None };
+        let value = knots.interpolate_value(code, 0);
+        knots.has_value(value).then(|| value.to_string())
+    }));
+    let spellings = categories.iter().chain(&knot_texts).flat_map(|name| list_spellings(name));
     let texts =
         BTreeSet::from_iter(spellings.chain(placeholders).chain(["NaN".into()]).filter(is_known));
     let texts = Vec::from_iter(texts);

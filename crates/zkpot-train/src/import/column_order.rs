@@ -102,6 +102,16 @@ fn count_outside(thresholds: &[f64], column: &ColumnSample) -> usize {
     thresholds.len() - inside_count
 }
 
+/// Returns the indexes of evenly spaced negative rows, and those of positive rows.
+pub(super) fn sample_classes(benchmark: &Benchmark) -> [Vec<usize>; 2] {
+    let labels = benchmark.get_labels();
+    [false, true].map(|label| {
+        let indexes = Vec::from_iter((0..labels.len()).filter(|index| labels[*index] == label));
+        let count = indexes.len().min(MAX_CLASS_ROW_COUNT);
+        Vec::from_iter((0..count).map(|position| indexes[position * indexes.len() / count]))
+    })
+}
+
 /// Refuses `model` if it predicts well in a common other order, and far worse in the assumed one.
 pub(super) fn check_predictions(
     model: &SourceModel,
@@ -109,11 +119,7 @@ pub(super) fn check_predictions(
     values: Option<&OriginalValues>,
 ) -> Result<(), UnstatedFact> {
     let (schema, labels) = (benchmark.get_schema(), benchmark.get_labels());
-    let class_samples = [false, true].map(|label| {
-        let indexes = Vec::from_iter((0..labels.len()).filter(|index| labels[*index] == label));
-        let count = indexes.len().min(MAX_CLASS_ROW_COUNT);
-        Vec::from_iter((0..count).map(|position| indexes[position * indexes.len() / count]))
-    });
+    let class_samples = sample_classes(benchmark);
     if schema.get_feature_count() < MIN_COLUMN_COUNT
         || class_samples.iter().any(|indexes| indexes.len() < MIN_CLASS_ROW_COUNT)
     {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use zkpot_model::FeatureSchema;
 
 use super::{ImportError, ImportOptions};
-use crate::names::match_names;
+use crate::names::{check_input_columns, match_names};
 
 /// The prefixes that LightGBM, XGBoost and CatBoost put before the index of an unnamed feature.
 const GENERATED_PREFIXES: [&str; 3] = ["Column_", "f", ""];
@@ -38,8 +38,11 @@ impl<'a> ColumnBinding<'a> {
                 _ => (name.clone(), None),
             }))
         };
-        let mut features = Vec::new();
+        let (mut features, mut is_order_assumed) = (Vec::new(), false);
         if !options.input_columns.is_empty() {
+            if !are_generated(feature_names) {
+                check_input_columns(&column_names, feature_names, &options.input_columns)?;
+            }
             features = bind_names(&options.input_columns);
         } else {
             if feature_names.len() <= MAX_MODEL_FEATURE_COUNT {
@@ -47,7 +50,8 @@ impl<'a> ColumnBinding<'a> {
             }
             let is_bound =
                 !features.is_empty() && features.iter().all(|(_, index)| index.is_some());
-            if !is_bound && are_generated(feature_names) {
+            is_order_assumed = !is_bound && are_generated(feature_names);
+            if is_order_assumed {
                 features = column_names
                     .iter()
                     .zip(0..)
@@ -59,7 +63,6 @@ impl<'a> ColumnBinding<'a> {
             let expected = if features.is_empty() { column_names.len() } else { features.len() };
             return Err(ImportError::FeatureCount { expected, actual: feature_count });
         }
-        let is_order_assumed = options.input_columns.is_empty() && are_generated(feature_names);
         let stated_categories = options.index_categories(schema);
         Ok(Self { column_names, features, stated_categories, is_order_assumed })
     }

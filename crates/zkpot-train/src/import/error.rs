@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::onnx::OnnxError;
-use crate::{CategoryError, SourceForestError};
+use crate::{CategoryError, ReboundFeature, SourceForestError};
 
 /// A model that cannot be imported.
 #[derive(Debug, thiserror::Error)]
@@ -89,6 +89,8 @@ pub enum ImportError {
          append an unused category before training, with cat.add_categories(\"_\" * 1000)"
     )]
     TruncatedCategories { name: String },
+    #[error(transparent)]
+    ReboundFeature(#[from] ReboundFeature),
     #[error(transparent)]
     Forest(#[from] SourceForestError),
     #[error(transparent)]

@@ -2,9 +2,10 @@
 //!
 //! XGBoost saves neither its `missing` parameter nor that a sparse matrix's zeros were missing, and
 //! an ONNX export also drops LightGBM's `zero_as_missing`. The rows show whether that matters, and
-//! their labels usually show which reading the model was trained for.
+//! their labels usually show which reading the model was trained for. Later rows can have far more such
+//! numbers, so any sign of one in an XGBoost model makes the user state it.
 
-use zkpot_model::{Benchmark, ConfusionMatrix};
+use zkpot_model::{Benchmark, ColumnEncoding, ConfusionMatrix, FeatureColumn};
 
 use super::assumptions::{ColumnSample, UnstatedFact, count_outcomes};
 use crate::fidelity::TOLERATED_CHANGE_COUNT;
@@ -15,6 +16,28 @@ use crate::{OriginalValues, SourceForest};
 const SENTINEL_DISTANCE_RATIO: f64 = 10.0;
 /// The number of sentinels that are tried, most frequent first.
 const MAX_SENTINEL_COUNT: usize = 8;
+/// Without missing values, rounding gives fewer than one in this many splits the other direction.
+const SPLITS_PER_LEARNED_DIRECTION: usize = 50;
+/// The numbers that tables commonly have for a missing value.
+const USUAL_SENTINELS: [f64; 17] = [
+    -1.0,
+    -9.0,
+    -99.0,
+    -999.0,
+    -9_999.0,
+    -99_999.0,
+    -999_999.0,
+    -9_999_999.0,
+    -99_999_999.0,
+    -999_999_999.0,
+    999.0,
+    9_999.0,
+    99_999.0,
+    999_999.0,
+    9_999_999.0,
+    99_999_999.0,
+    999_999_999.0,
+];
 
 /// What a model's file says about a number that stands for a missing value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,8 +85,60 @@ impl MissingValueRecord {
                 return Err(UnstatedFact::MissingValue { value, changed_row_count });
             }
         }
+        if self == Self::Omitted {
+            check_omitted_value(forest, benchmark, columns, values.is_none())?;
+        }
         Ok(())
     }
+}
+
+/// Refuses a forest if a column that it tests has a usual sentinel, or if it was trained with missing
+/// values and the rows do not show how those are written.
+fn check_omitted_value(
+    forest: &SourceForest,
+    benchmark: &Benchmark,
+    samples: &[ColumnSample],
+    is_estimated: bool,
+) -> Result<(), UnstatedFact> {
+    let columns = benchmark.get_schema().get_columns();
+    let indexes =
+        (0..columns.len()).filter(|&index| forest.iter_number_splits(index).next().is_some());
+    for index in indexes.clone() {
+        let column = &columns[index];
+        if let Some(value) = find_usual_sentinel(column, &samples[index].numbers, is_estimated) {
+            return Err(UnstatedFact::Sentinel { name: column.name.clone(), value });
+        }
+    }
+    let indexes = Vec::from_iter(indexes.filter(|&index| {
+        let [right_count, left_count] = forest.count_missing_directions(index);
+        right_count.min(left_count) * SPLITS_PER_LEARNED_DIRECTION > right_count + left_count
+    }));
+    match indexes.first() {
+        Some(&index) if indexes.iter().all(|&index| !samples[index].has_missing_cells) => {
+            Err(UnstatedFact::MissingInTraining { name: columns[index].name.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns one of the [`USUAL_SENTINELS`] that is an extreme of the sorted `numbers`. -1 and -9 must
+/// be the only negative value, and an exact -999 or lower counts anywhere.
+fn find_usual_sentinel(column: &FeatureColumn, numbers: &[f64], is_estimated: bool) -> Option<f64> {
+    let compares_codes = is_estimated && matches!(column.encoding, ColumnEncoding::Numeric { .. });
+    USUAL_SENTINELS.into_iter().find(|&value| {
+        let is_equal = |number: f64| {
+            number == value
+                || compares_codes && column.encode_value(number) == column.encode_value(value)
+        };
+        let start = numbers.partition_point(|&number| number < value && !is_equal(number));
+        let end = numbers.partition_point(|&number| number < value || is_equal(number));
+        let is_extreme = match value {
+            0.0.. => end == numbers.len(),
+            -9.0.. => start == 0 && numbers.get(end).is_none_or(|&next| next >= 0.0),
+            _ => start == 0,
+        };
+        start < end && is_extreme || value <= -999.0 && numbers[start..end].contains(&value)
+    })
 }
 
 /// Returns the sentinels and then zero, each with whether it is plausible without the labels. Zero

@@ -96,6 +96,8 @@ pub struct ImportedModel {
     pub categories: CategoryBindings,
     /// Whether neither the file nor the user names the model's columns.
     pub is_column_order_assumed: bool,
+    /// Whether neither the file nor the user says at which score the classes divide.
+    pub is_boundary_assumed: bool,
     pub(crate) hashed_columns: Vec<unmatched_hash::HashedColumn>,
     pub(crate) missing_value_record: MissingValueRecord,
     /// The columns whose categories the file may have lost.
@@ -111,6 +113,7 @@ impl ImportedModel {
             source: source.into(),
             categories,
             is_column_order_assumed: false,
+            is_boundary_assumed: false,
             hashed_columns: Vec::new(),
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),

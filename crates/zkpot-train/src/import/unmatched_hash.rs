@@ -40,7 +40,7 @@ impl HashedColumn {
         values: Option<&OriginalValues>,
         predictions: &[bool],
     ) -> Result<(), UnstatedFact> {
-        let rows = OriginalRows::new(benchmark, values, None);
+        let rows = OriginalRows::new(benchmark, values, None).with_forest(forest);
         let column = &benchmark.get_schema().get_columns()[self.column_index];
         let known_hashes = Vec::from_iter(self.training_shares.keys().copied());
         let mut unmatched_hashes = self.training_shares.clone();

@@ -194,6 +194,7 @@ pub(super) fn import_forest(
         });
     }
     let (mut decision, class_count) = read_objective(&learner, options)?;
+    let is_raw = learner.objective.name == "binary:logitraw";
     let Document { learner, .. } = parse_strictly(text, is_irrelevant)?;
     let wrapper = learner.attributes.scikit_learn.as_ref().map(|json| {
         serde_json::from_slice::<Wrapper>(&replace_non_finite_numbers(json.as_bytes()))
@@ -224,6 +225,8 @@ pub(super) fn import_forest(
     );
     let trees = trees.collect::<Result<_, ImportError>>()?;
     let mut model = decision.build_forest(reader.builder, &reader.columns, trees, options)?;
+    model.is_boundary_assumed =
+        is_raw && learner.attributes.scikit_learn.is_none() && options.threshold.is_none();
     model.missing_value_record = match missing {
         None => MissingValueRecord::Omitted,
         // A sparse matrix's zeros are missing in any case.

@@ -10,6 +10,8 @@ use crate::{CategoryError, FloatModelError, SourceForestError};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum OnnxError {
+    #[error(transparent)]
+    ReboundFeature(#[from] crate::ReboundFeature),
     #[error("the graph has {actual} nodes, inputs and outputs, above the limit of {max}")]
     NodeCount { actual: usize, max: usize },
     #[error(

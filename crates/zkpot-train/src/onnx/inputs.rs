@@ -12,7 +12,7 @@ use super::proto::{GraphProto, ValueInfoProto};
 use super::tensor::Tensor;
 use super::trees;
 use crate::ImportOptions;
-use crate::names::match_names;
+use crate::names::{check_input_columns, match_names};
 
 /// Defines each input that a node reads as columns of `schema`, in their original units.
 ///
@@ -63,6 +63,11 @@ pub(super) fn bind_inputs<'a>(
     if actual != columns.len() {
         let names = inputs.iter().map(|input| input.name.as_str()).collect::<Vec<_>>().join(", ");
         return Err(OnnxError::FeatureCount { names, expected: columns.len(), actual });
+    }
+    if !is_single && inputs.len() == input_columns.len() {
+        let column_names = Vec::from_iter(schema.get_columns().iter().map(|column| &column.name));
+        let input_names = Vec::from_iter(inputs.iter().map(|input| input.name.clone()));
+        check_input_columns(&column_names, &input_names, input_columns)?;
     }
     interpreter.batch_size = batch_sizes.into_iter().flatten().next();
 

@@ -83,7 +83,7 @@ def compare_case(zkpot: Path, seed: int) -> Result:
         arguments = "benchmark create rows --label-column label --output benchmark"
         run_command([zkpot, *arguments.split(), *["--fill-missing"] * (seed % 2)], check=True)
         arguments = "model import graph --benchmark benchmark --output model --json"
-        process = run_command([zkpot, *arguments.split(), *options])
+        process = run_command([zkpot, *arguments.split(), "--benchmark-column-order", *options])
     if process.returncode == 1:
         result.refusal = re.sub(r'"[^"]*"|\d+', "_", process.stderr.splitlines()[0].split(";")[0])
     elif process.returncode != 0:

@@ -37,7 +37,7 @@ class Case:
     predictions: Any
     # The options without which the import must be refused.
     statement: list[str] = field(default_factory=list)
-    # The options that the import needs, but cannot always ask for.
+    # The options of both imports, with and without the statement.
     options: list[str] = field(default_factory=list)
     # The content of the file for --categories, which the import must ask for.
     categories: dict[str, Any] | None = None
@@ -70,8 +70,10 @@ def list_order_cases(rows: Any, fit_model: Callable[[Any], Case]) -> Iterator[tu
     """Trains on an array with each order of the columns."""
     for names in itertools.permutations(rows.columns):
         case, order = fit_model(rows[list(names)].to_numpy(float)), ",".join(names)
-        if list(names) != list(rows.columns):
-            case.options = [f"--input-columns={order}"]
+        is_reordered = list(names) != list(rows.columns)
+        case.statement = [
+            f"--input-columns={order}" if is_reordered else "--benchmark-column-order"
+        ]
         yield f"array of {order}", case
 
 
@@ -164,7 +166,9 @@ def list_xgboost_cases(xgboost: Any) -> Iterator[tuple[str, Case]]:
 
     for sentinel in [-999, -1, 9999]:
         sentinels, _ = generate_rows(CODES, sentinel)
-        yield f"number {sentinel}", fit_model(sentinels, sentinels)
+        case = fit_model(sentinels, sentinels)
+        case.statement = ["--missing-value=nan"] if version >= (2, 0) else []
+        yield f"number {sentinel}", case
     # A model that reads the sentinel as a number differs only if it goes to the other side.
     sentinels, _ = generate_rows(CODES, -999)
     sentinels["hour"] = sentinels["hour"].where(sentinels["hour"] < 0, 24 - sentinels["hour"])
@@ -173,7 +177,7 @@ def list_xgboost_cases(xgboost: Any) -> Iterator[tuple[str, Case]]:
     yield "missing -999", case
     zeros = sentinels.replace(-999, 0)
     case = fit_model(zeros, scipy.sparse.csr_matrix(zeros.to_numpy(float)))
-    case.statement = ["--missing-value=0"]
+    case.statement, case.options = ["--missing-value=0"], ["--benchmark-column-order"]
     yield "sparse", case
 
     matrix, settings = xgboost.DMatrix(rows, labels), {"max_depth": 3, "nthread": 1}
@@ -279,7 +283,7 @@ def check_case(zkpot: Path, case: Case) -> str | None:
             (directory / "categories.json").write_text(json.dumps(case.categories))
             statement = ["--categories", "categories.json"]
         if statement:
-            error = run_zkpot(*command).get("error", "no error")
+            error = run_zkpot(*command, *case.options).get("error", "no error")
             if statement[0].split("=")[0] not in error:
                 return f"expected a request for {statement[0]}, found: {error}"
         error = run_zkpot(*command, *statement, *case.options).get("error", "")

@@ -90,7 +90,7 @@ fn tree_libraries_are_ranked_beside_networks_on_card_data() {
     let import_model = |directory: &str, name: &str| {
         workspace
             .run_command(format!(
-                "model import {directory}/{name} --benchmark public --output {name}"
+                "model import {directory}/{name} --benchmark public --benchmark-column-order --output {name}"
             ))
             .unwrap()
     };

@@ -84,8 +84,9 @@ impl Workspace {
         assert_eq!(expectations.len(), expected_model_count);
         for (name, expected) in expectations {
             let option = if name == name_with_threshold { " --threshold 0.2" } else { "" };
-            let arguments =
-                format!("model import {name}.onnx --benchmark public --output {name}{option}");
+            let arguments = format!(
+                "model import {name}.onnx --benchmark public --benchmark-column-order --output {name}{option}"
+            );
             let report = self.run_command(&arguments).unwrap();
             let changed_row_count = self.count_changed_rows(&name, "public", &expected);
             assert!(changed_row_count <= 2, "{name}: {changed_row_count} rows differ");
@@ -163,7 +164,7 @@ fn model_that_needs_finer_features_is_refused_with_its_columns_on_format_1() {
             ("fetched", "on an estimated"),
         ] {
             let message = workspace.assert_import_is_refused(
-                &format!("{name}.onnx --benchmark {rows}"),
+                &format!("{name}.onnx --benchmark {rows} --benchmark-column-order"),
                 &[
                     expected,
                     "\"balance_before\": the benchmark rounds",
@@ -183,7 +184,7 @@ fn imputer_that_disagrees_with_the_benchmark_is_refused_with_its_column_on_forma
     workspace.copy_benchmark("gaps");
     for benchmark in ["gaps", "fetched"] {
         workspace.assert_import_is_refused(
-            &format!("integer_imputer.onnx --benchmark {benchmark}"),
+            &format!("integer_imputer.onnx --benchmark {benchmark} --benchmark-column-order"),
             &["\"age_days\": the benchmark replaces missing values with 1530.01"],
         );
     }
@@ -193,7 +194,7 @@ fn imputer_that_disagrees_with_the_benchmark_is_refused_with_its_column_on_forma
 fn model_file_keeps_its_imputer_for_later_benchmarks_on_format_1() {
     let workspace = Workspace::with_format_1_fixtures("heads");
     workspace
-        .run_command("model import integer_imputer.onnx --benchmark public --output model")
+        .run_command("model import integer_imputer.onnx --benchmark public --benchmark-column-order --output model")
         .unwrap();
     workspace.create_benchmark_with_missing_values(150);
     let report = workspace.run_command("model evaluate model --benchmark gaps").unwrap();

@@ -1,6 +1,7 @@
 //! The `benchmark` and `model` commands, run as processes.
 
 mod import;
+mod stumps;
 mod tables;
 mod threshold;
 
@@ -198,7 +199,7 @@ fn onnx_models_match_onnxruntime_on_card_data_and_are_provable() {
     assert!(expectations.len() >= 8);
     for (name, expectation) in expectations {
         workspace
-            .run_command(&format!("model import models/{name} --benchmark public --output {name}"))
+            .run_command(&format!("model import models/{name} --benchmark public --benchmark-column-order --output {name}"))
             .unwrap();
         workspace
             .run_command(&format!(

@@ -117,15 +117,16 @@ fn models_on_balances_become_wide_and_match_onnxruntime() {
     for (name, expected) in workspace.read_expectations() {
         for benchmark in ["public", "fetched"] {
             let model = format!("{name}-{benchmark}");
-            let arguments =
-                format!("model import {name}.onnx --benchmark {benchmark} --output {model}");
+            let arguments = format!(
+                "model import {name}.onnx --benchmark {benchmark} --benchmark-column-order --output {model}"
+            );
             assert!(has_option(&workspace.run_command(&arguments).unwrap(), "is_wide"), "{model}");
             let changed_row_count = workspace.count_changed_rows(&model, "public", &expected);
             assert!(changed_row_count <= 10, "{model}: {changed_row_count} of 1,000 rows differ");
             workspace.assert_evaluation_is_provable(&model);
         }
         workspace.assert_import_is_refused(
-            &format!("{name}.onnx --benchmark public --weight-bits 8"),
+            &format!("{name}.onnx --benchmark public --benchmark-column-order --weight-bits 8"),
             &["\"balance_before\"", "\"balance_after\""],
         );
     }
@@ -193,8 +194,10 @@ fn imputer_is_compared_with_the_values_that_fill_missing_replaced() {
 #[test]
 fn schema_of_format_1_admits_only_narrow_networks() {
     let workspace = Workspace::with_format_1_fixtures("balances");
-    workspace
-        .assert_import_is_refused("mlp.onnx --benchmark public --weight-bits 16", &["format 2"]);
+    workspace.assert_import_is_refused(
+        "mlp.onnx --benchmark public --benchmark-column-order --weight-bits 16",
+        &["format 2"],
+    );
     let report =
         workspace.run_command("model train rows.csv --benchmark public --output model").unwrap();
     assert_eq!(report["architecture"].to_string(), r#"{"feature_count":4,"hidden_widths":[]}"#);

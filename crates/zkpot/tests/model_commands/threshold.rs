@@ -83,7 +83,7 @@ fn imported_model_that_outputs_only_a_label_gets_the_best_threshold_for_each_met
     let workspace = Workspace::with_fixtures("heads");
     for metric in METRICS {
         let arguments = format!(
-            "model import where_label.onnx --benchmark public --validation rows.csv --metric {metric} --output {metric}"
+            "model import where_label.onnx --benchmark public --benchmark-column-order --validation rows.csv --metric {metric} --output {metric}"
         );
         workspace.assert_threshold_is_optimal(
             metric,

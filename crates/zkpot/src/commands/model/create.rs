@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 use zkpot_bank::creation::{ModelInputs, ModelReport, NewModel, ScoringRows, WeightBits};
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
-use zkpot_train::Threshold;
+use zkpot_train::{ImportedModel, Threshold};
 
 use super::metric::MetricArguments;
 use crate::arguments::{EncryptArgument, TableArguments};
@@ -45,13 +45,24 @@ impl CreateArguments {
     pub fn read_inputs(&self) -> anyhow::Result<ModelInputs> {
         self.encryption.prepare_output(&self.output)?;
         let mut inputs = ModelInputs::new(ScoringRows::read_benchmark(&self.benchmark)?.into());
-        if let Some(path) = &self.validation {
-            let options = self.table_arguments.to_options(MAX_ROW_COUNT);
-            inputs.read_validation_rows(path, self.label_column.as_deref(), &options)?;
-        }
         inputs.weight_bits = self.weight_bits;
         inputs.metric = self.metric_arguments.fetch_metric()?;
         Ok(inputs)
+    }
+
+    /// `positive_label` is that of the validation rows. Without it, `--positive-label` names it, or
+    /// else the class of the imported `model`.
+    pub fn read_validation_rows(
+        &self,
+        inputs: &mut ModelInputs,
+        positive_label: Option<String>,
+        model: Option<&ImportedModel>,
+    ) -> anyhow::Result<()> {
+        let Some(path) = &self.validation else { return Ok(()) };
+        let model = model.filter(|_| positive_label.is_none());
+        let mut options = self.table_arguments.to_options(MAX_ROW_COUNT);
+        options.positive_label = positive_label.or(options.positive_label);
+        Ok(inputs.read_validation_rows(path, self.label_column.as_deref(), &options, model)?)
     }
 
     pub fn get_label_name<'a>(&'a self, schema: &'a FeatureSchema) -> &'a str {

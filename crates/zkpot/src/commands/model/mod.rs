@@ -83,7 +83,8 @@ pub struct TrainArguments {
 
 impl TrainArguments {
     fn train_model(self) -> anyhow::Result<ModelReport> {
-        let inputs = self.create.read_inputs()?;
+        let mut inputs = self.create.read_inputs()?;
+        self.create.read_validation_rows(&mut inputs, None, None)?;
         let schema = inputs.get_schema();
         let forest_size = self.trees.map(|count| ForestSize {
             tree_count: count.into(),
@@ -125,10 +126,15 @@ pub struct ImportArguments {
     /// The model as LightGBM text, XGBoost JSON, CatBoost JSON or ONNX, plain or gzipped. It takes
     /// the benchmark's columns in their original units.
     model: PathBuf,
-    /// The columns that the model takes, in its order [default: by name if the model has names, or
-    /// else all, in the benchmark's order].
+    /// The columns that the model takes, in its order [default: the model's own names].
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     input_columns: Vec<String>,
+    /// State that a model without column names takes all columns, in the benchmark's order.
+    #[arg(long, conflicts_with = "input_columns")]
+    benchmark_column_order: bool,
+    /// The label of the positive class in the validation rows, if the model has another name for it.
+    #[arg(long, value_name = "VALUE", requires = "validation", allow_hyphen_values = true)]
+    validation_positive_label: Option<String>,
     /// A JSON object for a model whose file lacks its categories: for each column, their list in the
     /// order of their codes, or null if the model takes the column's own integers.
     #[arg(long, value_name = "FILE")]
@@ -150,7 +156,8 @@ pub struct ImportArguments {
 
 impl ImportArguments {
     fn import_model(self) -> anyhow::Result<ModelReport> {
-        let inputs = self.create.read_inputs()?;
+        let mut inputs = self.create.read_inputs()?;
+        inputs.has_benchmark_column_order = self.benchmark_column_order;
         let categories = self.categories.as_ref().map(|path| {
             let read_lists = || anyhow::Ok(parse_category_lists(&std::fs::read(path)?)?);
             read_lists().with_context(|| format!("--categories {}", path.display()))
@@ -172,6 +179,11 @@ impl ImportArguments {
         };
         let model = import_model_file(&self.model, inputs.get_schema(), &options)
             .with_context(|| self.model.display().to_string())?;
+        self.create.read_validation_rows(
+            &mut inputs,
+            self.validation_positive_label,
+            Some(&model),
+        )?;
         self.create.save_model(NewModel::Imported(model), inputs)
     }
 }

@@ -1,0 +1,16 @@
+# Models that the manual supports were refused
+
+**Found by.** An independent, model-run test of the model commands and the Python package, on release 0.3.
+
+**Symptom.** A default LightGBM model on 450 categories per column exceeded a tree's 256 slots. Five kinds of estimator failed Python's comparison, and four kinds of pipeline its export.
+
+**Cause.** Each part of a cut tree kept its whole path, and a set takes up to 16 slots. The comparison gave columns other types than in training, and read raw scores as labels.
+skl2onnx's limits on names, unused inputs, `passthrough` steps and `LinearSVC` reached the user.
+
+**Fix.** If no cut helps, each deep leaf gets its own trees, with one split per feature (`forest/leaf_paths.rs`). The comparison takes the category columns from the import.
+The export selects columns by index, and omits unused inputs and steps.
+
+**Tests.** `path_with_too_many_slots_is_merged_by_feature` in `forest/cutting.rs`; `test_estimator_gets_each_column_in_its_fitted_type` and
+`test_pipeline_of_documented_steps_is_exported` in `python/tests/test_fitted_features.py`.
+
+**Cost.** Such a forest has more trees than in training.

@@ -1,0 +1,175 @@
+"""An import follows the names, the order and the types of the features in training."""
+
+import catboost
+import numpy as np
+import pandas as pd
+import polars
+import pytest
+import xgboost
+from conftest import generate_rows, split_labels
+from scipy.special import expit
+from sklearn.base import clone
+from sklearn.calibration import CalibratedClassifierCV
+from sklearn.compose import make_column_transformer
+from sklearn.ensemble import HistGradientBoostingClassifier
+from sklearn.linear_model import LogisticRegression
+from sklearn.model_selection import GridSearchCV, TunedThresholdClassifierCV
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+from sklearn.svm import LinearSVC
+from test_estimators import (
+    BOOSTERS,
+    CLASSIFIERS,
+    FEATURES,
+    LABELS,
+    check_predictions,
+    encode_columns,
+    generate_mixed_rows,
+)
+from zkpot import Benchmark, FidelityError, InputError, Model
+
+XGBOOST = xgboost.XGBClassifier(n_estimators=40, n_jobs=1)
+SCALED_XGBOOST = make_pipeline(StandardScaler(), XGBOOST)
+HISTOGRAM_BOOSTING = HistGradientBoostingClassifier(max_iter=30, learning_rate=0.5)
+
+
+def generate_prices(price_count):
+    """Returns rows whose label depends on which of `price_count` irregular prices they have."""
+    rng = np.random.default_rng(0)
+    prices, risks = rng.uniform(100, 999, price_count).round(2), rng.normal(size=price_count)
+    indexes, fees = rng.integers(0, price_count, 6000), rng.normal(50, 1, size=6000).round(1)
+    labels = (3 * risks[indexes] + fees > 53).astype(int)
+    return pd.DataFrame({"price": prices[indexes], "fee": fees, "fraud": labels})
+
+
+@pytest.mark.parametrize("name", ["logistic", "scaled lightgbm", *BOOSTERS])
+def test_columns_are_neither_guessed_nor_rebound(name, benchmark):
+    features = FEATURES[["amount", "hour", "account age", "noise"]]
+    classifier = clone(CLASSIFIERS[name]).fit(features.to_numpy(), LABELS)
+    with pytest.raises(InputError, match=r"input_columns=benchmark\.feature_names"):
+        Model.from_estimator(classifier, benchmark)
+    classifier = clone(CLASSIFIERS[name]).fit(features, LABELS)
+    with pytest.raises(InputError, match='input_columns lists "account age" for .* "hour"'):
+        Model.from_estimator(classifier, benchmark, input_columns=benchmark.feature_names)
+
+
+@pytest.mark.parametrize("classifier", [XGBOOST, SCALED_XGBOOST, HISTOGRAM_BOOSTING])
+def test_thresholds_at_repeated_values_hold_on_a_fetched_benchmark(classifier, tmp_path):
+    rows = generate_prices(400)
+    Benchmark.from_rows(rows, "fraud").save(tmp_path / "rows.zkb")
+    (tmp_path / "rows.zkb.values").unlink()
+    fetched = Benchmark.load(tmp_path / "rows.zkb")
+    classifier = clone(classifier).fit(*split_labels(rows))
+    model = Model.from_estimator(classifier, fetched)
+    assert (model.predict(fetched) != classifier.predict(split_labels(rows)[0])).sum() <= 15
+    assert model.report["estimator"]["benchmark"]["changed_row_count"] <= 15
+
+
+@pytest.mark.parametrize("is_widened", [False, True])
+@pytest.mark.parametrize(
+    "classifier",
+    [
+        TunedThresholdClassifierCV(SCALED_XGBOOST, cv=2),
+        CalibratedClassifierCV(SCALED_XGBOOST, cv=2, ensemble=False),
+        make_pipeline(StandardScaler(), GridSearchCV(XGBOOST, {"max_depth": [6]}, cv=2)),
+        make_pipeline(StandardScaler(), HISTOGRAM_BOOSTING),
+        HISTOGRAM_BOOSTING,
+    ],
+)
+def test_float32_is_inferred_through_wrappers(classifier, is_widened):
+    rows = generate_prices(280)
+    features, benchmark = (
+        split_labels(rows)[0].astype("float32"),
+        Benchmark.from_rows(rows, "fraud"),
+    )
+    features = features.astype("float64") if is_widened else features
+    classifier = clone(classifier).fit(features, rows["fraud"])
+    model = Model.from_estimator(classifier, benchmark)
+    check_predictions(model, benchmark, classifier.predict(features) == 1)
+
+
+def test_columns_of_both_float_types_behind_a_scaler_are_refused():
+    rows = generate_prices(200)
+    classifier = clone(SCALED_XGBOOST).fit(*split_labels(rows.astype({"price": "float32"})))
+    with pytest.raises(FidelityError, match="float32 or float64"):
+        Model.from_estimator(classifier, Benchmark.from_rows(rows, "fraud"))
+
+
+@pytest.mark.filterwarnings("ignore:Cannot compute class")
+def test_raw_scores_are_log_odds_and_a_lost_offset_is_refused(benchmark, benchmark_rows):
+    def compute_derivatives(labels, scores):
+        return expit(scores) - labels, expit(scores) * expit(-scores)
+
+    classifier = clone(BOOSTERS["lightgbm"]).set_params(objective=compute_derivatives)
+    booster = classifier.fit(FEATURES, LABELS).booster_
+    options = BOOSTERS["catboost"].get_params() | {"loss_function": "Logloss"}
+    classifier.predict_proba = lambda features: booster.predict(features) - 1
+    with pytest.raises(FidelityError, match="estimator's own predictions"):
+        Model.from_estimator(classifier, benchmark, threshold=0.5)
+    del classifier.predict_proba
+    for estimator in [classifier, catboost.train(catboost.Pool(FEATURES, LABELS), options)]:
+        expected = estimator.predict(benchmark_rows[FEATURES.columns]) > 0
+        check_predictions(Model.from_estimator(estimator, benchmark), benchmark, expected)
+
+
+def test_comparison_on_a_minority_of_the_rows_needs_validation_rows(benchmark_rows):
+    rows = benchmark_rows.assign(noise=benchmark_rows["noise"].where(benchmark_rows.index < 200))
+    benchmark, classifier = Benchmark.from_rows(rows, "fraud"), LogisticRegression()
+    with pytest.raises(FidelityError, match="accepts only 200 of the 2000"):
+        Model.from_estimator(classifier.fit(FEATURES, LABELS), benchmark)
+    model = Model.from_estimator(classifier, benchmark, validation=benchmark_rows)
+    assert model.report["estimator"]["validation"]["row_count"] == 2000
+
+
+def test_validation_rows_may_have_other_labels_than_the_classifier(benchmark):
+    options = {"validation": generate_rows(500, seed=2), "metric": "accuracy"}
+    classifier = clone(BOOSTERS["xgboost"]).fit(FEATURES, 1 - LABELS)
+    model = Model.from_estimator(classifier, benchmark, positive_label=0, **options)
+    assert model.report["accuracy"] > 0.9
+    classifier = LogisticRegression().fit(FEATURES, LABELS.map({1: "fraud", 0: "ok"}))
+    options |= {"positive_label": "fraud", "validation_positive_label": 1}
+    assert Model.from_estimator(classifier, benchmark, **options).report["accuracy"] > 0.9
+
+
+@pytest.mark.parametrize(
+    "case", ["catboost", "lightgbm integers", "lightgbm ordered", "xgboost accent", "polars"]
+)
+def test_estimator_gets_each_column_in_its_fitted_type(case):
+    rows = generate_mixed_rows(2000, seed=0).astype({"channel": int})
+    rows["is_online"] = rows.index % 7 == 0
+    rows["fraud"] |= rows["is_online"]
+    classifier, options = clone(BOOSTERS.get(case.split()[0], LogisticRegression())), {}
+    if case == "catboost":
+        classifier.set_params(cat_features=["country", "channel", "is_online"], one_hot_max_size=3)
+    elif case == "lightgbm integers":
+        options["categorical_feature"] = ["country", "channel"]
+    elif case == "xgboost accent":
+        classifier.set_params(enable_categorical=True)
+        rows["country"] = rows["country"].cat.rename_categories({"FR": "Per\u00fa"})
+    features, labels = split_labels(rows)
+    if case == "lightgbm ordered":
+        features["channel"] = pd.Categorical(features["channel"], ordered=True)
+    elif case == "polars":
+        classifier, features = encode_columns(classifier), polars.from_pandas(features)
+    if case in ("polars", "lightgbm integers"):
+        rows = rows.astype({"channel": "category"})
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    model = Model.from_estimator(classifier.fit(features, labels, **options), benchmark)
+    check_predictions(model, benchmark, classifier.predict(features) == 1)
+
+
+@pytest.mark.parametrize(
+    "case", ["LinearSVC", "name", "identifier", "passthrough", "leading passthrough"]
+)
+def test_pipeline_of_documented_steps_is_exported(case, benchmark_rows):
+    rows = benchmark_rows.rename(columns={"amount": "Amount (EUR)"} if case == "name" else {})
+    benchmark, (features, labels) = Benchmark.from_rows(rows, "fraud"), split_labels(rows)
+    steps = [make_column_transformer((StandardScaler(), benchmark.feature_names[::-1]))]
+    steps.append(LinearSVC() if case == "LinearSVC" else LogisticRegression())
+    if case == "identifier":
+        features.insert(0, "transaction_id", features.index)
+    elif "passthrough" in case:
+        steps.insert(case == "passthrough", "passthrough")
+    pipeline = make_pipeline(*steps).fit(features, labels)
+    model = Model.from_estimator(pipeline, benchmark)
+    check_predictions(model, benchmark, pipeline.predict(features) == 1)
