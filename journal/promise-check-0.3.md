@@ -3,7 +3,8 @@
 The problem: after the [checks of 0.2](promise-check.md), admission got one route, streams and unverified votes, and old proofs became shards. This check was made
 by an author of none of that code. It is the project's own, made by a model, and no outside audit.
 
-**Result.** No run lost a saved submission, forked, recorded a forgery or a late submission, or paid a wrong reward. The first pass found one fault of the product, one false sentence in the
+**Result.** No workload lost a saved submission, forked, recorded a forgery or a late submission, or paid a wrong reward. The run of [the shipped binary](#the-shipped-binary) does not show that:
+its checker reported 13 violations, among them `saved_is_recorded`, and its audits were lost. That checker had [a fault](bug-checker-omits-input-options.md) that yields such reports. The first pass found one fault of the product, one false sentence in the
 manual and three faults of the checks. The last pass, on 64212c9, found nothing new.
 
 ## Method

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Upgrades a running consortium from release 0.2, and checks that no bank loses a round.
+"""Upgrades a running consortium from an old release, and checks that no bank loses a round.
 
-Release 0.2 creates all files and runs the validators and one agent per bank. All banks but one are
-upgraded first, then the validators, one at a time while others are down, and then the operators
-activate rules version 3.
+That release creates all files and runs the validators and one agent per bank. All banks but one are
+upgraded first, and then the validators, one at a time while others are down. After release 0.2, the
+operators then activate rules version 3. After 0.3, the old bank and its reads must keep working.
 """
 
 import argparse
@@ -11,6 +11,7 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -30,6 +31,8 @@ class Upgrade:
         self.consortium = consortium
         self.old_program: Path = arguments.old.resolve()
         self.new_program: Path = arguments.new.resolve()
+        version = subprocess.check_output([self.old_program, "--version"], text=True)
+        self.has_old_rules = version.split()[-1].startswith("0.2.")
         self.down_count: int = arguments.down
         self.generator = random.Random(arguments.seed)
         self.bank_names = [f"bank-{index}" for index in range(consortium.bank_count)]
@@ -210,21 +213,24 @@ class Upgrade:
             exit_status, report = consortium.try_command(self.old_program, arguments)
             has_error = exit_status == 1 and "error" in report and report.get("result") != "failed"
             self.check_condition(
-                has_error or (exit_status == 0 and report[field] >= minimum),
-                f"0.2's `{command}` exited with {exit_status}: {report}",
+                (has_error and self.has_old_rules)
+                or (exit_status == 0 and report[field] >= minimum),
+                f"the old `{command}` exited with {exit_status}: {report}",
             )
-            print(f"0.2's `{command}`: {report.get('error', 'works')}")
+            print(f"the old `{command}`: {report.get('error', 'works')}")
 
     def run_steps(self, round_seconds: int) -> None:
         consortium = self.consortium
         self.start_old_release(round_seconds)
         self.upgrade_banks()
         for index in range(consortium.validator_count):
-            if index == consortium.validator_count - 1:
+            if self.has_old_rules and index == consortium.validator_count - 1:
                 self.check_early_activation(index)
             self.upgrade_validator(index)
-        activation_round = self.submit_change("rules", "[[edits]]\nset_rules_version = 3")
-        consortium.sleep_until_open(activation_round)
+        activation_round = sys.maxsize
+        if self.has_old_rules:
+            activation_round = self.submit_change("rules", "[[edits]]\nset_rules_version = 3")
+            consortium.sleep_until_open(activation_round)
         cutoff_round = consortium.get_open_round() + 3
         self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
         self.release_holdout(self.new_program, "new-holdout")
@@ -243,7 +249,7 @@ class Upgrade:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", type=Path, required=True, help="the zkpot binary of release 0.2")
+    parser.add_argument("--old", type=Path, required=True, help="the binary of release 0.2 or 0.3")
     parser.add_argument("--new", type=Path, default=Path("target/release/zkpot"))
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--down", type=int, default=5, help="other validators down in each step")

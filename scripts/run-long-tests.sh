@@ -33,7 +33,12 @@ run_commands() {
   python3 tests/promises/check_commands.py target/release/zkpot "$directory/run" "$RANDOM" && rm -r "$directory"
 }
 
-run_upgrade() { scripts/build-release-0.2.sh && scripts/check_upgrade.py --old target/release-0.2/zkpot; }
+run_upgrade() {
+  local version
+  for version in 0.2 0.3; do
+    scripts/build-old-release.sh $version && scripts/check_upgrade.py --old target/release-$version/zkpot || return
+  done
+}
 
 run_campaign() {
   target/release/zkpot-simulator run --seeds "$seed_count" &&

@@ -4,8 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-cargo test --release --workspace --lib aged_configuration:: -- --ignored --nocapture &
+.ci/run-tests --lib aged_configuration:: -- --ignored --nocapture &
 client_check=$!
-cargo test --release --workspace --lib aged_ledger::costs -- --ignored --nocapture
+.ci/run-tests --lib aged_ledger::costs -- --ignored --nocapture
 wait "$client_check"
-cargo test --release --workspace --lib disk_usage:: -- --ignored --nocapture --test-threads 1
+.ci/run-tests --lib disk_usage:: -- --ignored --nocapture --test-threads 1

@@ -10,5 +10,5 @@ if [[ ! -d $ZKPOT_CARD_DATA_DIRECTORY/data ]]; then
   echo "$ZKPOT_CARD_DATA_DIRECTORY/data does not exist"
   exit 77
 fi
-cargo test --release --workspace --test model_commands -- --ignored --nocapture
-cargo test --release --workspace --test client_commands card_data -- --ignored
+.ci/run-tests --test model_commands -- --ignored --nocapture
+.ci/run-tests --test client_commands card_data -- --ignored

@@ -3,4 +3,4 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-cargo test --release --workspace --test client_commands -- --ignored --skip card_data --skip proxy:: --skip terminal:: --skip token:: --skip two_hundred_rounds
+.ci/run-tests --test client_commands -- --ignored --skip card_data --skip proxy:: --skip terminal:: --skip token:: --skip two_hundred_rounds

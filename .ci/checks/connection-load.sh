@@ -3,4 +3,4 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-cargo test --release --workspace --test connection_load -- --ignored --nocapture --test-threads 1
+.ci/run-tests --test connection_load -- --ignored --nocapture --test-threads 1

@@ -28,7 +28,7 @@ for test_name in leaks_the_feature_key leaks_a_vector_projection leaks_a_dalek_p
   run_memcheck $LEAK_STATUS "$test_name" &
   process_ids+=($!)
 done
-cargo test --release --workspace --test constant_time -- --ignored --nocapture
+.ci/run-tests --test constant_time -- --ignored --nocapture
 for process_id in "${process_ids[@]}"; do
   wait "$process_id"
 done

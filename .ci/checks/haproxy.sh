@@ -6,5 +6,5 @@ cd "$(dirname "$0")/../.."
 PATH=$PATH:/usr/sbin
 .ci/install-packages haproxy
 scripts/check_haproxy.py
-scripts/build-release-0.2.sh
+scripts/build-old-release.sh 0.2
 scripts/check_haproxy.py --old target/release-0.2/zkpot

@@ -4,4 +4,5 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 .ci/install-packages age bsdutils opensc softhsm2
-cargo test --release --workspace --test client_commands -- --ignored terminal:: token::
+.ci/run-tests --test client_commands -- --ignored terminal::
+.ci/run-tests --test client_commands -- --ignored token::

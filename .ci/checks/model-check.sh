@@ -3,4 +3,4 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-cargo test --release --workspace --test simulator -- --ignored --nocapture
+.ci/run-tests --test simulator -- --ignored --nocapture

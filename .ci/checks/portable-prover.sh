@@ -17,7 +17,7 @@ run_tests() {
   crate_executables=$(grep "^$1 " <<<"$executables" | cut -d ' ' -f 2-)
   while read -r executable; do
     (cd "crates/$1" && "$executable" --quiet "${@:2}" </dev/null)
-  done <<<"$crate_executables"
+  done <<<"$crate_executables" | .ci/require-passed-test
 }
 
 for value in avx512 1; do

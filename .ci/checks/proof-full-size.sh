@@ -4,5 +4,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-PROPTEST_CASES=200 cargo test --release --workspace --test completeness -- --include-ignored
-cargo test --release --workspace --lib widths_hold_for_every_architecture -- --ignored
+PROPTEST_CASES=200 .ci/run-tests --test completeness -- --include-ignored
+.ci/run-tests --lib widths_hold_for_every_architecture -- --ignored
+.ci/run-tests --test forests proves_full_size_forests -- --ignored

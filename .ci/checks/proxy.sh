@@ -5,4 +5,4 @@ cd "$(dirname "$0")/../.."
 
 PATH=$PATH:/usr/sbin
 .ci/install-packages squid-openssl openssl
-cargo test --release --workspace --test client_commands -- --ignored proxy::
+.ci/run-tests --test client_commands -- --ignored proxy::

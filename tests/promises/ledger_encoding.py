@@ -7,6 +7,7 @@ from typing import Any
 HEADER, RECORD, LEAF, NODE, BALANCES, ACK, FINALIZE = 2, 5, 6, 7, 8, 33, 38
 SCORE_FIELDS = ("true_positives", "true_negatives", "false_positives", "false_negatives")
 FOREST_FIELDS = ("feature_count", "tree_count", "leaf_count", "slot_count", "depth")
+INPUT_OPTION_BITS = {"has_missing_flags": 1 << 13, "has_logarithms": 1 << 14, "is_wide": 1 << 15}
 
 
 def compute_hash(domain: int, encoding: bytes) -> str:
@@ -43,7 +44,9 @@ def encode_shape(submission: Any) -> bytes:
         return struct.pack("<B5H", 1, *(forest[name] for name in FOREST_FIELDS))
     shape = submission["architecture"]
     widths = encode_list([struct.pack("<H", width) for width in shape["hidden_widths"]])
-    return struct.pack("<BH", 0, shape["feature_count"]) + widths
+    options = shape.get("input_options", {})
+    option_bits = sum(bit for name, bit in INPUT_OPTION_BITS.items() if options.get(name))
+    return struct.pack("<BH", 0, shape["feature_count"] | option_bits) + widths
 
 
 def encode_body(body: Any) -> bytes:

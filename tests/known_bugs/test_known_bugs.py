@@ -1,0 +1,75 @@
+"""Runs the script of each open bug in the README's known issues, which is expected to fail.
+
+A script takes the zkpot binary, and 400 ports from BASE_PORT. It exits with 1 if its bug shows,
+with 0 if not, and with 2 if its harness failed. `--control` leaves its trigger out.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = DIRECTORY.parents[1]
+BINARY_DIRECTORY = REPOSITORY / "target/release"
+FIRST_PORT = 16_000
+PORTS_PER_WORKER = 400
+CORES_PER_WORKER = 2
+TIMEOUT_SECONDS = 400
+# Many triggers must fall into a window of a round, which a run can miss.
+MAX_RUN_COUNT = 3
+
+
+class BugShownError(Exception):
+    pass
+
+
+def list_scripts():
+    """Returns the scripts, without the modules that they import."""
+
+    def is_imported(path):
+        sources = "".join(sibling.read_text() for sibling in path.parent.glob("*.py"))
+        return f"from {path.stem} import" in sources or f"import {path.stem}\n" in sources
+
+    return [path for path in sorted(DIRECTORY.glob("*/*.py")) if not is_imported(path)]
+
+
+def run_script(script, temporary_directory):
+    """Returns the exit status."""
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    cores = sorted(os.sched_getaffinity(0))
+    first_index = worker_index * CORES_PER_WORKER % len(cores)
+    core_list = ",".join(map(str, cores[first_index:][:CORES_PER_WORKER]))
+    environment = {
+        **os.environ,
+        "ALERT_RULES": str(REPOSITORY / "deploy/prometheus/alerts.yml"),
+        "BASE_PORT": str(FIRST_PORT + worker_index * PORTS_PER_WORKER),
+        "DEPLOY_DIRECTORY": str(REPOSITORY / "deploy"),
+        "DOCS_DIRECTORY": str(REPOSITORY / "docs"),
+        "FAKETIME_LIBRARY": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "OPERATOR_MANUAL": str(REPOSITORY / "docs/operator.md"),
+        "TMPDIR": str(temporary_directory),
+        "ZKPOT_BENCH": str(BINARY_DIRECTORY / "zkpot-bench"),
+    }
+    command = ["taskset", "-c", core_list, sys.executable, script, BINARY_DIRECTORY / "zkpot"]
+    process = subprocess.Popen(command, env=environment, start_new_session=True)
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(TIMEOUT_SECONDS)
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    return process.wait()
+
+
+@pytest.mark.xfail(raises=BugShownError, strict=True)
+@pytest.mark.parametrize("script", list_scripts(), ids=lambda path: path.stem)
+def test_bug_is_absent(script, tmp_path_factory):
+    statuses = []
+    while len(statuses) < MAX_RUN_COUNT:
+        statuses.append(run_script(script, tmp_path_factory.mktemp("run")))
+        if statuses[-1] == 1:
+            raise BugShownError(script.name)
+    assert set(statuses) == {0}, f"the harness failed, with exit statuses {statuses}"
