@@ -61,10 +61,8 @@ impl ClientConfig {
         let mut config: Self = read_toml(path).map_err(remove_credentials)?;
         let directory = get_directory(path);
         let Self { genesis, checkpoint, key, state_directory, benchmarks, .. } = &mut config;
-        let key = key.as_mut().and_then(KeyLocation::get_path_mut);
-        for path in
-            [genesis, state_directory].into_iter().chain(checkpoint).chain(key).chain(benchmarks)
-        {
+        key.iter_mut().for_each(|key| key.resolve_paths(directory));
+        for path in [genesis, state_directory].into_iter().chain(checkpoint).chain(benchmarks) {
             *path = directory.join(&*path);
         }
         Ok(config)

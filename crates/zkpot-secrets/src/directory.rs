@@ -7,9 +7,11 @@ use std::{fmt, fs};
 
 use age::secrecy::ExposeSecret;
 use age::x25519::Identity;
-use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path};
+use zkpot_files::{
+    Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path, list_directory,
+};
 
-use crate::{Keyring, encryption};
+use crate::{Keyring, Passphrase, encryption};
 
 /// A directory whose files are encrypted to one age identity, which is itself stored there under
 /// the passphrase. So any number of files cost one key derivation, and a new passphrase changes one
@@ -17,6 +19,8 @@ use crate::{Keyring, encryption};
 pub struct SecretDirectory {
     path: PathBuf,
     keyring: Keyring,
+    /// The passphrase of the owner's key. A model that is read later may have another one.
+    owner_passphrase: Option<Passphrase>,
     identity: OnceLock<Identity>,
 }
 
@@ -28,11 +32,16 @@ impl SecretDirectory {
 
     /// Describes the directory `path`, which need not exist.
     pub fn new(path: PathBuf, keyring: Keyring) -> Self {
-        Self { path, keyring, identity: OnceLock::new() }
+        Self {
+            path,
+            owner_passphrase: keyring.get_last_passphrase(),
+            keyring,
+            identity: OnceLock::new(),
+        }
     }
 
-    /// Runs any key derivation that later calls need. Once the keyring has a passphrase, it creates
-    /// the identity and encrypts the existing files of type `T`.
+    /// Runs any key derivation that later calls need. Once the keyring has a passphrase or its file, it
+    /// creates the identity and encrypts the existing files of type `T`.
     pub fn unlock<T: FileFormat>(&self) -> Result<(), FileError> {
         if self.identity.get().is_none()
             && let Some(identity) = self.load_identity()?
@@ -43,10 +52,25 @@ impl SecretDirectory {
         Ok(())
     }
 
+    /// Like [`Self::unlock`], but only if a passphrase has been needed and a file is still plain.
+    pub fn protect_files<T: FileFormat>(&self) -> Result<(), FileError> {
+        if self.keyring.has_passphrase()
+            && list_directory(&self.path)?.iter().any(|path| has_magic(path, T::MAGIC))
+        {
+            self.unlock::<T>()?;
+        }
+        Ok(())
+    }
+
     /// Reads the file `name`.
     pub fn read_file<T: FileFormat>(&self, name: &str) -> Result<T, FileError> {
         self.unlock::<T>()?;
-        encryption::read_file(&self.path.join(name), |ciphertext| {
+        let path = self.path.join(name);
+        encryption::read_file(&path, |ciphertext| {
+            // `zkpot encrypt` has been run on the copy itself.
+            if encryption::has_passphrase_recipient(ciphertext) {
+                return self.keyring.decrypt_bytes(ciphertext, &path);
+            }
             let identity = self.identity.get();
             let plaintext =
                 identity.map(|identity| encryption::decrypt_bytes(identity, ciphertext));
@@ -71,7 +95,11 @@ impl SecretDirectory {
     fn load_identity(&self) -> Result<Option<Identity>, FileError> {
         let path = self.path.join(Self::IDENTITY_FILE);
         if !attach_path(&path, || Ok(fs::exists(&path)?))? {
-            let Some(passphrase) = self.keyring.get_last_passphrase() else { return Ok(None) };
+            let passphrase = match self.owner_passphrase.clone() {
+                None => self.keyring.read_passphrase_file()?.or(self.keyring.get_last_passphrase()),
+                passphrase => passphrase,
+            };
+            let Some(passphrase) = passphrase else { return Ok(None) };
             self.create_directory()?;
             #[allow(
                 deprecated,
@@ -86,10 +114,7 @@ impl SecretDirectory {
                 result => return result.map(|()| Some(identity)),
             }
         }
-        let bytes = self.keyring.read_bytes(&path, 1024).map_err(advise_passphrase_change)?;
-        let identity = str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok());
-        let kind = FileErrorKind::WrongFormat { expected: "identity" };
-        identity.map(Some).ok_or(FileError { path, kind })
+        read_identity(&self.keyring, path).map(Some)
     }
 
     fn encrypt_plain_files<T: FileFormat>(&self, identity: &Identity) -> Result<(), FileError> {
@@ -109,6 +134,12 @@ impl SecretDirectory {
             Ok(zkpot_files::create_directory(&self.path, Access::OwnerOnly)?)
         })
     }
+}
+
+pub(crate) fn read_identity(keyring: &Keyring, path: PathBuf) -> Result<Identity, FileError> {
+    let bytes = keyring.read_bytes(&path, 1024).map_err(advise_passphrase_change)?;
+    let identity = str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok());
+    identity.ok_or(FileError { path, kind: FileErrorKind::WrongFormat { expected: "identity" } })
 }
 
 fn has_magic(path: &Path, expected: [u8; 8]) -> bool {

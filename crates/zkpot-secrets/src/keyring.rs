@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use zeroize::Zeroizing;
 use zkpot_files::{FileError, FileErrorKind, FileFormat, attach_path};
 
+use crate::directory::read_identity;
 use crate::encryption::{self, Plaintext};
-use crate::{Passphrase, source};
+use crate::{Passphrase, SecretDirectory, source};
 
 const PASSPHRASE_CREDENTIAL: &str = "zkpot-passphrase";
 
@@ -98,9 +99,22 @@ impl Keyring {
         self.lock_state().passphrases.first().cloned()
     }
 
-    fn decrypt_bytes(&self, ciphertext: &[u8], path: &Path) -> Result<Plaintext, FileErrorKind> {
+    pub(crate) fn decrypt_bytes(
+        &self,
+        ciphertext: &[u8],
+        path: &Path,
+    ) -> Result<Plaintext, FileErrorKind> {
         let report_failure = |message: &str| Err(FileErrorKind::Encryption(message.into()));
         if !encryption::has_passphrase_recipient(ciphertext) {
+            // It may be a copy in a `SecretDirectory`.
+            let identity_path = path.with_file_name(SecretDirectory::IDENTITY_FILE);
+            if identity_path != path && identity_path.exists() {
+                let identity = read_identity(self, identity_path)
+                    .map_err(|error| FileErrorKind::Encryption(error.to_string()))?;
+                if let Some(plaintext) = encryption::decrypt_bytes(&identity, ciphertext)? {
+                    return Ok(plaintext);
+                }
+            }
             return report_failure("the file is encrypted to an age key, expected a passphrase");
         }
         if let Some(plaintext) = self.try_passphrases(ciphertext)? {
@@ -139,7 +153,8 @@ impl Keyring {
         Ok(None)
     }
 
-    fn read_passphrase_file(&self) -> Result<Option<Passphrase>, FileError> {
+    /// Returns the passphrase in the file that the option, the variable or the credential names.
+    pub fn read_passphrase_file(&self) -> Result<Option<Passphrase>, FileError> {
         let path = self.lock_state().passphrase_path.clone();
         path.as_deref().map(Passphrase::read_file).transpose()
     }

@@ -19,4 +19,4 @@ pub use directory::SecretDirectory;
 pub use keyring::Keyring;
 pub use member_key::{KeyError, KeyLocation, MemberKey};
 pub use passphrase::Passphrase;
-pub use token::TokenError;
+pub use token::{TokenError, has_refused_pin, stop_token_calls};

@@ -1,7 +1,7 @@
 //! A member's signing key, in a file or in a token.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
@@ -33,11 +33,11 @@ pub enum KeyLocation {
 }
 
 impl KeyLocation {
-    /// Returns the path, unless the key is in a token.
-    pub fn get_path_mut(&mut self) -> Option<&mut PathBuf> {
+    /// Resolves the file's path, or those in the URI, against `directory`.
+    pub fn resolve_paths(&mut self, directory: &Path) {
         match self {
-            Self::File(path) => Some(path),
-            Self::Token(_) => None,
+            Self::File(path) => *path = directory.join(&*path),
+            Self::Token(uri) => *uri = token::resolve_uri_paths(uri, directory),
         }
     }
 

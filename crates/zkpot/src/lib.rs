@@ -1,5 +1,14 @@
 //! The `zkpot` command line, which the executable and the Python package's script run.
 
+/// Replaces the standard macro in all modules, because that one panics if standard error is closed or
+/// on a full disk.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 mod arguments;
 mod commands;
 mod configuration_report;
@@ -26,6 +35,9 @@ use crate::commands::Command;
 #[global_allocator]
 static ALLOCATOR: BurstAllocator = BurstAllocator;
 
+/// The exit status of a service whose PIN a token has refused. The units in `deploy/` do not restart it.
+const WRONG_PIN_STATUS: u8 = 3;
+
 /// A Zero-Knowledge Proof of Training ledger.
 #[derive(Parser)]
 #[command(version)]
@@ -44,9 +56,15 @@ pub fn run_command_line(arguments: Vec<OsString>, script_path: Option<PathBuf>) 
     runtime::SCRIPT_PATH.get_or_init(|| script_path);
     let Arguments { output, passphrase, command } = parse_argument_list(&arguments);
     passphrase.initialize_keyring();
-    output.run_command(|output| {
+    let is_service = matches!(command, Command::Agent(_) | Command::Curator(_));
+    let exit_code = output.run_command(|output| {
         // A core dump would contain the secret key, and a bank's weights.
         setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?;
         command.run(output)
-    })
+    });
+    zkpot_secrets::stop_token_calls();
+    if is_service && exit_code == ExitCode::FAILURE && zkpot_secrets::has_refused_pin() {
+        return WRONG_PIN_STATUS.into();
+    }
+    exit_code
 }

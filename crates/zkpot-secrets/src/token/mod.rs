@@ -5,7 +5,8 @@ mod uri;
 
 use std::fmt;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError, RwLock};
 
 use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error, RvError};
@@ -19,13 +20,28 @@ use zkpot_files::FileError;
 use zkpot_ledger::{Digest, Ed25519, PublicKey, Signature, SignatureScheme};
 
 use self::module::Module;
-use self::uri::TokenUri;
-pub(crate) use self::uri::is_uri;
+use self::uri::{TokenUri, strip_file_scheme};
+pub(crate) use self::uri::{is_uri, resolve_uri_paths};
 use crate::source;
 
 const PIN_CREDENTIAL: &str = "zkpot-pin";
 /// The DER header of an octet string of 32 bytes. Some tokens omit it.
 const POINT_PREFIX: [u8; 2] = [0x04, 0x20];
+
+/// Whether [`stop_token_calls`] has been called. A background thread holds it while it uses a token.
+static IS_STOPPED: RwLock<bool> = RwLock::new(false);
+static HAS_REFUSED_PIN: AtomicBool = AtomicBool::new(false);
+
+/// Waits for the running calls into tokens, and makes later ones fail. A process calls it before its
+/// exit, which runs the modules' destructors while other threads may still sign handshakes.
+pub fn stop_token_calls() {
+    *IS_STOPPED.write().unwrap_or_else(PoisonError::into_inner) = true;
+}
+
+/// Returns whether a token has refused a PIN of this process, so that a restart would repeat it.
+pub fn has_refused_pin() -> bool {
+    HAS_REFUSED_PIN.load(Ordering::Relaxed)
+}
 
 /// Why a token did not sign.
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +119,10 @@ impl TokenKey {
 
     pub(crate) fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
         let mut state = self.state.lock().expect("the lock is never held across a panic");
+        let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
+        if *is_stopped {
+            return Err(TokenError::Operation("the process is exiting".into()));
+        }
         let (connector, login) = &mut *state;
         if let Some(Ok(signature)) =
             login.as_ref().map(|login| connector.sign_message(login, message))
@@ -115,6 +135,17 @@ impl TokenKey {
             return Err(TokenError::Operation("it now holds another key".into()));
         }
         connector.sign_message(login.insert(new_login), message)
+    }
+}
+
+impl Drop for TokenKey {
+    fn drop(&mut self) {
+        let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
+        // Closing the session is a call into the token.
+        let login = self.state.get_mut().unwrap_or_else(PoisonError::into_inner).1.take();
+        if *is_stopped {
+            std::mem::forget(login);
+        }
     }
 }
 
@@ -148,6 +179,7 @@ impl Connector {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
             Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinLenRange, _)) => {
                 self.is_pin_refused = true;
+                HAS_REFUSED_PIN.store(true, Ordering::Relaxed);
                 Err(TokenError::WrongPin)
             }
             Err(error) => Err(error.into()),
@@ -242,11 +274,7 @@ fn obtain_pin(
     if let Some(pin) = uri.get_text("pin-value")? {
         return Ok(Some(pin.into()));
     }
-    let path = uri.get_text("pin-source")?.map(|source| {
-        PathBuf::from(
-            source.strip_prefix("file://").or(source.strip_prefix("file:")).unwrap_or(source),
-        )
-    });
+    let path = uri.get_text("pin-source")?.map(strip_file_scheme).map(PathBuf::from);
     if let Some(path) = path.or_else(|| source::find_credential(PIN_CREDENTIAL)) {
         return Ok(Some(source::read_secret_file(&path)?));
     }

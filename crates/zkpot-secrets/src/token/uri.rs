@@ -1,8 +1,9 @@
 //! PKCS #11 URIs (RFC 7512).
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
-use percent_encoding::percent_decode_str;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use zeroize::Zeroizing;
 
 use super::TokenError;
@@ -27,6 +28,33 @@ const QUERY_ATTRIBUTES: [&str; 4] = ["module-name", "module-path", "pin-source",
 
 pub(crate) fn is_uri(text: &str) -> bool {
     text.get(..SCHEME.len()).is_some_and(|scheme| scheme.eq_ignore_ascii_case(SCHEME))
+}
+
+/// Returns the path in the value of `pin-source`.
+pub(super) fn strip_file_scheme(source: &str) -> &str {
+    source.strip_prefix("file://").or(source.strip_prefix("file:")).unwrap_or(source)
+}
+
+/// Returns the URI `text` with its relative paths resolved against `directory`. A `module-path` without
+/// a slash stays a name that the dynamic linker searches for.
+pub(crate) fn resolve_uri_paths(text: &str, directory: &Path) -> String {
+    let Some((path, query)) = text.split_once('?') else { return text.to_owned() };
+    let resolve_attribute = |attribute: &str| {
+        let (name, value) = attribute.split_once('=')?;
+        let value = percent_decode_str(value).decode_utf8().ok()?;
+        let path = directory.join(match name.to_ascii_lowercase().as_str() {
+            "pin-source" => strip_file_scheme(&value),
+            "module-path" if value.contains('/') => &value,
+            _ => return None,
+        });
+        Some(format!(
+            "{name}={}",
+            percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC)
+        ))
+    };
+    let attributes =
+        query.split('&').map(|text| resolve_attribute(text).unwrap_or_else(|| text.to_owned()));
+    format!("{path}?{}", Vec::from_iter(attributes).join("&"))
 }
 
 /// The decoded attributes of a URI.

@@ -119,3 +119,13 @@ fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
     let available_mebibytes: u32 = suffix.split(' ').next().unwrap().parse().unwrap();
     assert!((500..976).contains(&available_mebibytes), "{message}");
 }
+
+#[test]
+fn a_full_disk_under_standard_error_fails_no_command() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    for command in ["submit --model model-0", "model register model-0"] {
+        let arguments = format!("{command} {} 2>/dev/full", select_bank(0));
+        let output = build_command(&cluster, "true", &arguments).output().unwrap();
+        assert!(output.status.success(), "{command}: {output:?}");
+    }
+}

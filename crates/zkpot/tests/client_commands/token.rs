@@ -151,3 +151,45 @@ fn takes_the_pin_from_each_source_and_names_each_failure() {
         assert!(message.contains(cause) && !message.contains("999999"), "{message}");
     }
 }
+
+#[test]
+#[ignore = "needs SoftHSM2"]
+fn the_units_do_not_restart_a_service_whose_pin_file_is_wrong() {
+    let workspace = Workspace::with_generated_data();
+    create_token(&workspace);
+    // The working directory has the right PIN.
+    fs::create_dir(workspace.get_path("etc")).unwrap();
+    workspace.write_secret("etc/pin", "999999");
+    workspace
+        .write_text("etc/client.toml", format!("genesis = 'g'\nkey = '{}'", format_uri("curator")));
+    for (arguments, unit) in [
+        ("agent --model model-0", include_str!("../../../../deploy/zkpot-agent.service")),
+        (
+            "curator --directory etc --schema-from public",
+            include_str!("../../../../deploy/zkpot-curator.service"),
+        ),
+    ] {
+        let status = unit.lines().find_map(|line| line.strip_prefix("RestartPreventExitStatus="));
+        let command = format!("{PROGRAM} {arguments} --config etc/client.toml");
+        run_script(&workspace, &format!("{command}; test $? = {}", status.unwrap()));
+    }
+}
+
+#[test]
+#[ignore = "needs SoftHSM2"]
+fn a_command_exits_normally_while_the_token_still_signs_handshakes() {
+    let workspace = Workspace::with_generated_data();
+    create_token(&workspace);
+    let uri = format_uri("curator");
+    workspace.write_text("token.toml", format!("genesis = 'genesis.zkc'\nkey = '{uri}'"));
+    let report = run_command(&workspace, format!("key show {uri}")).unwrap();
+    let cluster = Cluster::start_with(workspace, 7, |consortium| {
+        consortium.settings.banks[0].public_key =
+            report["public_key"].as_str().unwrap().parse().ok();
+        consortium.settings.timing.round_duration_ms = 3_600_000;
+    });
+    cluster.wait_until_open(1);
+    for _ in 0..100 {
+        run_command(&cluster, "submit --config token.toml --model model-0").unwrap();
+    }
+}

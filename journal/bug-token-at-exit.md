@@ -1,0 +1,16 @@
+# Token keys crashed at the exit, and services repeated a wrong PIN
+
+**Found by.** An independent, model-run test of the bank's and auditor's clients.
+
+**Symptom.** Up to 14% of successful commands died of SIGSEGV. The units restarted a service with a wrong PIN every 5 s, and a relative
+`pin-source` depended on the working directory.
+
+**Cause.** `exit` ran the module's destructors while workers still signed handshakes. The refused PIN was remembered only in memory, and
+only key files were resolved against the configuration file.
+
+**Fix.** Before the exit, of Python too, the process waits for running token calls and refuses later ones. `agent` and `curator` exit with
+status 3 after a wrong PIN, which the units do not restart. The URI's paths are relative to the file.
+
+**Tests.** The last two tests of `client_commands/token.rs`. The one for the crash repeats a race 100 times.
+
+**Cost.** A hung token delays the exit.
